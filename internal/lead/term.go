@@ -48,7 +48,9 @@ type Config struct {
 	Elected uint64
 	// Suspect says that it may have been: nobody can vouch for this replica's disk.
 	Suspect bool
-	Reader  kv.Reader
+	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
+	Lost   bool
+	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)
 	// Transmit sends a frame at once. It may be lost.

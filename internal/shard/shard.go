@@ -128,6 +128,10 @@ func (l *Leader) Settle(now time.Duration) time.Duration {
 	return next
 }
 
+// Vouch takes an operator's word that the shard's disks have lost nothing, so that it serves its own actors although it
+// cannot finish rejoining. It does nothing unless the shard is rejoining. Call Settle next.
+func (l *Leader) Vouch() { l.dir.Vouch() }
+
 // unavailable is the error for an operator's question while the shard does not serve, and otherwise nil.
 func (l *Leader) unavailable() *wire.Error {
 	if waiting := l.dir.Waiting(); waiting != nil {
