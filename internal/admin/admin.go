@@ -70,7 +70,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Amended, *wire.Introduced:
+		*wire.Amended:
 		return true
 	}
 	return false

@@ -14,7 +14,6 @@
 //   - catalog.go knows which actor names and methods each datacenter runs.
 //   - rejoin.go and survey.go bring back a shard that may have lost data.
 //   - lost.go gives up on a datacenter that will not come back.
-//   - introduce.go remembers how many nodes the other datacenters have had.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - list.go scans the bindings, for listings and backups.
@@ -128,8 +127,6 @@ func (d *Directory) Receive(f wire.Frame) {
 		d.onSurvey(p, f.FromLife, m)
 	case *wire.Surveyed:
 		d.onSurveyed(p, m)
-	case *wire.Introduce:
-		d.onIntroduce(p, f.From, m)
 	case *wire.Decided:
 		d.Learn(m.Binding) // whichever life tells of it, to whichever
 	default:

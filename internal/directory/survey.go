@@ -75,19 +75,18 @@ func (d *Directory) meet(p *peer, life uint32, nonce uint64) {
 	d.countLosses()
 }
 
-// meetAll takes note of the lives and nodes that a peer has met.
+// meetAll takes note of the lives that a peer has met.
 func (d *Directory) meetAll(seats []*wire.Seat) {
 	for dc, seat := range seats {
 		if p := d.peer(wire.DC(dc)); p != nil {
 			d.meet(p, seat.Life, seat.Nonce)
-			d.meetNodes(p, seat.Nodes)
 		}
 	}
 }
 
 func (d *Directory) lives() (seats []*wire.Seat) {
 	for _, seat := range d.t.Progress.Seats {
-		seats = append(seats, &wire.Seat{Life: seat.Life, Nonce: seat.Nonce, Nodes: seat.Nodes})
+		seats = append(seats, &wire.Seat{Life: seat.Life, Nonce: seat.Nonce})
 	}
 	return seats
 }

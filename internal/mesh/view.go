@@ -46,6 +46,17 @@ func (v *View) Leader(dc wire.DC, shard wire.Shard) wire.Addr {
 // CutOff reports whether there has been no way to a datacenter for some seconds.
 func (v *View) CutOff(dc wire.DC) bool { return v.datacenters[dc].cutOff }
 
+// ReachesMajority reports whether there is a way to a majority of the datacenters, this one included.
+func (v *View) ReachesMajority() bool {
+	reached := 0
+	for _, dc := range v.datacenters {
+		if slices.ContainsFunc(dc.via, func(via wire.Addr) bool { return via != 0 }) {
+			reached++
+		}
+	}
+	return reached >= v.cluster.Majority()
+}
+
 // Next returns the node that should have a frame next, which may be this one, or 0 to drop it.
 func (v *View) Next(f wire.Frame) wire.Addr {
 	if f.Hops == 0 && f.Via != 0 && (v.Via(f.Via) == f.Via || f.Ordered()) {

@@ -66,13 +66,13 @@ func (n *node) Stream(request *wire.Request, done func(*wire.Reply, func(*wire.F
 	})
 }
 
-// Override lets this node's replicas go on without a peer that they wait for. See store.Store.Override.
+// Override lets this node's replicas go on without a peer that they wait for. See store.Store.Vouch.
 func (n *node) Override(name string) *wire.Error {
 	if own := n.cluster.Node(n.self).Name; name != own {
 		return wire.Errorf(wire.CodeBadRequest, "this node is %s, not %.64q", own, name)
 	}
 	n.log.Warn("an operator has overridden the wait for missing replicas")
-	n.store.Override()
+	n.store.Vouch()
 	return nil
 }
 

@@ -17,8 +17,8 @@ type link struct {
 	main, bulk atomic.Pointer[transport.Conn]
 	// Only nodes with a shard in common have bulk to send each other, but for the odd frame that they relay.
 	bulkNeeded chan struct{}
-	needBulk   func()      // closes that
-	fit        atomic.Bool // the other's last Status says so
+	needBulk   func()                      // closes that
+	status     atomic.Pointer[wire.Status] // the other's last
 
 	life context.Context // ends when the other is removed
 	end  context.CancelFunc
@@ -31,7 +31,7 @@ func newLink() *link {
 	return l
 }
 
-func (l *link) isFit() bool { return l != nil && l.fit.Load() }
+func (l *link) isFit() bool { return l != nil && l.status.Load().GetFit() }
 
 func (l *link) slot(bulk bool) *atomic.Pointer[transport.Conn] {
 	if bulk {
@@ -93,7 +93,7 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, bulk bool) {
 
 // heard acts on the parts of a Status that are not the mesh's.
 func (n *node) heard(l *link, status *wire.Status) {
-	l.fit.Store(status.Fit)
+	l.status.Store(status)
 	if status.Roster != n.roster.checksum.Load() {
 		l.send(wire.Frame{Body: n.nodes().Roster()})
 	}
@@ -112,6 +112,7 @@ func (n *node) tellMesh(update func(*mesh.Mesh)) {
 	n.view.Store(n.mesh.View())
 	if status != nil {
 		status.Holds, status.Fit, status.Roster = n.holds(), n.fit(), n.roster.checksum.Load()
+		status.Lost = n.leaders[0].lost.Load()
 		n.held.Store(&status.Holds)
 		for _, l := range n.links() {
 			l.send(wire.Frame{Body: status})

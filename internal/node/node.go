@@ -10,7 +10,7 @@
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
-//   - The other nodes: dial.go, roster.go, introduce.go, balance.go. clients.go tells clients who leads.
+//   - The other nodes: dial.go, roster.go, reach.go, balance.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and vitals.go for /metrics; report.go and omens.go for the status;
 //     chronicle.go for the log.
 package node
@@ -77,6 +77,8 @@ type node struct {
 	mesh   *mesh.Mesh
 	view   atomic.Pointer[mesh.View]
 
+	saveIntroduced func() error
+
 	notice   time.Duration // see cluster.Config
 	stopping atomic.Bool
 }
@@ -105,6 +107,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.linkTable.Store(&map[wire.Addr]*link{})
 	n.held.Store(new([]byte))
 	n.setNodes(n.cluster)
+	n.saveIntroduced = cfg.SaveIntroduced
 	if n.cluster.Node(n.self).Added && !cfg.Introduced() {
 		n.roster.unaware.Store(new("the other datacenters"))
 	}

@@ -26,7 +26,7 @@ type roster struct {
 	current  atomic.Pointer[cluster.Cluster]
 	checksum atomic.Uint32
 	changed  chan struct{}
-	// unaware names the datacenters that may not know of this node yet, if it was added. See introduce.
+	// unaware names the datacenters that may not know of this node yet, if it was added. See reach.go.
 	unaware atomic.Pointer[string]
 }
 
@@ -76,7 +76,7 @@ func (n *node) amend(change func(*cluster.Cluster) (*cluster.Cluster, error)) er
 		}
 	}
 	n.setNodes(c)
-	n.store.SetNodes(c.NodesOf(n.self.DC()), replicas(c, n.self.DC()))
+	n.store.SetNodes(c.NodesOf(n.self.DC()))
 	n.tellMesh(func(m *mesh.Mesh) { m.Regroup(c) })
 	welcome := wire.Frame{Body: n.welcome()}
 	n.clients.send(welcome)

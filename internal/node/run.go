@@ -92,6 +92,24 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	n := newNode(cfg, credentials, log)
+	if n.gate, err = auth.NewGate(cfg.Cluster.ID, cfg.Auth, n.namespaces); err != nil {
+		return err
+	}
+	storage := storeConfig(cfg, log)
+	storage.Send, storage.Name = n.replicate, n.name
+	storage.Synced = func(took time.Duration) { n.metrics.syncs.Observe(took.Seconds()) }
+	storage.Notify = func(e store.Event) { n.leaders[e.Shard].notify(e) }
+	if n.store, err = store.Open(storage); err != nil {
+		return err
+	}
+	err = n.listenAndRun(ctx, cfg)
+	return errors.Join(err, n.store.Close())
+}
+
+// listenAndRun follows the opening of the store, which may take long. Until then this node's machine refuses
+// connections, which tells the other nodes that it is not running: see store.Store.Refused.
+func (n *node) listenAndRun(ctx context.Context, cfg *cluster.Config) error {
 	frames, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
@@ -102,43 +120,31 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer web.Close()
-
-	n := newNode(cfg, credentials, log)
 	var https *tls.Config
 	if cfg.HTTPS {
-		https = credentials.HTTPS()
+		https = n.credentials.HTTPS()
 	}
 	web = httpapi.Guard(web, https, n.tenants)
-	if n.gate, err = auth.NewGate(cfg.Cluster.ID, cfg.Auth, n.namespaces); err != nil {
-		return err
-	}
 	if err := n.checkExposure(frames, web); err != nil {
 		return err
 	}
-	storage := storeConfig(cfg, log)
-	storage.Send, storage.Name = n.replicate, n.name
-	storage.Synced = func(took time.Duration) { n.metrics.syncs.Observe(took.Seconds()) }
-	storage.Notify = func(e store.Event) { n.leaders[e.Shard].notify(e) }
-	if n.store, err = store.Open(storage); err != nil {
-		return err
-	}
-	log.Info("started", "version", version(), "listen", cfg.Listen, "http", cfg.HTTP)
+	n.log.Info("started", "version", version(), "listen", cfg.Listen, "http", cfg.HTTP)
 	ctx, quit := context.WithCancelCause(ctx)
 	defer quit(nil)
 	var keeping sync.WaitGroup
 	keeping.Go(func() { n.keepRoster(ctx, cfg.Data, quit) })
-	keeping.Go(func() { n.introduce(ctx, cfg) })
+	keeping.Go(func() { n.watchReach(ctx) })
 	keeping.Go(func() { n.balance(ctx, quit) })
 	err = n.run(ctx, frames, web)
 	quit(nil)
 	keeping.Wait()
 	switch why := context.Cause(ctx); {
 	case errors.Is(why, errLeft):
-		log.Info("this node has left the cluster, as it was asked to: its folder may be deleted")
+		n.log.Info("this node has left the cluster, as it was asked to: its folder may be deleted")
 	case errors.Is(why, errRemoved):
 		err = errors.Join(why, err)
 	}
-	return errors.Join(err, n.store.Close())
+	return err
 }
 
 func (n *node) run(stop context.Context, frames, web net.Listener) error {
@@ -160,7 +166,6 @@ func (n *node) run(stop context.Context, frames, web net.Listener) error {
 	group.Go(func() error { n.aside.run(ctx); return nil })
 	group.Go(func() error { n.admin.Run(ctx); return nil })
 	group.Go(func() error { n.admin.FollowNamespaces(ctx); return nil })
-	group.Go(func() error { n.vouch(ctx); return nil })
 	group.Go(func() error { n.gate.Run(ctx, n.log); return nil })
 	group.Go(func() error { n.chronicle(stop, ctx); return nil })
 	group.Go(func() error { n.dialAll(ctx); return nil })

@@ -118,19 +118,3 @@ func TestADeclarationOutlastsTheDatacenterThatDecidedIt(t *testing.T) {
 		t.Fatal("out of date: b keeps a declaration to itself, since another decided it")
 	}
 }
-
-func TestANewNodeIsRememberedThroughALossOfDisks(t *testing.T) {
-	s := newBackupStage(t)
-	s.leaders[1].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, 4), Body: new(wire.Introduce)})
-	s.run(prologue)
-	for _, dc := range []wire.DC{1, 2} {
-		s.lead(t, dc, true)
-		s.run(2 * prologue)
-	}
-	var answer *wire.Introduced
-	s.onAnswer = func(m wire.Message) { answer, _ = m.(*wire.Introduced) }
-	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(1), Body: new(wire.Introduce)})
-	if s.run(2 * abroad); answer == nil || answer.Seats[0].Nodes != 5 {
-		t.Fatalf("forgotten: b answers {%v}", answer)
-	}
-}

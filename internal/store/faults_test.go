@@ -43,14 +43,95 @@ func (s *sim) loseOneDiskAtATime() {
 	})
 }
 
-// TestCrashesAreNeverSuspect keeps every disk.
-func TestCrashesAreNeverSuspect(t *testing.T) {
-	overSeeds(t, 3, []string{"installed a snapshot", "the disk has room again"}, func(s *sim) {
-		s.torment(s.crashInTask)
-		if s.marks["suspect"] > 0 {
-			s.t.Fatal("a term was Suspect")
+// TestCrashesLoseNothing keeps every disk, and lets takeovers leave a node out.
+func TestCrashesLoseNothing(t *testing.T) {
+	overSeeds(t, 3, []string{"installed a snapshot", "the disk has room again", "suspect"}, (*sim).crashAtWill)
+}
+
+func (s *sim) crashAtWill() {
+	s.reach = always
+	s.torment(s.crashInTask)
+	if s.marks["lost"] > 0 {
+		s.t.Fatal("a loss was reported")
+	}
+}
+
+// TestRestartsInTurnAreNeverSuspect crashes a node only while the others are ready, and needs no other datacenter.
+func TestRestartsInTurnAreNeverSuspect(t *testing.T) {
+	overSeeds(t, 3, []string{"installed a snapshot", "changed a shard's members"}, (*sim).restartInTurn)
+}
+
+func (s *sim) restartInTurn() {
+	s.reach = never
+	for range 15 {
+		s.writing = false
+		s.until("all are ready", s.allReady)
+		s.writing = true
+		s.run(s.rand.IntN(10))
+		i := s.rand.IntN(len(s.machines))
+		s.crashInTask(i)
+		s.machines[i].dark = s.rand.IntN(2) == 0
+		s.closeConnections(i)
+		s.run(s.rand.IntN(2 << s.rand.IntN(7)))
+		s.start(i)
+	}
+	if s.converge(); s.marks["suspect"] > 0 {
+		s.t.Fatal("a term was Suspect")
+	}
+}
+
+// TestOldDisksAreNeverServedAsCurrent puts any number of disks back, freezes nodes, and lets takeovers leave a node out.
+// Data may go, but only into a Suspect term, and there are never two histories.
+func TestOldDisksAreNeverServedAsCurrent(t *testing.T) {
+	overSeeds(t, 3, []string{"suspect", "rollback", "freeze"}, (*sim).rollBackAtWill)
+}
+
+func (s *sim) rollBackAtWill() {
+	type diskCopy struct {
+		fs   *vfs.MemFS
+		ends []uint64 // by shard
+	}
+	for _, l := range s.ledgers {
+		l.mayLose = true
+	}
+	s.reach = always
+	copies := make([][]diskCopy, len(s.machines))
+	s.torment(func(i int) {
+		switch m := s.machines[i]; {
+		case m.node != nil && s.rand.IntN(4) == 0:
+			s.marks["freeze"]++
+			m.frozen = true
+		case len(copies[i]) > 0 && s.rand.IntN(3) > 0:
+			old := copies[i][s.rand.IntN(len(copies[i]))]
+			if s.everyVoucherHasSeenMore(i, old.ends) {
+				s.marks["rollback"]++
+				s.replaceDisk(i, old.fs)
+				m.dark = s.rand.IntN(2) == 0
+			}
+		case m.node != nil:
+			kept := diskCopy{fs: s.copyDisk(i)}
+			for _, r := range m.node.replicas {
+				kept.ends = append(kept.ends, r.log.End().Index)
+			}
+			copies[i] = append(copies[i], kept)
 		}
 	})
+}
+
+// everyVoucherHasSeenMore keeps a rollback out of the one window that the store cannot see into: two disks
+// that go back together, to a moment after the last commit that a third replica heard of, while that still has its lease.
+func (s *sim) everyVoucherHasSeenMore(except int, ends []uint64) bool {
+	for _, m := range s.machines {
+		if m.node == nil || m.index == except {
+			continue
+		}
+		for shard, r := range m.node.replicas {
+			if r.vouches() && len(r.peers) > 1 && r.witnessed <= ends[shard] {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // TestLossIsNeverHidden wipes disks with abandon. Data may go, but only into a Suspect term.

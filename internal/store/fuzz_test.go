@@ -8,7 +8,7 @@ import (
 
 // FuzzRaftMessage only decodes. A peer that has a node's certificate is trusted to keep to Raft.
 func FuzzRaftMessage(f *testing.F) {
-	f.Add([]byte{0, 1, 3, 2, 2, 7, 6, 0, 0, 1, 'c', 2, 2, 1, 'a', 2, 0})
+	f.Add([]byte{1, 3, 2, 2, 7, 6, 0, 0, 1, 'c', 2, 2, 1, 'a', 2, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d := decoder{rest: data}
 		m := d.raftMessage(1)
@@ -19,7 +19,7 @@ func FuzzRaftMessage(f *testing.F) {
 			return
 		}
 		var p packet
-		p.addRaft(&m.Message, m.doubt, m.willing)
+		p.addRaft(&m.Message, m.willing)
 		d = decoder{rest: p.message.Data}
 		if again := d.raftMessage(1); d.bad || len(d.rest) > 0 || !proto.Equal(&again.Message, &m.Message) {
 			t.Fatalf("%v reads back as %v", &m.Message, &again.Message)

@@ -119,18 +119,17 @@ func (r *replica) tickLeader() {
 	r.raft.Tick()
 
 	var preferred *peer
-	r.everywhere = r.commit
+	if r.hard.Members.Absent == 0 { // or else the log is kept for its return
+		r.everywhere = r.commit
+	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		r.everywhere = min(r.everywhere, pr.Match)
-		if p := r.peer(wire.Addr(id)); r.rank > 0 && p == r.peers[0] && p.fit(pr) && pr.Match >= r.lastCommit {
+		if p := r.peer(wire.Addr(id)); p != nil && p.rank == 0 && !pr.IsLearner && p.fit(pr) && pr.Match >= r.lastCommit {
 			preferred = p
 		}
 	})
 	committed := r.lastCommit
 	r.lastCommit = r.commit
-	if r.announceIn--; r.announceIn <= 0 {
-		r.announce()
-	}
 	if r.steady++; preferred == nil {
 		r.steady = 0
 	}
@@ -200,5 +199,5 @@ func (r *replica) renewTerm() {
 // raiseTerm makes the replica a follower of nobody in a later term. Raft has no call for that,
 // but does it on any message from that term, and a follower then ignores this one.
 func (r *replica) raiseTerm(term uint64) {
-	r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(r.hard.Members.Voters[0])), Term: &term})
+	r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(r.hard.Members.Voting()[0])), Term: &term})
 }

@@ -16,13 +16,15 @@ type ledger struct {
 	sim   *sim
 	shard wire.Shard
 
-	lines    []string // known to be committed
-	terms    []*term  // Elected and not Deposed
-	elected  map[uint64]bool
-	latest   uint64
-	serial   int
-	suspects int
-	reseated bool
+	lines     []string // known to be committed
+	terms     []*term  // Elected and not Deposed
+	elected   map[uint64]bool
+	latest    uint64
+	serial    int
+	elections int
+	suspects  int
+	losses    int // terms that were told of a certain loss
+	reseated  bool
 	// mayLose lets a Suspect term start from less than was committed.
 	mayLose bool
 }
@@ -39,6 +41,7 @@ type proposal struct {
 	line   string // empty for a barrier
 	number int
 	latest uint64 // the latest term that had been Elected
+	late   bool   // its term had been disowned
 }
 
 func newLedger(s *sim, shard wire.Shard) *ledger {
@@ -75,9 +78,14 @@ func (l *ledger) observe(m *machine, e Event) {
 
 func (l *ledger) onElected(m *machine, e Event) {
 	lines := l.read(m)
+	l.elections++
 	if e.Suspect {
 		l.suspects++
 		l.sim.marks["suspect"]++
+	}
+	if e.Lost {
+		l.losses++
+		l.sim.marks["lost"]++
 	}
 	if e.Suspect && l.mayLose {
 		l.lines, l.latest = nil, 0
@@ -104,6 +112,9 @@ func (l *ledger) onCommitted(t *term) {
 		l.sim.t.Fatalf("shard %d: term %d committed more than was proposed", l.shard, t.number)
 	}
 	p := t.pending[0]
+	if p.late {
+		l.sim.t.Fatalf("shard %d has two histories: term %d commits beside a later one", l.shard, t.number)
+	}
 	if t.pending = t.pending[1:]; t.disowned {
 		return
 	}
@@ -129,7 +140,7 @@ func (l *ledger) record(number int, line string) {
 }
 
 func (l *ledger) propose(t *term, barrier bool) {
-	p := proposal{latest: l.latest}
+	p := proposal{latest: l.latest, late: t.disowned}
 	var b kv.Batch
 	if !barrier {
 		l.serial++
@@ -143,7 +154,7 @@ func (l *ledger) propose(t *term, barrier bool) {
 
 func (l *ledger) proposeAtRandom() {
 	for _, t := range l.terms {
-		if len(t.pending) < 4 && l.sim.rand.IntN(5) == 0 {
+		if !t.machine.frozen && len(t.pending) < 4 && l.sim.rand.IntN(5) == 0 {
 			l.propose(t, l.sim.rand.IntN(4) == 0)
 		}
 	}
@@ -156,7 +167,7 @@ func (l *ledger) write(lines int) {
 	want := len(l.lines) + lines
 	l.sim.until("lines commit", func() bool {
 		for _, t := range l.terms {
-			if len(t.pending) == 0 && len(l.lines) < want {
+			if !t.machine.frozen && len(t.pending) == 0 && len(l.lines) < want {
 				l.propose(t, false)
 			}
 		}

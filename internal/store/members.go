@@ -13,15 +13,11 @@ import (
 )
 
 // Every node knows every shard's members, whether or not it is one, and keeps them beside its term and vote.
-// It takes newer ones from its log or from any message, since each carries its sender's; Raft's quorums follow.
-// It refuses requests that carry older ones. journal/members.md says why rejoin.go needs all that.
+// Within an epoch it takes newer ones from its log or from any message, since each carries its sender's; Raft's quorums follow.
+// It refuses requests that carry other ones. journal/members.md says why rejoin.go needs that.
 
-const (
-	// announceTicks is how often a leader tells those who get no heartbeats who the members are.
-	announceTicks = 10
-	// lingerTicks is how long a node keeps the data of a shard that it has left. The shard's last leader here may still be reading it.
-	lingerTicks = 50
-)
+// lingerTicks is how long a node keeps the data of a shard that it has left. The shard's last leader here may still be reading it.
+const lingerTicks = 50
 
 // membersEntry starts the data of an entry that changes the members. No batch starts this way.
 var membersEntry = []byte{0, 'm'}
@@ -42,8 +38,10 @@ func (r *replica) confState() *pb.ConfState {
 }
 
 // compare takes another node's members if they are newer, and tells it if they are older.
+// Members of different epochs cannot be compared: see followEpoch.
 func (r *replica) compare(from wire.Addr, theirs raftlog.Members) {
 	switch ours := r.hard.Members; {
+	case epochOf(theirs.At.Term) != r.epoch():
 	case theirs.At.Before(ours.At):
 		r.tell(r.node.packetTo(from), membersItem)
 	case ours.At.Before(theirs.At) && !r.installing:
@@ -58,11 +56,16 @@ func (r *replica) leap(to raftlog.Members) {
 	if to.At.Before(r.hard.Members.At) || to == r.hard.Members { // Raft had them ready
 		return
 	}
+	r.stepDown()
+	r.adopt(to)
+}
+
+// stepDown makes a leader or a candidate a follower. The caller has caught up with Raft.
+func (r *replica) stepDown() {
 	if r.raft.BasicStatus().RaftState != raft.StateFollower {
 		r.depose()
 		r.raiseTerm(r.hard.Term + 1)
 	}
-	r.adopt(to)
 }
 
 // applyMembers reports whether an entry changes the members, and if so acts on it.
@@ -101,15 +104,11 @@ func (r *replica) adopt(next raftlog.Members) {
 		r.depose()
 	}
 	if r.joined && !r.member() {
-		r.floor, r.silence = raftlog.Position{}, 0
-		r.noticeProgress()
+		r.leave()
 	}
 	r.log.SetHard(r.hard)
-	if r.leading() && (next.Voters != was.Voters || next.Learner != was.Learner) {
-		r.node.Log.Info("changed a shard's members", "shard", r.shard, "voters", r.node.names(next.Voting()), "learner", r.node.names(next.All()[len(next.Voting()):]))
-	}
 	if r.leading() {
-		r.announce()
+		r.node.Log.Info("changed a shard's members", "shard", r.shard, "voters", r.node.names(next.Voting()), "learner", r.node.names(next.All()[len(next.Voting()):]))
 	}
 }
 
@@ -117,17 +116,16 @@ func (r *replica) adopt(next raftlog.Members) {
 func (r *replica) seatPeers() {
 	m := r.hard.Members
 	var peers []*peer
-	r.rank = len(m.Voters)
-	for rank, addr := range m.All() {
+	r.rank = m.Rank(r.node.Self)
+	for _, addr := range m.All() {
 		if addr == r.node.Self {
-			r.rank = rank
 			continue
 		}
 		p := r.peer(addr)
 		if p == nil {
 			p = &peer{addr: addr, since: m.At, packet: r.node.packetTo(addr)}
 		}
-		p.rank, peers = rank, append(peers, p)
+		p.rank, peers = m.Rank(addr), append(peers, p)
 	}
 	for _, p := range r.peers {
 		if !slices.Contains(peers, p) {
@@ -140,35 +138,31 @@ func (r *replica) seatPeers() {
 // admits reports whether a peer's message is for Raft, by the members that it carries. A response from
 // before the last change is as good as ever, unless its sender has left since, and dropped its log.
 func (r *replica) admits(p *peer, theirs raftlog.Members, kind pb.MessageType) bool {
-	if p == nil || !r.member() {
+	if p == nil || !r.member() || epochOf(theirs.At.Term) != r.epoch() {
 		return false
 	}
 	return theirs == r.hard.Members || raft.IsResponseMsg(kind) && !theirs.At.Before(p.since)
 }
 
-func (r *replica) announce() {
-	r.announceIn = announceTicks
-	for _, addr := range r.node.Nodes {
-		if addr != r.node.Self && r.peer(addr) == nil {
-			r.tell(r.node.packetTo(addr), membersItem)
-		}
-	}
-}
-
-// tickOutsider drops the data of a shard that this node has left.
+// tickOutsider drops the data of a shard that this node has left, once the shard is seen to do well without it.
 func (r *replica) tickOutsider() {
-	if r.silence++; r.silence >= lingerTicks && r.log.End().Index > 0 {
+	r.silence++
+	if r.hard.Members.Absent == r.node.Self {
+		r.silence = 0
+	}
+	if r.silence >= lingerTicks && r.stuck == 0 && r.log.End().Index > 0 {
 		r.drop()
 	}
 }
 
-// drop empties a replica that does not vote, unless Raft has work under way. The caller comes again.
+// drop empties the replica. Whatever Raft had under way is lost, as in a crash.
 func (r *replica) drop() {
-	if len(r.held) > 0 || r.touched {
-		return
-	}
+	r.depose()
+	r.endExports()
 	r.endImport()
-	r.installing, r.applied, r.commit, r.everywhere = true, state.Mark{}, 0, 0
+	r.held, r.touched, r.answering = nil, false, nil
+	r.installing, r.applied, r.commit, r.hard.Commit, r.everywhere = true, state.Mark{}, 0, 0, 0
+	r.log.SetHard(r.hard)
 	// The log goes first: data without a log is a snapshot, but a log without its data is corruption.
 	r.log.Reset(raftlog.Position{})
 	r.whenDurable(func() {
@@ -183,30 +177,12 @@ func (r *replica) drop() {
 	})
 }
 
-// setNodes is for when the datacenter's nodes have changed, and perhaps with them where shards start out.
-func (n *node) setNodes(nodes []wire.Addr, replicas [][]wire.Addr) {
-	n.Nodes = nodes
-	for _, r := range n.replicas {
-		if !r.joined && r.hard.Blank && !r.installing {
-			r.leap(raftlog.Members{}.With(replicas[r.shard], 0))
-		}
-	}
-}
-
-func (n *node) vouch() {
-	for _, r := range n.replicas {
-		if r.inquiry != nil {
-			r.inquiry.vouches++
-		}
-	}
-}
-
 // members describes every shard's, for the store's caller.
 func (n *node) members() (all []*wire.Members) {
 	for _, r := range n.replicas {
 		m := r.hard.Members
-		described := &wire.Members{Term: m.At.Term, Index: m.At.Index, Learner: uint32(m.Learner)}
-		for _, voter := range m.Voting() {
+		described := &wire.Members{Term: m.At.Term, Index: m.At.Index, Learner: uint32(m.Learner), Absent: uint32(m.Absent)}
+		for _, voter := range m.Places() {
 			described.Voters = append(described.Voters, uint32(voter))
 		}
 		all = append(all, described)

@@ -77,12 +77,24 @@ func TestOneDiskAtATimeWhileReplicasMove(t *testing.T) {
 	})
 }
 
-func TestCrashesAreNeverSuspectWhileReplicasMove(t *testing.T) {
+func TestCrashesLoseNothingWhileReplicasMove(t *testing.T) {
 	overSeeds(t, 4, movingMarks, func(s *sim) {
 		s.moving = true
-		if s.torment(s.crashInTask); s.marks["suspect"] > 0 {
-			s.t.Fatal("a term was Suspect")
-		}
+		s.crashAtWill()
+	})
+}
+
+func TestRestartsInTurnAreNeverSuspectWhileReplicasMove(t *testing.T) {
+	overSeeds(t, 4, movingMarks, func(s *sim) {
+		s.moving = true
+		s.restartInTurn()
+	})
+}
+
+func TestOldDisksAreNeverServedAsCurrentWhileReplicasMove(t *testing.T) {
+	overSeeds(t, 5, []string{"changed a shard's members", "suspect", "rollback"}, func(s *sim) {
+		s.moving = true
+		s.rollBackAtWill()
 	})
 }
 
@@ -208,7 +220,7 @@ func TestAcknowledgementFromBeforeLeavingIsRefused(t *testing.T) {
 	s.isolate(c)
 	l.reseat(l.terms[0], addr(b), addr(c))
 	l.write(2)
-	late.addRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), Term: new(r.hard.Term), Index: &index}, 0, true)
+	late.addRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), Term: new(r.hard.Term), Index: &index}, true)
 	s.machines[a].node.receive(addr(c), late.message.Data)
 	if r.raft.Status().Progress[uint64(addr(c))].Match > 0 {
 		t.Fatal("a believes that c has entries which it has dropped")
@@ -259,7 +271,7 @@ func TestRequestsUnderOlderMembersAreRefused(t *testing.T) {
 	s.run(2)
 	r := s.machines[b].node.replicas[0]
 	term, p := r.hard.Term, stale.tell(new(packet), raftItem)
-	p.addRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(term + 1)}, 0, true)
+	p.addRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(term + 1)}, true)
 	s.machines[b].node.receive(addr(a), p.message.Data)
 	if r.catchUpWithRaft(); r.hard.Term != term {
 		t.Fatal("b followed a leader that goes by older members")
@@ -293,12 +305,14 @@ func TestRemovedAndAddedAgain(t *testing.T) {
 }
 
 // The leader still believes in what the learner had.
-func TestOutsiderStartsInANewTerm(t *testing.T) {
+func TestLearnerJoinsInANewTerm(t *testing.T) {
 	s, l := withSpares(t, 4)
 	s.crash(d)
 	s.start(d)
 	before := s.machines[a].node.replicas[0].hard.Term
-	s.until("d is ready", func() bool { return s.ready(d) })
+	l.reseat(l.terms[0], addr(c), addr(d))
+	s.until("d has joined", func() bool { return s.machines[d].node.replicas[0].joined })
+	s.step()
 	if term := s.machines[d].node.replicas[0].hard.Term; term <= before {
 		t.Fatalf("d would follow the leader of term %d, which may have known its old disk", before)
 	}
@@ -312,10 +326,11 @@ func TestDatacenterThatLostEveryDiskStartsOnItsPresentNodes(t *testing.T) {
 	for i := range s.machines {
 		s.replaceDisk(i, nil)
 	}
+	s.reach = always
 	present := []wire.Addr{addr(a), addr(d), addr(e)}
 	for _, node := range present {
 		s.start(node.Index())
-		s.machines[node.Index()].node.setNodes(present, [][]wire.Addr{present})
+		s.machines[node.Index()].node.Nodes = present
 	}
 	if l.write(1); l.suspects == 0 {
 		t.Fatal("no term was Suspect")

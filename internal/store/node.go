@@ -80,8 +80,13 @@ type node struct {
 	stopping bool
 	broken   bool
 
-	fixed     bool // Nodes is all that there will ever be
 	regrouped bool // some shard's members have changed; the driver resets it
+
+	running      bool
+	runningSince time.Duration               // its first tick
+	askedAt      map[wire.Addr]time.Duration // when each other node's last question came
+	inReach      bool                        // see Store.SetInReach
+	vouched      int                         // ticks left of an operator's word
 }
 
 // check stops the node if err is not nil.
@@ -104,6 +109,10 @@ func (n *node) names(nodes []wire.Addr) string {
 func (n *node) propose(shard wire.Shard, term uint64, b kv.Batch) { n.replicas[shard].propose(term, b) }
 
 func (n *node) tick() {
+	if !n.running {
+		n.running, n.runningSince = true, n.Now()
+	}
+	n.vouched = max(0, n.vouched-1)
 	n.checkSpace()
 	if n.syncing > 0 {
 		n.syncing++
@@ -220,9 +229,11 @@ func (n *node) stalled() bool { return n.syncing > stallTicks }
 
 func (n *node) cramped() bool { return n.cramping > crampTicks }
 
-func (n *node) override() {
+func (n *node) vouch() { n.vouched = vouchTicks }
+
+func (n *node) refused(addr wire.Addr, dialledAt time.Duration) {
 	for _, r := range n.replicas {
-		r.override()
+		r.refused(addr, dialledAt)
 	}
 }
 

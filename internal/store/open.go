@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/store/raftlog"
@@ -76,6 +77,9 @@ func (c *Config) complete() error {
 	if c.Synced == nil {
 		c.Synced = func(time.Duration) {}
 	}
+	if c.Now == nil {
+		c.Now = clock.Now
+	}
 	if c.Name == nil {
 		c.Name = wire.Addr.String
 	}
@@ -87,11 +91,10 @@ func (c *Config) owner() disk.Owner {
 }
 
 func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
-	fixed := cfg.Nodes == nil
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	n := &node{Config: cfg, limits: lim, environment: env, fixed: fixed}
+	n := &node{Config: cfg, limits: lim, environment: env, askedAt: map[wire.Addr]time.Duration{}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, n.close(false))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -75,8 +76,8 @@ func flag(b bool) uint64 {
 	return 0
 }
 
-func (p *packet) addRaft(m *pb.Message, doubt uint64, willing bool) {
-	p.add(doubt, flag(willing), uint64(m.GetType()),
+func (p *packet) addRaft(m *pb.Message, willing bool) {
+	p.add(flag(willing), uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), flag(m.GetReject()), m.GetRejectHint())
 	p.addBytes(m.Context)
 	p.add(uint64(len(m.Entries)))
@@ -86,8 +87,18 @@ func (p *packet) addRaft(m *pb.Message, doubt uint64, willing bool) {
 	}
 }
 
+func (p *packet) addQuestion(q question) {
+	p.add(q.nonce, uint64(q.askedAt), q.loss, q.epoch, uint64(len(q.excluded)))
+	for _, node := range q.excluded {
+		p.add(uint64(node))
+	}
+}
+
 func (p *packet) addAnswer(a answer) {
-	p.add(a.nonce, a.hard.Term, a.hard.Doubt, flag(a.hard.Blank), a.end.Term, a.end.Index, a.floor.Term, a.floor.Index)
+	p.add(a.nonce, uint64(a.askedAt),
+		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed,
+		flag(a.joined), flag(a.vouches), flag(a.founding), flag(a.willing),
+		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
 }
 
 func (p *packet) addReceipt(id transferID, number uint64) { p.add(id.term, id.serial, number) }
@@ -123,13 +134,12 @@ func (n *node) receiveItem(from wire.Addr, d *decoder) (ok bool) {
 			r.receive(p, m)
 		}
 	case questionItem:
-		if nonce := d.uint(); !d.bad {
-			r.asked(from, nonce)
+		if q := d.question(theirs); !d.bad {
+			r.asked(from, q)
 		}
 	case answerItem:
-		a := answer{nonce: d.uint(), hard: raftlog.Hard{Term: d.uint(), Doubt: d.uint(), Blank: d.flag(), Members: theirs}, end: d.position(), floor: d.position()}
-		if !d.bad {
-			r.answered(from, a)
+		if a := d.answer(from, theirs); !d.bad {
+			r.answered(a)
 		}
 	case chunkItem:
 		c := chunk{id: d.transferID(), at: d.position(), number: d.uint(), last: d.flag(), data: d.bytes()}
@@ -186,12 +196,30 @@ func (d *decoder) position() raftlog.Position {
 	return raftlog.Position{Term: d.uint(), Index: d.uint()}
 }
 
+func (d *decoder) duration() time.Duration { return time.Duration(d.uint()) }
+
+func (d *decoder) question(members raftlog.Members) question {
+	q := question{members: members, nonce: d.uint(), askedAt: d.duration(), loss: d.uint(), epoch: d.uint()}
+	for range d.count() {
+		q.excluded = append(q.excluded, wire.Addr(d.uint()))
+	}
+	return q
+}
+
+func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
+	return answer{
+		from: from, members: members, nonce: d.uint(), askedAt: d.duration(),
+		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.uint(),
+		joined: d.flag(), vouches: d.flag(), founding: d.flag(), willing: d.flag(),
+		idleFor: d.duration(), pledge: pledge{epoch: d.uint(), token: d.uint()},
+	}
+}
+
 func (d *decoder) transferID() transferID { return transferID{d.uint(), d.uint()} }
 
 // raftMessage is a Raft message, what its sender added, and the values that its fields point to.
 type raftMessage struct {
 	pb.Message
-	doubt   uint64
 	willing bool
 
 	kind                                     pb.MessageType
@@ -206,7 +234,7 @@ type raftEntry struct {
 
 func (d *decoder) raftMessage(from wire.Addr) *raftMessage {
 	m := &raftMessage{
-		from: uint64(from), doubt: d.uint(), willing: d.flag(), kind: pb.MessageType(d.uint()),
+		from: uint64(from), willing: d.flag(), kind: pb.MessageType(d.uint()),
 		term: d.uint(), logTerm: d.uint(), index: d.uint(), commit: d.uint(), reject: d.flag(), hint: d.uint(),
 	}
 	m.Type, m.From, m.Term, m.LogTerm, m.Index = &m.kind, &m.from, &m.term, &m.logTerm, &m.index

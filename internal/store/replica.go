@@ -18,8 +18,8 @@ import (
 // maxRounds bounds the work of one replica in one turn of the loop, so that a backlog cannot starve the others.
 const maxRounds = 4
 
-// doubtEntry is the data of an entry that admits a possible loss. No batch starts this way.
-var doubtEntry = []byte{0}
+// lossEntry is the data of an entry that records a loss of committed entries. No batch starts this way.
+var lossEntry = []byte{0}
 
 // replica is this node's member of one shard's Raft group, or what it knows of a group that it is outside.
 type replica struct {
@@ -43,7 +43,9 @@ type replica struct {
 
 	leadership
 	tenure
+	polling
 	rejoining
+	takingOver
 	transfers
 	swapping
 }
@@ -54,7 +56,8 @@ type peer struct {
 	rank    int
 	since   raftlog.Position // of the first members that this replica saw it among
 	packet  *packet
-	quiet   int  // ticks since it was heard
+	quiet   int  // ticks since it sent anything to Raft
+	silent  int  // ticks since it answered a question
 	willing bool // to lead
 	probe   bool // it has just answered a heartbeat
 	export  *export
@@ -76,9 +79,7 @@ func openReplica(n *node, shard wire.Shard, nodes []wire.Addr) (*replica, error)
 	if err := r.log.Resume(applied.Position); err != nil {
 		return nil, err
 	}
-	if r.hard = r.log.Hard(); r.hard.Term == 0 {
-		r.hard.Blank = !n.disk.Founder
-	}
+	r.hard = r.log.Hard()
 	if !r.hard.Members.Valid() {
 		r.hard.Members = r.hard.Members.With(nodes, 0)
 	}
@@ -86,7 +87,10 @@ func openReplica(n *node, shard wire.Shard, nodes []wire.Addr) (*replica, error)
 	if err := r.startRaft(); err != nil {
 		return nil, err
 	}
-	r.inquire()
+	r.idleSince, r.nonce, r.answers = n.Now(), n.rand.Uint64(), map[wire.Addr]answer{}
+	if epochOf(r.log.End().Term) > r.epoch() {
+		r.drop() // a crash interrupted the last attempt at that
+	}
 	return r, nil
 }
 
@@ -138,17 +142,21 @@ func (r *replica) tick() {
 	r.catchUpWithRaft()
 	for _, p := range r.peers {
 		p.quiet++
+		p.silent++
 		r.tickExport(p)
 	}
 	r.tickImport()
-	r.tickInquiry()
+	r.tryToJoin()
+	r.tickTakeover()
+	r.tickPoll()
 	switch {
+	case !r.member():
+		r.tickOutsider()
+	case !r.joined:
 	case r.leading():
 		r.tickLeader()
-	case r.joined && r.member():
+	default:
 		r.tickFollower()
-	case r.joined:
-		r.tickOutsider()
 	}
 }
 
@@ -179,13 +187,9 @@ func (r *replica) receive(p *peer, m *raftMessage) {
 		if r.heardLeader(m.GetTerm()) {
 			r.everywhere = m.GetIndex()
 		}
-	case pb.MsgVoteResp, pb.MsgAppResp, pb.MsgHeartbeatResp:
-		// Whoever counts a replica towards a quorum takes on its doubt.
-		if m.doubt <= m.GetTerm() {
-			r.hard.Doubt = max(r.hard.Doubt, m.doubt)
-		}
-		p.probe = p.probe || m.GetType() == pb.MsgHeartbeatResp
-	case pb.MsgPreVoteResp:
+	case pb.MsgHeartbeatResp:
+		p.probe = true
+	case pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgAppResp:
 	default:
 		return
 	}
@@ -222,6 +226,9 @@ func (r *replica) advance() {
 		}
 		if rd.SoftState != nil {
 			r.leader = wire.Addr(rd.Lead)
+		}
+		if r.leader != 0 {
+			r.witnessed = max(r.witnessed, r.commit)
 		}
 		r.checkTerm()
 		r.dispatch(rd.Messages)
@@ -264,6 +271,9 @@ func (r *replica) dispatch(messages []*pb.Message) {
 
 func (r *replica) persist(m *pb.Message) {
 	r.log.Append(m.Entries)
+	if len(m.Entries) > 0 { // the commit index is not worth a write of its own
+		r.hard.Commit = max(r.hard.Commit, r.commit)
+	}
 	r.noticeProgress()
 	r.log.SetHard(r.hard)
 	if responses := m.Responses; len(responses) > 0 {
@@ -297,8 +307,8 @@ func (r *replica) deliver(messages []*pb.Message) {
 
 func (r *replica) send(m *pb.Message) {
 	p := r.peer(wire.Addr(m.GetTo()))
-	if p == nil {
-		return // it has left since
+	if p == nil || !r.joined {
+		return // one of the two has left since
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
@@ -310,7 +320,7 @@ func (r *replica) send(m *pb.Message) {
 	case pb.MsgHeartbeat:
 		m.Index = &r.everywhere // Raft has no use for this field
 	}
-	r.tell(p.packet, raftItem).addRaft(m, r.hard.Doubt, r.node.willing() && !r.node.state.Full())
+	r.tell(p.packet, raftItem).addRaft(m, r.node.willing() && !r.node.state.Full())
 }
 
 func (r *replica) apply(entries []*pb.Entry) {
@@ -320,10 +330,10 @@ func (r *replica) apply(entries []*pb.Entry) {
 		switch {
 		case r.applyMembers(e):
 			callers = false
-		case bytes.Equal(e.Data, doubtEntry):
-			r.applied.Doubt, r.applied.Suspect = e.GetTerm(), true
+		case bytes.Equal(e.Data, lossEntry):
+			r.applied.Loss, r.applied.Lost = e.GetTerm(), true
 		case len(e.Data) > 0:
-			batch, r.applied.Suspect = e.Data, false
+			batch, r.applied.Written, r.applied.Lost = e.Data, e.GetTerm(), false
 		}
 		if r.elected != 0 && callers {
 			r.emit(Committed)
@@ -336,14 +346,17 @@ func (r *replica) apply(entries []*pb.Entry) {
 
 // waitsFor says why the replica is not ready, or nothing if it is.
 func (r *replica) waitsFor() string {
-	switch {
-	case !r.joined:
-		return "waits to hear from " + r.unheard() + ", since a disk cannot tell by itself whether it is out of date"
-	case !r.votes() && !r.behind():
+	switch absent := r.hard.Members.Absent == r.node.Self; {
+	case !r.member() && !absent && r.informed:
 	case r.installing || r.incoming != nil && !r.incoming.complete:
 		return "is receiving a snapshot"
-	case r.leader == 0 && r.behind() && r.inquiry != nil:
-		return "lacks entries that a peer had, and waits for " + r.unheard()
+	case r.stuck > 0 || !r.joined && r.member():
+		return r.whyStuck()
+	case absent:
+		return "was suspended for being silent, and is catching up"
+	case !r.member():
+		return "has yet to hear which nodes hold it"
+	case !r.votes() && !r.behind():
 	case r.leader == 0:
 		return "has no leader"
 	case r.leading() && r.elected == 0:

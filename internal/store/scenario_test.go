@@ -44,9 +44,8 @@ func TestOldDiskWaitsForTheThird(t *testing.T) {
 		t.Fatal("two stale replicas elected a leader")
 	}
 	s.wantWaiting(b, "shard 0 waits to hear from dc0.0,")
-	s.converge()
-	if l.suspects > 0 {
-		t.Fatal("nothing was lost, yet a term was Suspect")
+	if s.converge(); l.losses > 0 {
+		t.Fatal("nothing was lost, yet a loss was reported")
 	}
 }
 
@@ -62,7 +61,7 @@ func TestOldDiskKeepsItsFloorWhenThePeerGoes(t *testing.T) {
 	s.until("b has heard both", func() bool { return s.machines[b].node.replicas[0].joined })
 	s.crash(a)
 	s.run(100)
-	s.wantWaiting(b, "lacks entries that a peer had, and waits for dc0.0")
+	s.wantWaiting(b, "waits to hear from dc0.0,")
 	s.converge()
 }
 
@@ -95,39 +94,6 @@ func TestCommitWaitsForTwoDisks(t *testing.T) {
 			t.Fatalf("a line committed before machine %d had synced it", slow)
 		}
 		s.until("it commits", func() bool { return len(l.lines) > before })
-	}
-}
-
-func TestOverrideGoesOnAsSuspect(t *testing.T) {
-	s, l := settled(t)
-	loseOnB(s, l)
-	l.mayLose = true
-	s.marks["override"]++
-	s.machines[b].node.override()
-	s.machines[c].node.override()
-	l.write(1)
-	if l.suspects == 0 || len(l.lines) != 2 {
-		t.Fatalf("%d Suspect terms and %d lines", l.suspects, len(l.lines))
-	}
-	s.converge()
-}
-
-func TestPeerLeftBehindByAnOverrideIsNotServed(t *testing.T) {
-	s, l := settled(t)
-	old := s.copyDisk(b)
-	s.isolate(c)
-	l.write(5)
-	clear(s.cut)
-	s.isolate(a)
-	s.replaceDisk(b, old)
-	s.start(b)
-	l.mayLose = true
-	s.marks["override"]++
-	s.machines[b].node.override()
-	s.until("the others go on", func() bool { return l.suspects > 0 })
-	s.converge()
-	if s.marks["discarded"] != 1 {
-		t.Fatal("a kept data that the shard had lost")
 	}
 }
 

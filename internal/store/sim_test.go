@@ -1,13 +1,13 @@
 package store
 
 import (
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -37,7 +37,18 @@ type sim struct {
 	cut     map[[2]int]bool
 	writing bool // leaders propose at random
 	moving  bool // and move replicas
+	reach   reach
 }
+
+// reach is when the other datacenters are in reach.
+type reach int
+
+const (
+	// whenWhole lets no takeover leave a node out, so one old or empty disk must cost nothing.
+	whenWhole reach = iota
+	always
+	never
+)
 
 type flight struct {
 	from, to, due int
@@ -52,6 +63,9 @@ type machine struct {
 	tasks [laneCount][]task
 	stall [laneCount]int // no task runs before this step
 	err   atomic.Pointer[error]
+
+	frozen bool // its packets wait for it
+	dark   bool // while it is down it does not even refuse connections
 
 	fuse    atomic.Int64 // power fails at the disk operation that takes this to zero
 	remains atomic.Pointer[vfs.MemFS]
@@ -104,6 +118,7 @@ func (s *sim) config(m *machine) Config {
 	fs := m.fs
 	return Config{
 		Dir: "data", ClusterID: "test", Self: addr(m.index), Nodes: s.nodes, Replicas: s.replicas, CacheBytes: 1 << 20, Log: slog.New(s.marks),
+		Now: s.clock,
 		FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 			m.tearing.Lock()
 			defer m.tearing.Unlock()
@@ -136,7 +151,11 @@ func (s *sim) start(i int) {
 		fail:  func(err error) { m.err.CompareAndSwap(nil, &err) },
 	})
 	must(s.t, err)
-	m.node, n.fixed = n, len(s.nodes) == len(s.machines)
+	m.node, m.frozen, m.dark = n, false, false
+}
+
+func (s *sim) clock() time.Duration {
+	return time.Hour + time.Duration(s.now)*tickInterval/stepsPerTick
 }
 
 // crash cuts a machine's power, which loses all that it has not synced.
@@ -199,6 +218,7 @@ func (s *sim) heal() {
 	s.loss, s.delay = 0, 2
 	for i, m := range s.machines {
 		m.fs.TestingSetDiskUsage(vfs.DiskUsage{})
+		m.frozen = false
 		if m.node != nil && m.node.stopping {
 			s.crash(i)
 		}
@@ -211,7 +231,7 @@ func (s *sim) step() {
 	flying := s.flying
 	s.flying = nil
 	for _, f := range flying {
-		if n := s.machines[f.to].node; f.due > s.now {
+		if n := s.machines[f.to].node; f.due > s.now || n != nil && s.machines[f.to].frozen {
 			s.flying = append(s.flying, f)
 		} else if n != nil && !s.cut[[2]int{f.from, f.to}] {
 			n.receive(addr(f.from), f.data)
@@ -226,7 +246,7 @@ func (s *sim) step() {
 		}
 	}
 	for _, m := range s.machines {
-		if m.node != nil {
+		if m.node != nil && !m.frozen {
 			s.turn(m)
 		}
 	}
@@ -245,19 +265,26 @@ func (s *sim) turn(m *machine) {
 		}
 	}
 	if (s.now+3*m.index)%stepsPerTick == 0 {
+		s.lookAround(m)
 		m.node.tick()
 	}
 	m.node.settle()
 	m.node.write()
 	if err := m.err.Load(); err != nil {
-		if !errors.Is(*err, ErrCorrupt) || s.marks["override"] == 0 {
-			s.t.Fatalf("machine %d: %v", m.index, *err)
-		}
-		s.marks["discarded"]++
-		s.crash(m.index)
-		must(s.t, Discard(s.config(m)))
-		s.start(m.index)
+		s.t.Fatalf("machine %d: %v", m.index, *err)
 	}
+}
+
+// lookAround tells a machine what package node would.
+func (s *sim) lookAround(m *machine) {
+	whole := len(s.cut) == 0 && s.loss == 0
+	for _, other := range s.machines {
+		whole = whole && other.node != nil && !other.frozen
+		if other.node == nil && !other.dark && !s.cut[[2]int{m.index, other.index}] && !s.cut[[2]int{other.index, m.index}] {
+			m.node.refused(addr(other.index), s.clock())
+		}
+	}
+	m.node.inReach = s.reach == always || s.reach == whenWhole && whole
 }
 
 func (s *sim) run(ticks int) {

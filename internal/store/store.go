@@ -9,9 +9,12 @@
 //     until it is Deposed.
 //   - If a batch is reported Committed, no later term had been Elected when the
 //     batch was proposed. An empty batch therefore confirms leadership.
-//   - A committed batch survives any crashes, and one of three disks coming back
-//     old, empty or corrupt. Where more is known to be lost, the shard goes on with
-//     what is left and reports it as Suspect. Its terms may then repeat lost ones.
+//   - A committed batch survives any crashes, and the loss of one of three disks.
+//   - Disks never vouch for themselves, since an old one looks just like a current one.
+//     Unless a running replica vouches for those that restart (rejoin.go), the shard goes
+//     on from the best disk that is left (takeover.go) and reports itself as Suspect.
+//     Its terms may then repeat lost ones, and its caller must ask outside what was lost.
+//   - Two groups of replicas never commit for one shard at the same time.
 //   - All that holds while replicas move from node to node. See Reseat.
 //
 // Every shard is a Raft group. All the groups of a node share one loop, one synced
@@ -58,7 +61,7 @@ type Config struct {
 	FS        vfs.FS // nil is the real file system
 	ClusterID string
 	Self      wire.Addr
-	// Nodes lists the datacenter's, as far as this one knows: see SetNodes. If nil, those in Replicas are all that there will be.
+	// Nodes lists the datacenter's, as far as this one knows: see SetNodes. If nil, it is those in Replicas.
 	Nodes []wire.Addr
 	// Founders counts the nodes that the datacenter began with. A disk refuses another count, by which its shards would start out elsewhere.
 	Founders int
@@ -68,6 +71,8 @@ type Config struct {
 	Log        *slog.Logger
 	// Task makes a task, and returns how to wake it. If nil, it is one of the process's loop.
 	Task func(stage loop.Stage, do func()) (wake func())
+	// Now reads a clock that keeps running while the process is frozen. If nil, it is clock.Now.
+	Now func() time.Duration
 	// Name names a node in errors. It is optional.
 	Name func(wire.Addr) string
 	// Send must not block, and must be done with m when it returns. It may lose m.
@@ -94,9 +99,9 @@ type Event struct {
 	Shard wire.Shard
 	Kind  EventKind
 	Term  uint64
-	// Suspect is set on Elected if committed batches may have been lost. It is set for every later
-	// leader too, until one commits a batch that is not empty: so the first such batch must record it.
-	Suspect bool
+	// Suspect is set on Elected if committed batches may have been lost, and Lost too if a disk has shown that some were.
+	// They are set for every later leader, until one commits a batch that is not empty: so the first such batch must record them.
+	Suspect, Lost bool
 }
 
 // Store is one node's replicas. Its methods are safe on any goroutine.
@@ -209,10 +214,19 @@ func (s *Store) Ready() error {
 // only after keeping up with it for 3 s, in which hosts, clients and other nodes have dialled it again several times over.
 func (s *Store) Settled() bool { return s.settled.Load() }
 
-// Override lets the replicas that are now waiting for a missing peer go on with the one peer that
-// answers. Batches that only the missing peer still has are lost, so the next Elected is Suspect;
-// and if that peer returns with any, its Run fails with ErrCorrupt. Two waiting nodes each need it.
-func (s *Store) Override() { s.post(input{call: s.node.override}) }
+// Refused says that a node's machine refused a connection that was dialled at the given time, which shows that
+// the node was not running. A node must therefore listen for as long as its store runs.
+func (s *Store) Refused(peer wire.Addr, dialledAt time.Duration) {
+	s.post(input{call: func() { s.node.refused(peer, dialledAt) }})
+}
+
+// SetInReach says whether a majority of datacenters is in reach, and agrees on this one's nodes. Only then may a shard
+// go on from disks that no running replica vouches for.
+func (s *Store) SetInReach(inReach bool) { s.post(input{call: func() { s.node.inReach = inReach }}) }
+
+// Vouch gives an operator's word that the nodes which do not answer are off. For the next few seconds, shards
+// that wait for them, or for other datacenters, go on from the disks that are there, and are Suspect.
+func (s *Store) Vouch() { s.post(input{call: s.node.vouch}) }
 
 // Willing reports whether the disk has room and keeps up, and the store is not stopping.
 func (s *Store) Willing() bool { return s.willing.Load() }
@@ -226,11 +240,5 @@ func (s *Store) Reseat(shard wire.Shard, m *wire.Members) {
 	s.post(input{call: func() { s.node.reseat(shard, m) }})
 }
 
-// SetNodes replaces Config.Nodes and Config.Replicas.
-func (s *Store) SetNodes(nodes []wire.Addr, replicas [][]wire.Addr) {
-	s.post(input{call: func() { s.node.setNodes(nodes, replicas) }})
-}
-
-// Vouch says that, at some moment since the last Vouch, no shard had ever had a member that is not among the nodes,
-// but for removed ones. An old or empty disk comes with an old list, so no shard goes on after a loss without this.
-func (s *Store) Vouch() { s.post(input{call: s.node.vouch}) }
+// SetNodes replaces Config.Nodes.
+func (s *Store) SetNodes(nodes []wire.Addr) { s.post(input{call: func() { s.node.Nodes = nodes }}) }

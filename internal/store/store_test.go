@@ -142,6 +142,8 @@ func TestCleanStopHandsOverAtOnce(t *testing.T) {
 
 // inBubble keeps a store's tasks off the process's loop, whose workers outlive any bubble.
 func inBubble(cfg *Config) {
+	began := time.Now()
+	cfg.Now = func() time.Duration { return time.Since(began) }
 	cfg.Task = func(_ loop.Stage, do func()) func() {
 		turn := make(chan struct{}, 1)
 		return func() {

@@ -12,16 +12,19 @@ import (
 
 // A replica moves in three changes: a learner is added, it becomes a fourth voter, and the last voter goes.
 // The store's caller asks for the first. Whoever leads sees to the rest, or drops a learner that is stuck.
+//
+// A leader also suspends a voter that has fallen silent. That costs no availability, since the other two are
+// both needed anyway. But every commit is then known to be on both of them, so either can vouch for the other
+// after a restart. The absent voter comes back as a learner, or another learner takes its place.
 
-// learnerTicks is how long a learner may be silent, or without room.
-const learnerTicks = 100
+// absentTicks is how long a voter may be silent before it is suspended, and a learner silent or without room before it is dropped.
+const absentTicks = 50
 
 // swapping is a leader's part in changes of the members.
 type swapping struct {
 	proposedIn uint64           // the term of its last proposal,
 	proposedOn raftlog.Position // and the members that it was to replace
 	unfit      int              // ticks for which the learner has been
-	announceIn int
 }
 
 // reseat puts the voters in another order, and may add a learner, if the members are still those that the caller saw.
@@ -35,7 +38,8 @@ func (n *node) reseat(shard wire.Shard, want *wire.Members) {
 	m := r.hard.Members
 	next := m.With(voters, wire.Addr(want.Learner))
 	current := m.At == raftlog.Position{Term: want.Term, Index: want.Index}
-	if current && len(m.All()) == 3 && next.Valid() && slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(m.Voting()))) {
+	idle := len(m.Places()) == 3 && m.Learner == 0
+	if current && idle && next.Valid() && slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(m.Places()))) {
 		r.change(next)
 	}
 }
@@ -43,7 +47,7 @@ func (n *node) reseat(shard wire.Shard, want *wire.Members) {
 // change proposes the next members, unless an earlier change may be in the log and not yet applied.
 func (r *replica) change(next raftlog.Members) {
 	pending := r.applied.Term != r.hard.Term || r.proposedIn == r.hard.Term && r.proposedOn == r.hard.Members.At
-	if !r.leading() || pending || r.inDoubt() {
+	if !r.leading() || pending || r.lossToRecord() {
 		return
 	}
 	if r.raft.Propose(next.Append(slices.Clone(membersEntry))) == nil {
@@ -51,31 +55,71 @@ func (r *replica) change(next raftlog.Members) {
 	}
 }
 
-// tickSwap is for a leader that is not handing over. The learner has caught up once it has what was committed a tick ago.
+// tickSwap is for a leader that is not handing over. Committed is its commit index of a tick ago.
 func (r *replica) tickSwap(committed uint64) {
 	m := r.hard.Members
-	if m.Learner == 0 && m.Voters[3] == 0 {
-		return
+	switch silent := r.voterToSuspend(); {
+	case m.Voters[3] == r.node.Self:
+		r.handOverToGo()
+	case silent != 0:
+		m.Absent = silent
+		r.change(m)
+	case m.Learner != 0:
+		r.tickLearner(committed)
+	case m.Absent != 0:
+		if a, ok := r.recentAnswer(m.Absent); ok && a.members == m && a.willing {
+			r.change(m.With(m.Places(), m.Absent))
+		}
 	}
-	voters, caughtUp := m.Voting(), false
-	last, learner := len(voters)-1, r.peer(m.Learner)
+}
+
+// voterToSuspend returns one of three voters that is silent while the other is not, or 0.
+func (r *replica) voterToSuspend() (silent wire.Addr) {
+	for _, p := range r.peers {
+		switch {
+		case !r.hard.Members.Votes(p.addr):
+		case silent == 0 && p.silent >= absentTicks:
+			silent = p.addr
+		case p.quiet > liveTicks:
+			return 0
+		}
+	}
+	if silent == 0 || len(r.hard.Members.Voting()) != 3 {
+		return 0
+	}
+	return silent
+}
+
+// tickLearner makes the learner a voter once it has what was committed a tick ago.
+func (r *replica) tickLearner(committed uint64) {
+	m := r.hard.Members
+	places, learner, caughtUp := m.Places(), r.peer(m.Learner), false
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		caughtUp = caughtUp || wire.Addr(id) == m.Learner && learner.fit(pr) && pr.Match >= committed
 	})
-	if r.unfit++; learner == nil || learner.willing && learner.quiet <= liveTicks {
+	r.unfit++
+	if learner.willing && learner.quiet <= liveTicks {
 		r.unfit = 0
 	}
-	switch {
-	case r.unfit >= learnerTicks:
+	switch last := len(places) - 1; {
+	case r.unfit >= absentTicks:
 		r.node.Log.Warn("gave up on a learner", "shard", r.shard, "peer", r.node.Name(m.Learner))
-		r.change(m.With(voters, 0))
-	case learner != nil && !caughtUp:
-	case voters[last] == r.node.Self:
-		if to := r.successor(); to != nil {
-			r.handOver(to)
-		}
-	case learner != nil:
-		r.change(m.With(slices.Insert(voters, last, m.Learner), 0))
+		r.change(m.With(places, 0))
+	case !caughtUp:
+	case m.Absent != 0:
+		m.Voters[m.Rank(m.Absent)], m.Learner, m.Absent = m.Learner, 0, 0
+		r.change(m)
+	case places[last] == r.node.Self:
+		r.handOverToGo()
+	default:
+		r.change(m.With(slices.Insert(places, last, m.Learner), 0))
+	}
+}
+
+// handOverToGo is for a leader whose own replica is the one that is being moved.
+func (r *replica) handOverToGo() {
+	if to := r.successor(); to != nil {
+		r.handOver(to)
 	}
 }
 

@@ -18,18 +18,21 @@ type tenure struct {
 	elected   uint64 // the term that is Elected and not yet Deposed, or 0
 	announced uint64 // the same, as far as Notify has been told
 	spent     uint64 // no term up to this one may be Elected again; it is the Raft term that an Elected one runs in
-	admitted  uint64 // the term in which this replica last proposed a doubtEntry
+	admitted  uint64 // the term in which this replica last proposed a lossEntry
 
 	waiting []kv.Batch // of the Elected term, and not yet taken by Raft
 }
 
 func (r *replica) emit(kind EventKind) {
-	e := Event{Shard: r.shard, Kind: kind, Term: r.elected, Suspect: kind == Elected && r.applied.Suspect}
+	e := Event{Shard: r.shard, Kind: kind, Term: termNumber(r.elected)}
+	if kind == Elected {
+		e.Suspect, e.Lost = r.suspect(), r.applied.Lost
+	}
 	r.node.events = append(r.node.events, e)
 }
 
 func (r *replica) propose(term uint64, b kv.Batch) {
-	if r.elected == 0 || term != r.elected {
+	if r.elected == 0 || term != termNumber(r.elected) {
 		return
 	}
 	r.waiting = append(r.waiting, b)
@@ -49,22 +52,20 @@ func (r *replica) proposeWaiting() {
 	r.waiting = slices.Delete(r.waiting, 0, taken)
 }
 
-// claimTerm makes a leader Elected once it has applied its whole log, with any doubt on record in it.
+// claimTerm makes a leader Elected once it has applied its whole log, with any loss on record in it.
 // From then on every entry that it applies is one of the caller's batches, or the first of a Raft term.
 func (r *replica) claimTerm() {
 	term := r.hard.Term
 	switch {
 	case !r.leading() || term <= r.spent:
-	case r.inDoubt():
-		if r.admitted != term && r.raft.Propose(doubtEntry) == nil {
+	case r.lossToRecord():
+		if r.admitted != term && r.raft.Propose(lossEntry) == nil {
 			r.admitted = term
 		}
-	case r.hard.Members.At.Term < r.applied.Doubt:
-		r.change(r.hard.Members) // or a node that was left out could bring back newer ones, of the history that was lost
 	case r.applied.Position == r.log.End():
 		r.elected, r.spent = term, term
 		r.emit(Elected)
-		r.node.Log.Debug("leading", "shard", r.shard, "term", term, "suspect", r.applied.Suspect)
+		r.node.Log.Debug("leading", "shard", r.shard, "term", termNumber(term), "suspect", r.suspect())
 	}
 }
 
@@ -72,7 +73,7 @@ func (r *replica) claimTerm() {
 func (r *replica) checkTerm() {
 	switch later := r.hard.Term > r.spent; {
 	case r.elected == 0:
-	case r.leading() && r.inDoubt():
+	case r.leading() && r.lossToRecord():
 		r.renewTerm()
 	case r.leading() && later:
 		r.carryOn()
@@ -82,7 +83,7 @@ func (r *replica) checkTerm() {
 }
 
 func (r *replica) carryOn() {
-	r.node.Log.Debug("carried a term over", "shard", r.shard, "term", r.elected)
+	r.node.Log.Debug("carried a term over", "shard", r.shard, "term", termNumber(r.elected))
 	r.spent = r.hard.Term
 	r.proposeWaiting()
 }

@@ -366,7 +366,9 @@ type Status struct {
 	// Its store is ready, and has room for more.
 	Fit bool `protobuf:"varint,91,opt,name=fit,proto3" json:"fit,omitempty"`
 	// A checksum of its Roster. Whoever has another sends that.
-	Roster        uint32 `protobuf:"fixed32,92,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster uint32 `protobuf:"fixed32,92,opt,name=roster,proto3" json:"roster,omitempty"`
+	// If it leads the first shard: a bit for each datacenter that has been declared lost.
+	Lost          uint32 `protobuf:"varint,93,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *Status) GetFit() bool {
 func (x *Status) GetRoster() uint32 {
 	if x != nil {
 		return x.Roster
+	}
+	return 0
+}
+
+func (x *Status) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
 	}
 	return 0
 }
@@ -595,13 +604,14 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"t\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\x88\x01\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12\x14\n" +
 	"\x05leads\x18\x02 \x03(\x04R\x05leads\x12\x14\n" +
 	"\x05holds\x18Z \x01(\fR\x05holds\x12\x10\n" +
 	"\x03fit\x18[ \x01(\bR\x03fit\x12\x16\n" +
-	"\x06roster\x18\\ \x01(\aR\x06roster\"f\n" +
+	"\x06roster\x18\\ \x01(\aR\x06roster\x12\x12\n" +
+	"\x04lost\x18] \x01(\rR\x04lost\"f\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +

@@ -487,9 +487,7 @@ type Seat struct {
 	// Rises twice a second while it serves, and with every save if it has one replica. If anyone has heard a later one than it has, it has lost data.
 	Beat uint64 `protobuf:"varint,3,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The first position of its feed that has not been applied here.
-	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	// It has had at least this many nodes, counting those that were removed. Only the first shard keeps this: see Introduce.
-	Nodes         uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Applied       uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,13 +546,6 @@ func (x *Seat) GetBeat() uint64 {
 func (x *Seat) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
-	}
-	return 0
-}
-
-func (x *Seat) GetNodes() uint32 {
-	if x != nil {
-		return x.Nodes
 	}
 	return 0
 }
@@ -649,13 +640,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"t\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\"^\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05nodes\x18\x05 \x01(\rR\x05nodes\"!\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\"!\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokensB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 

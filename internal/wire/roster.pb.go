@@ -326,128 +326,23 @@ func (x *Amended) GetRoster() *Roster {
 	return nil
 }
 
-// Introduce has the leader of another datacenter's first shard save that the sender exists, and say what it knows.
-type Introduce struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Introduce) Reset() {
-	*x = Introduce{}
-	mi := &file_berth_v1_roster_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Introduce) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Introduce) ProtoMessage() {}
-
-func (x *Introduce) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Introduce.ProtoReflect.Descriptor instead.
-func (*Introduce) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Introduce) GetSeq() uint64 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
-type Introduced struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	// As in Renew.
-	Seats []*Seat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
-	// A bit for each datacenter that has been declared lost, and of which no replacement has been met.
-	Lost          uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Introduced) Reset() {
-	*x = Introduced{}
-	mi := &file_berth_v1_roster_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Introduced) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Introduced) ProtoMessage() {}
-
-func (x *Introduced) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Introduced.ProtoReflect.Descriptor instead.
-func (*Introduced) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Introduced) GetSeq() uint64 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
-func (x *Introduced) GetSeats() []*Seat {
-	if x != nil {
-		return x.Seats
-	}
-	return nil
-}
-
-func (x *Introduced) GetLost() uint32 {
-	if x != nil {
-		return x.Lost
-	}
-	return 0
-}
-
 // Members is which nodes hold a shard in one datacenter, as of an entry of its log.
 type Members struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The preferred leader is first. While there is a learner or a fourth voter, the last is the one to go.
-	Voters        []uint32 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learner       uint32   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	Voters  []uint32 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learner uint32   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	// One of the voters that is suspended for being silent, and is in no quorum until it has caught up.
+	Absent        uint32 `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	mi := &file_berth_v1_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +354,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_roster_proto_msgTypes[6]
+	mi := &file_berth_v1_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +367,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_berth_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Members) GetTerm() uint64 {
@@ -503,11 +398,18 @@ func (x *Members) GetLearner() uint32 {
 	return 0
 }
 
+func (x *Members) GetAbsent() uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
 var File_berth_v1_roster_proto protoreflect.FileDescriptor
 
 const file_berth_v1_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/roster.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x15berth/v1/record.proto\"2\n" +
+	"\x15berth/v1/roster.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\"2\n" +
 	"\x06Roster\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.berth.v1.EnlistedR\x05nodes\"\xd1\x02\n" +
 	"\bEnlisted\x12\x12\n" +
@@ -532,19 +434,13 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"\aAmended\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12(\n" +
-	"\x06roster\x18\x03 \x01(\v2\x10.berth.v1.RosterR\x06roster\"\x1d\n" +
-	"\tIntroduce\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"X\n" +
-	"\n" +
-	"Introduced\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12$\n" +
-	"\x05seats\x18\x02 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\rR\x04lost\"e\n" +
+	"\x06roster\x18\x03 \x01(\v2\x10.berth.v1.RosterR\x06roster\"}\n" +
 	"\aMembers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\rR\alearnerB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\alearner\x18\x04 \x01(\rR\alearner\x12\x16\n" +
+	"\x06absent\x18\x05 \x01(\rR\x06absentB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_roster_proto_rawDescOnce sync.Once
@@ -559,33 +455,29 @@ func file_berth_v1_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_berth_v1_roster_proto_goTypes = []any{
 	(Enlisted_Standing)(0), // 0: berth.v1.Enlisted.Standing
 	(*Roster)(nil),         // 1: berth.v1.Roster
 	(*Enlisted)(nil),       // 2: berth.v1.Enlisted
 	(*Amend)(nil),          // 3: berth.v1.Amend
 	(*Amended)(nil),        // 4: berth.v1.Amended
-	(*Introduce)(nil),      // 5: berth.v1.Introduce
-	(*Introduced)(nil),     // 6: berth.v1.Introduced
-	(*Members)(nil),        // 7: berth.v1.Members
-	nil,                    // 8: berth.v1.Enlisted.AddressFromEntry
-	(*Error)(nil),          // 9: berth.v1.Error
-	(*Seat)(nil),           // 10: berth.v1.Seat
+	(*Members)(nil),        // 5: berth.v1.Members
+	nil,                    // 6: berth.v1.Enlisted.AddressFromEntry
+	(*Error)(nil),          // 7: berth.v1.Error
 }
 var file_berth_v1_roster_proto_depIdxs = []int32{
-	2,  // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
-	0,  // 1: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
-	8,  // 2: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
-	2,  // 3: berth.v1.Amend.add:type_name -> berth.v1.Enlisted
-	9,  // 4: berth.v1.Amended.error:type_name -> berth.v1.Error
-	1,  // 5: berth.v1.Amended.roster:type_name -> berth.v1.Roster
-	10, // 6: berth.v1.Introduced.seats:type_name -> berth.v1.Seat
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	2, // 0: berth.v1.Roster.nodes:type_name -> berth.v1.Enlisted
+	0, // 1: berth.v1.Enlisted.standing:type_name -> berth.v1.Enlisted.Standing
+	6, // 2: berth.v1.Enlisted.address_from:type_name -> berth.v1.Enlisted.AddressFromEntry
+	2, // 3: berth.v1.Amend.add:type_name -> berth.v1.Enlisted
+	7, // 4: berth.v1.Amended.error:type_name -> berth.v1.Error
+	1, // 5: berth.v1.Amended.roster:type_name -> berth.v1.Roster
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_roster_proto_init() }
@@ -594,14 +486,13 @@ func file_berth_v1_roster_proto_init() {
 		return
 	}
 	file_berth_v1_call_proto_init()
-	file_berth_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_roster_proto_rawDesc), len(file_berth_v1_roster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

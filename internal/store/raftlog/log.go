@@ -24,7 +24,7 @@ import (
 // A record is a kind, a shard and the varints named here.
 const (
 	entryRecord = iota + 1 // term, index, length, and then the data; it replaces any entries from that index on
-	hardRecord             // term, vote, doubt, blank, and the Members
+	hardRecord             // the fields of Hard, in order
 	resetRecord            // term, index: the log is empty, and goes on from here
 
 	headerSize = 16

@@ -120,7 +120,10 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 			s.replayEntry(index, placeOf(term, segment, offset+len(frame)-len(rest), rest[:size]))
 			rest = rest[size:]
 		case hardRecord:
-			s.hard = Hard{Term: field(), Vote: field(), Doubt: field(), Blank: field() != 0, Members: ReadMembers(field)}
+			s.hard = Hard{
+				Term: field(), Vote: field(), Commit: field(), Loss: field(),
+				Base: Position{Term: field(), Index: field()}, Members: ReadMembers(field),
+			}
 		case resetRecord:
 			s.base, s.places = Position{Term: field(), Index: field()}, nil
 		default:

@@ -31,9 +31,10 @@ func (p Position) Before(q Position) bool {
 // Hard is what a replica must remember apart from its entries.
 type Hard struct {
 	Term, Vote uint64
-	Doubt      uint64  // the latest term that began with data possibly lost
-	Blank      bool    // the disk is a replacement, and has yet to get back what the old one held
-	Members    Members // the newest that it has heard of
+	Commit     uint64   // entries up to this one are known to be committed; it may lag
+	Loss       uint64   // the latest term in which some replica found that committed entries had been lost
+	Base       Position // the end of the log from which the present epoch began
+	Members    Members  // the newest that it has heard of
 }
 
 // Shard is one shard's entries and hard state. Changes show at once, and are durable when the log's Durable reaches Written.
@@ -68,12 +69,9 @@ func (s *Shard) SetHard(h Hard) {
 }
 
 func (s *Shard) recordHard() {
-	var blank uint64
-	if s.hard.Blank {
-		blank = 1
-	}
-	s.log.record(hardRecord, s, s.hard.Term, s.hard.Vote, s.hard.Doubt, blank)
-	s.log.frame = s.hard.Members.Append(s.log.frame)
+	h := &s.hard
+	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index)
+	s.log.frame = h.Members.Append(s.log.frame)
 }
 
 // End returns the position of the last entry.

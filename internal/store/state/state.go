@@ -44,8 +44,9 @@ func appendKey(buf []byte, shard wire.Shard, key []byte) []byte {
 // Mark is how far a shard's data has got.
 type Mark struct {
 	raftlog.Position
-	Doubt   uint64 // the term of the last entry that admitted a possible loss
-	Suspect bool   // nothing has been written since that entry
+	Written uint64 // the term of the last batch that was not empty
+	Loss    uint64 // the term of the last entry that recorded a loss
+	Lost    bool   // nothing has been written since that entry
 }
 
 func (m Mark) encode() []byte {

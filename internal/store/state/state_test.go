@@ -44,7 +44,7 @@ func openSized(t testing.TB, fs vfs.FS, dir string, cacheBytes, bufferBytes int6
 	return db
 }
 
-var someMark = Mark{Position: raftlog.Position{Term: 1, Index: 2}, Doubt: 3, Suspect: true}
+var someMark = Mark{Position: raftlog.Position{Term: 1, Index: 2}, Written: 1, Loss: 3, Lost: true}
 
 func apply(t testing.TB, db *DB, shard wire.Shard, b kv.Batch) { must(t, db.Apply(shard, someMark, b)) }
 

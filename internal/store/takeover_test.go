@@ -3,9 +3,16 @@ package store
 import (
 	"math"
 	"testing"
-
-	"berth.dev/berth/internal/wire"
 )
+
+func (s *sim) tellOfNodes(count int) {
+	s.nodes = s.nodes[:count]
+	for _, m := range s.machines {
+		if m.node != nil {
+			m.node.Nodes = s.nodes
+		}
+	}
+}
 
 // a and b lose their lists of nodes with their disks, and c has slept since there were three.
 func TestBlankDisksWaitToHearWhoTheNodesAre(t *testing.T) {
@@ -13,103 +20,92 @@ func TestBlankDisksWaitToHearWhoTheNodesAre(t *testing.T) {
 	leaveBehind(s, l)
 	s.replaceDisk(a, nil)
 	s.replaceDisk(b, nil)
-	all := s.nodes
-	s.nodes = all[:3]
+	s.nodes = s.nodes[:3]
 	s.keepApart(a, b, c)
-	s.tellOf(all)
+	s.tellOfNodes(5)
 	if s.converge(); l.suspects > 0 {
 		t.Fatal("one member's disk was lost, yet a term was Suspect")
 	}
 }
 
-func (s *sim) tellOf(all []wire.Addr) {
-	s.nodes = all
-	for _, m := range s.machines {
-		m.node.setNodes(all, s.replicas)
-		m.node.fixed = true
+// To a, b and c this looks like a power cut, while the shard runs on at d and e.
+func TestThreeOldDisksDoNotStartASecondHistory(t *testing.T) {
+	s, l := withSpares(t, 5)
+	old := leaveBehind(s, l)
+	s.replaceDisk(a, old[a])
+	s.replaceDisk(b, old[b])
+	s.reach = always
+	s.keepApart(a, b, c)
+	s.wantWaiting(a, "the shard may be running on those nodes")
+	l.write(1)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("nothing was lost, yet a term was Suspect")
 	}
 }
 
-// The same, but they are vouched for before they hear each other. The shard could have moved to new nodes in between.
-func TestAListThatWasCompleteBeforeTheAnswersIsNotEnough(t *testing.T) {
+// The same, but an operator says that d and e are off.
+func TestOneHistoryIsLeftAfterAWrongVouch(t *testing.T) {
 	s, l := withSpares(t, 5)
-	leaveBehind(s, l)
-	s.replaceDisk(a, nil)
-	s.replaceDisk(b, nil)
-	all := s.nodes
-	s.nodes = all[:3]
-	for _, i := range []int{a, b, c} {
-		s.isolate(i)
-		s.start(i)
-		s.run(2)
-		s.machines[i].node.vouch()
-		s.machines[i].node.vouch()
-	}
+	old := leaveBehind(s, l)
+	s.replaceDisk(a, old[a])
+	s.replaceDisk(b, old[b])
 	s.keepApart(a, b, c)
-	for _, i := range []int{a, b, c} {
-		s.machines[i].node.vouch()
-	}
-	s.keepApart(a, b, c)
-	s.tellOf(all)
-	s.converge()
-}
-
-// The same, but the short list is vouched for, as it is only if too many datacenters have lost data.
-func TestSecondHistoryIsSuspectAndOutlastsTheFirst(t *testing.T) {
-	s, l := withSpares(t, 5)
-	leaveBehind(s, l)
-	s.replaceDisk(a, nil)
-	s.replaceDisk(b, nil)
-	s.until("d or e leads", func() bool { return l.leader() >= d })
 	l.mayLose = true
-	all := s.nodes
-	s.nodes = all[:3]
-	for i := range d {
-		s.cut[[2]int{i, d}], s.cut[[2]int{d, i}], s.cut[[2]int{i, e}], s.cut[[2]int{e, i}] = true, true, true, true
-		s.start(i)
-	}
-	s.run(10)
-	for i := range 2 * d {
-		s.machines[i/2].node.vouch()
+	for _, i := range []int{a, b, c} {
+		s.machines[i].node.vouch()
 	}
 	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
-	l.mayLose = false
-	s.tellOf(all)
+	clear(s.cut)
+	s.until("the loss is reported", func() bool { return l.losses > 0 })
 	s.converge()
 }
 
-func TestMembersOfALostHistoryDoNotReturn(t *testing.T) {
-	goOnWithoutTheLastToKnow(withSpares(t, 5))
-}
-
-// Only e knows that the shard had moved to c, d and e. The others are wiped, and start it again without e.
+// goOnWithoutTheLastToKnow leaves e as the only node to know that the shard had moved to c, d and e.
+// The others are wiped, and start it again without e.
 func goOnWithoutTheLastToKnow(s *sim, l *ledger) {
 	l.swap(a, d)
 	l.swap(b, e)
 	s.converge()
 	s.crash(e)
 	l.mayLose, l.suspects = true, 0
-	s.marks["override"]++
 	for i := range e {
 		s.replaceDisk(i, nil)
 	}
 	s.run(1) // the last packets name the members
 	for i := range e {
 		s.start(i)
-		s.machines[i].node.override()
+		s.machines[i].node.vouch()
 	}
 	s.until("the shard goes on", func() bool { return l.suspects > 0 })
 	l.write(1)
 	l.mayLose = false
 	s.isolate(c)
 	l.write(5)
-	s.converge()
+	if s.converge(); l.losses == 0 {
+		s.t.Fatal("e did not report what it had")
+	}
+}
+
+func TestMembersOfALostHistoryDoNotReturn(t *testing.T) {
+	goOnWithoutTheLastToKnow(withSpares(t, 5))
+}
+
+// The same, but earlier losses have raised the epoch that only e remembers.
+func TestHigherEpochOfALostHistoryDoesNotReturn(t *testing.T) {
+	s, l := withSpares(t, 5)
+	l.mayLose = true
+	for range 2 {
+		s.replaceDisk(a, nil)
+		s.replaceDisk(b, nil)
+		s.converge()
+	}
+	goOnWithoutTheLastToKnow(s, l)
 }
 
 // The members that c remembers are from a term above the one that blank disks would start in.
 func TestReplicasMoveAfterASecondLoss(t *testing.T) {
 	s, l := withSpares(t, 4)
-	s.machines[a].node.replicas[0].raiseTerm(8 * doubtLeap)
+	s.machines[a].node.replicas[0].raiseTerm(1 << 19)
 	l.swap(c, d)
 	s.converge()
 	l.mayLose = true
@@ -117,9 +113,18 @@ func TestReplicasMoveAfterASecondLoss(t *testing.T) {
 		s.replaceDisk(i, nil)
 	}
 	s.converge()
-	l.swap(d, c)
+	if !s.members(0).Votes(addr(d)) {
+		l.swap(a, d)
+	}
+	for i := range d {
+		if !s.members(0).Has(addr(i)) {
+			l.swap(d, i)
+			return
+		}
+	}
 }
 
+// The shard goes on from the learner's log.
 func TestLearnerOutlivesItsVoters(t *testing.T) {
 	s, l := withSpares(t, 4)
 	l.reseat(l.terms[0], addr(c), addr(d))
@@ -137,7 +142,7 @@ func TestLearnerOutlivesItsVoters(t *testing.T) {
 }
 
 // As in TestOutsiderIsNotReadyUntilItKnowsTheMembers, but d hears everyone, and then loses what it has not synced.
-func TestOutsiderIsNotReadyUntilItsDiskKnowsTheMembers(t *testing.T) {
+func TestOutsiderThatForgetsTheMembersStartsNothing(t *testing.T) {
 	s, l := withSpares(t, 6)
 	l.swap(c, d)
 	s.run(2)
@@ -153,18 +158,6 @@ func TestOutsiderIsNotReadyUntilItsDiskKnowsTheMembers(t *testing.T) {
 	s.crash(d)
 	s.replaceDisk(a, oldA)
 	reunite(s, a, b, d)
-}
-
-// As in TestMembersOfALostHistoryDoNotReturn, but an earlier loss has raised the terms that only e remembers.
-func TestOverrideOutranksAnEarlierLoss(t *testing.T) {
-	s, l := withSpares(t, 5)
-	l.mayLose = true
-	for range 2 {
-		s.replaceDisk(a, nil)
-		s.replaceDisk(b, nil)
-		s.converge()
-	}
-	goOnWithoutTheLastToKnow(s, l)
 }
 
 // c has a whole snapshot from a, and is slow to install it. a and b are wiped meanwhile.
@@ -183,4 +176,19 @@ func TestSnapshotThatIsBeingInstalledIsNotDenied(t *testing.T) {
 	if s.converge(); len(l.lines) < 10 {
 		t.Fatal("the shard went on without what c had")
 	}
+}
+
+// b pledges and restarts. Its new process has given no pledge, and could join the old epoch again.
+func TestPledgeFromBeforeARestartDoesNotCount(t *testing.T) {
+	s, _ := settled(t)
+	s.reach = always
+	s.powerOff(a, b, c)
+	s.startAll(a, b, c)
+	coordinator := s.machines[a].node.replicas[0]
+	s.until("a has b's pledge", func() bool { return coordinator.answers[addr(b)].pledge.epoch != 0 })
+	s.crash(b)
+	if s.run(10); coordinator.epoch() != 0 {
+		t.Fatal("a began an epoch on the word of a process that had gone")
+	}
+	s.converge()
 }

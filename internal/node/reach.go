@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"berth.dev/berth/internal/balance"
+	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/wire"
+)
+
+// This file gives the store what it needs from outside in order to recover: whether the other datacenters are in
+// reach, and which of this datacenter's nodes are known to be down.
+//
+// Before a shard goes on from disks that nobody vouches for, it must hear from the nodes that it may have moved to, and
+// an old disk has an old roster. So a new node gets no replica until every datacenter knows of it, and the store
+// waits until this node's roster is the same as those of the other datacenters.
+
+const (
+	reachEvery = 200 * time.Millisecond
+	// probeTimeout is short, since only a refusal is of any use, and that takes one round trip.
+	probeTimeout = 500 * time.Millisecond
+)
+
+func (n *node) watchReach(ctx context.Context) {
+	for tick := time.Tick(reachEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		n.store.SetInReach(n.inReach())
+		n.checkIntroduction()
+	}
+}
+
+// inReach reports whether there is a way to a majority of datacenters, and every neighbour has the same roster as this node.
+// Neighbours with different rosters exchange them, so this one then has every node that any of them knows of.
+func (n *node) inReach() bool {
+	for _, status := range n.neighbourStatuses() {
+		if status.Roster != n.roster.checksum.Load() {
+			return false
+		}
+	}
+	return n.view.Load().ReachesMajority()
+}
+
+// neighbourStatuses returns the last Status of each node to which there is a direct link that works both ways.
+func (n *node) neighbourStatuses() map[wire.Addr]*wire.Status {
+	view, statuses := n.view.Load(), map[wire.Addr]*wire.Status{}
+	for other, l := range n.links() {
+		if status := l.status.Load(); status != nil && view.Via(other) == other {
+			statuses[other] = status
+		}
+	}
+	return statuses
+}
+
+// checkIntroduction finds out, for a node that was added, which datacenters do not know of it yet. A founder is in everybody's file.
+func (n *node) checkIntroduction() {
+	if n.roster.unaware.Load() == nil {
+		return
+	}
+	var unaware []string
+	for _, dc := range unawareOf(n.self, len(n.cluster.Datacenters), n.neighbourStatuses()) {
+		unaware = append(unaware, n.cluster.Datacenters[dc].Name)
+	}
+	if len(unaware) > 0 {
+		n.roster.unaware.Store(new(strings.Join(unaware, ", ")))
+		return
+	}
+	if err := n.saveIntroduced(); err != nil {
+		n.log.Error("cannot note that the other datacenters know of this node, and will check again after a restart", "error", err)
+	}
+	n.roster.unaware.Store(nil)
+}
+
+// unawareOf lists the other datacenters in which a node has no neighbour, since only one that knows of it accepts a link.
+// A datacenter is excused if every leader of the first shard among the neighbours has it as lost.
+func unawareOf(self wire.Addr, datacenters int, neighbours map[wire.Addr]*wire.Status) (unaware []wire.DC) {
+	aware, lost, leaders := uint32(1)<<self.DC(), ^uint32(0), 0
+	for other, status := range neighbours {
+		aware |= 1 << other.DC()
+		if len(status.Leads) > 0 && status.Leads[0] != 0 {
+			lost, leaders = lost&status.Lost, leaders+1
+		}
+	}
+	for dc := range wire.DC(datacenters) {
+		if aware&(1<<dc) == 0 && (leaders == 0 || lost&(1<<dc) == 0) {
+			unaware = append(unaware, dc)
+		}
+	}
+	return unaware
+}
+
+// introduced returns nil if the node may be given replicas. One that has any was introduced, even if its disk has forgotten.
+func (n *node) introduced() error {
+	unaware := n.roster.unaware.Load()
+	if unaware == nil || slices.ContainsFunc(n.store.Members(), func(m *wire.Members) bool { return balance.Has(m, n.self) }) {
+		return nil
+	}
+	return fmt.Errorf("the node is new, and takes no replica until it is known in %s", *unaware)
+}
+
+func (n *node) fit() bool { return n.store.Willing() && n.introduced() == nil }
+
+// probe tells the store whenever another node of this datacenter has no link and its machine refuses connections.
+func (n *node) probe(ctx context.Context, other wire.Addr, l *link) {
+	dialer := net.Dialer{Timeout: probeTimeout}
+	for tick := time.Tick(reachEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if l.main.Load() != nil {
+			continue
+		}
+		dialledAt := clock.Now()
+		conn, err := dialer.DialContext(ctx, "tcp", n.nodes().Route(n.self.DC(), other))
+		if err == nil {
+			_ = conn.Close() // nothing was written
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			n.store.Refused(other, dialledAt)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"berth.dev/berth/internal/store/raftlog"
+)
+
+// An epoch is one unbroken run of a shard's Raft group, from its founding or a takeover until the next takeover.
+// It is the high part of every term, so that two histories never give different entries the same term and index:
+//
+//	takeovers that its disks remember (20 bits) | random (18) | the term's number (26)
+//
+// Old disks forget epochs, so a higher one is not always a later one. Which is current is shown by a voter that vouches for it.
+const termBits, randomBits = 26, 18
+
+func epochOf(term uint64) uint64 { return term >> termBits }
+
+// termNumber is a term as the store's caller knows it. It goes on rising from one epoch to the next.
+func termNumber(term uint64) uint64 { return term & (1<<termBits - 1) }
+
+func (r *replica) epoch() uint64 { return epochOf(r.hard.Members.At.Term) }
+
+func (r *replica) epochAfter(epoch uint64) uint64 {
+	return (epoch>>randomBits+1)<<randomBits | r.node.rand.Uint64N(1<<randomBits)
+}
+
+// suspect reports whether the store's caller has yet to record that this epoch began, or that entries were lost.
+func (r *replica) suspect() bool { return epochOf(r.applied.Written) != r.epoch() || r.applied.Lost }
+
+// followEpoch takes up the epoch that a voter vouches for.
+func (r *replica) followEpoch(a answer) {
+	theirs := a.epoch()
+	switch {
+	case r.pledge.epoch != 0 && r.pledge.epoch != theirs:
+	case r.vouches() && theirs < r.epoch():
+		// Two epochs have vouchers only if an operator was wrong that some nodes were off. The higher one prevails.
+	case r.joined:
+		r.node.Log.Warn("the shard has gone on without this replica", "shard", r.shard)
+		r.withdraw()
+	case r.quiescent():
+		r.enterEpoch(a.members, a.base, a.term)
+		r.poll()
+	}
+}
+
+// withdraw stops a replica that may be running from taking any further part in its epoch.
+func (r *replica) withdraw() {
+	r.stepDown()
+	r.forgetLeader()
+	r.leave()
+	r.catchUpWithRaft()
+}
+
+// quiescent reports whether Raft has nothing under way, so that it can be replaced.
+func (r *replica) quiescent() bool {
+	return !r.touched && len(r.held) == 0 && r.log.Written() <= r.node.log.Durable()
+}
+
+// enterEpoch starts Raft again in another epoch, unjoined. The replica keeps its log, which Raft will repair as
+// it does any follower's, unless the epoch began without something that this replica knew to be committed.
+func (r *replica) enterEpoch(members raftlog.Members, base raftlog.Position, term uint64) {
+	diverged := base.Before(r.committed())
+	// Raft would take a log from a higher epoch for the newest.
+	outranks := r.log.End().Index > 0 && epochOf(r.log.End().Term) >= epochOf(term)
+
+	r.leave()
+	r.endPledge()
+	r.endExports()
+	r.endImport()
+	r.hard = raftlog.Hard{Term: term, Commit: r.hard.Commit, Loss: min(r.hard.Loss, term), Base: base, Members: members}
+	r.log.SetHard(r.hard)
+	r.commit, r.leader, r.peers, r.node.regrouped = r.applied.Index, 0, nil, true
+	r.leadership, r.swapping, r.spent, r.admitted = leadership{}, swapping{}, 0, 0
+	r.seatPeers()
+	r.node.check(r.startRaft())
+	switch {
+	case diverged:
+		r.dropDiverged()
+	case outranks:
+		r.drop()
+	}
+}
+
+// committed returns the last entry that this replica knows to have been committed.
+func (r *replica) committed() raftlog.Position {
+	index := max(r.commit, r.hard.Commit)
+	term, err := r.log.Term(index)
+	if err != nil {
+		return r.applied.Position
+	}
+	return raftlog.Position{Term: term, Index: index}
+}
+
+// agreesWithAppend applies agrees to as much of an append as this replica has committed.
+func (r *replica) agreesWithAppend(m *pb.Message) bool {
+	ok := r.agrees(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	for _, e := range m.Entries {
+		ok = ok && r.agrees(raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()})
+	}
+	return ok
+}
+
+// agrees empties the replica if the leader's log differs from what it has committed.
+// Raft never expects that, and would acknowledge the append regardless.
+func (r *replica) agrees(theirs raftlog.Position) bool {
+	if theirs.Index > max(r.commit, r.hard.Commit) {
+		return true
+	}
+	if term, err := r.log.Term(theirs.Index); err == nil && term == theirs.Term || err != nil && theirs.Term <= r.applied.Term {
+		return true
+	}
+	r.catchUpWithRaft()
+	r.floor = later(r.floor, r.hard.Base) // with no log, it could otherwise vote for anybody
+	r.dropDiverged()
+	return false
+}
+
+// dropDiverged is for a replica that has committed entries which the shard went on without. It is a witness
+// of that loss, and its questions say so until a leader has put it on record.
+func (r *replica) dropDiverged() {
+	r.node.Log.Error("the shard went on without entries that this node had committed", "shard", r.shard, "entry", r.committed().Index)
+	r.hard.Loss = r.hard.Term
+	r.drop()
+}
+
+func (r *replica) noteLoss(term uint64) {
+	if term > r.hard.Loss {
+		r.hard.Loss = term
+	}
+}
+
+func (r *replica) lossToRecord() bool { return r.hard.Loss > r.applied.Loss }

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/store/raftlog"
+	"berth.dev/berth/internal/wire"
+)
+
+// Beside Raft, every node keeps asking the others how they stand with each shard: twice a second while all is well,
+// and at every tick while it is not. Joining, leases and takeovers are all decided from the answers.
+
+const (
+	pollTicks = 5
+	// answerLife is how long an answer shows that its sender is there.
+	answerLife = 2 * time.Second
+)
+
+// polling is a replica's questions, and the last answer from each node.
+type polling struct {
+	nonce     uint64        // answers with another are to the questions of an earlier process
+	voidUntil time.Duration // answers to questions up to this time show only that their senders are there
+	answers   map[wire.Addr]answer
+	answering []wire.Addr // whose answers wait for the disk
+	pollIn    int
+}
+
+type question struct {
+	members raftlog.Members
+	nonce   uint64
+	askedAt time.Duration // on the asker's clock
+	loss    uint64        // see raftlog.Hard
+
+	// During a takeover: the epoch to pledge to, and the nodes that it leaves out.
+	epoch    uint64
+	excluded []wire.Addr
+}
+
+// answer is what a replica has on its disk, and what it has learned since its process started.
+type answer struct {
+	from    wire.Addr
+	members raftlog.Members
+	nonce   uint64
+	askedAt time.Duration
+
+	term             uint64
+	end, floor, base raftlog.Position
+	witnessed        uint64
+	joined           bool
+	vouches          bool
+	founding         bool
+	willing          bool
+	idleFor          time.Duration // since its process started, or its last pledge ended
+	pledge           pledge
+}
+
+func (r *replica) voidAnswers() { r.voidUntil, r.pollIn = r.node.Now(), 0 }
+
+func (r *replica) tickPoll() {
+	r.pollIn--
+	if r.pollIn <= 0 || r.stuck > 0 || r.member() && !r.joined {
+		r.poll()
+	}
+}
+
+// poll asks the nodes that hold the shard, and while it is stuck all the others too.
+func (r *replica) poll() {
+	r.pollIn = pollTicks
+	q := question{nonce: r.nonce, askedAt: r.node.Now(), loss: r.hard.Loss}
+	if r.attempt != nil {
+		q.epoch, q.excluded = r.attempt.epoch, r.missing
+	}
+	nodes := append(r.hard.Members.Places(), r.hard.Members.Learner)
+	if r.stuck > 0 {
+		nodes = append(nodes, r.node.Nodes...)
+	}
+	slices.Sort(nodes)
+	for _, node := range slices.Compact(nodes) {
+		if node != 0 && node != r.node.Self {
+			r.tell(r.node.packetTo(node), questionItem).addQuestion(q)
+		}
+	}
+}
+
+// asked answers with the log as it is now, and not before that is durable. The durable part alone would
+// not do: a leader's peers may have acknowledged entries that it has yet to sync, and will then commit.
+func (r *replica) asked(by wire.Addr, q question) {
+	r.node.askedAt[by] = r.node.Now()
+	r.catchUpWithRaft()
+	if r.installing || slices.Contains(r.answering, by) {
+		return // the question will come again
+	}
+	if q.members == r.hard.Members && q.loss <= r.hard.Term {
+		r.noteLoss(q.loss)
+	}
+	if q.epoch != 0 {
+		r.considerPledge(q.epoch, q.excluded)
+	}
+	a := r.ownAnswer()
+	a.nonce, a.askedAt = q.nonce, q.askedAt
+	r.answering = append(r.answering, by)
+	r.whenDurable(func() {
+		r.answering = slices.DeleteFunc(r.answering, func(node wire.Addr) bool { return node == by })
+		if a.members == r.hard.Members { // or else it would go out under members that it knew nothing of
+			r.tell(r.node.packetTo(by), answerItem).addAnswer(a)
+		}
+	})
+}
+
+func (r *replica) ownAnswer() answer {
+	return answer{
+		from: r.node.Self, members: r.hard.Members,
+		term: r.hard.Term, end: r.log.End(), floor: r.floor, base: r.hard.Base, witnessed: r.witnessed,
+		joined: r.joined, vouches: r.vouches(), founding: r.founding(), willing: r.node.willing(),
+		idleFor: r.node.Now() - r.idleSince, pledge: r.pledge,
+	}
+}
+
+func (r *replica) answered(a answer) {
+	r.catchUpWithRaft()
+	if last, ok := r.answers[a.from]; a.nonce != r.nonce || r.installing || ok && a.askedAt < last.askedAt {
+		return
+	}
+	r.answers[a.from] = a
+	if p := r.peer(a.from); p != nil {
+		p.silent = 0
+	}
+	if a.askedAt <= r.voidUntil {
+		return
+	}
+	if a.vouches && a.epoch() != r.epoch() {
+		r.followEpoch(a)
+		return
+	}
+	r.informed = r.informed || a.vouches && a.members == r.hard.Members
+	r.renewLease(a)
+	r.tryToJoin()
+	r.advanceAttempt()
+}
+
+func (r *replica) recentAnswer(node wire.Addr) (answer, bool) {
+	if node == r.node.Self {
+		return r.ownAnswer(), true
+	}
+	a, ok := r.answers[node]
+	return a, ok && r.node.Now()-a.askedAt <= answerLife
+}
+
+// recentAnswers sorts some nodes into those that have answered of late, this one included, and those that have not.
+func (r *replica) recentAnswers(nodes []wire.Addr) (answers []answer, silent []wire.Addr) {
+	for _, node := range nodes {
+		if a, ok := r.recentAnswer(node); ok {
+			answers = append(answers, a)
+		} else {
+			silent = append(silent, node)
+		}
+	}
+	return answers, silent
+}

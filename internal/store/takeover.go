@@ -1,0 +1,264 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/store/raftlog"
+	"berth.dev/berth/internal/wire"
+)
+
+// When too few voters have joined and none can vouch for the rest, as after a power cut, the node with the newest
+// log starts a new epoch from it. That log may be old, so the epoch is Suspect, and other datacenters must judge it.
+//
+// First the old epoch must be ended for certain. Old disks may not know which nodes the shard last ran on. But every
+// quorum has two nodes, so it is enough that all the datacenter's nodes but one have left it at the same moment:
+//
+//  1. The coordinator asks each node to pledge. A pledged node has withdrawn, and does not join again for a while.
+//     It pledges only once any lease that it gave to the missing node has lapsed.
+//  2. When all have, the coordinator pledges too, and asks once more. A node that had restarted or given up
+//     in between, and might have joined the old epoch again, would now show another token.
+//  3. The coordinator enters the new epoch and vouches for it. The others join in the usual way.
+//
+// "All the nodes" needs a complete list, and an old disk comes with an old one. So a takeover waits until other
+// datacenters are in reach. The shard could not serve before then anyway, and meanwhile a better disk may turn up.
+
+const (
+	// stuckTicks is how long the same nodes must have been there, with no way forward, before a takeover. Joining goes first.
+	stuckTicks = 10
+	// pledgeTicks is how long a pledge outlasts the last request for it.
+	pledgeTicks = 10
+	// vouchTicks is how long an operator's word holds.
+	vouchTicks = 150
+)
+
+// takingOver is a replica's part in takeovers.
+type takingOver struct {
+	stuck   int         // ticks for which the shard has had no way to a leader, with the same nodes missing
+	allowed int         // ticks for which nothing has stood in the way of a takeover
+	missing []wire.Addr // while it is stuck: the datacenter's nodes that do not answer
+	attempt *attempt    // if it is the coordinator
+
+	pledge     pledge
+	pledgeLeft int           // ticks
+	idleSince  time.Duration // it has had no part in a takeover since
+}
+
+// pledge is a node's word that it has withdrawn in favour of an epoch. The token differs each time that it gives it.
+type pledge struct{ epoch, token uint64 }
+
+// attempt is a coordinator's progress.
+type attempt struct {
+	epoch     uint64
+	tokens    map[wire.Addr]uint64
+	changedAt time.Duration // when it last saw a new token
+}
+
+// viable reports whether ordinary elections can give the shard a leader: most of its voters have
+// joined, and one of them has a log that reaches their floors.
+func (r *replica) viable() bool {
+	if r.joined && r.leader != 0 {
+		return true
+	}
+	voters := r.hard.Members.Voting()
+	answers, _ := r.recentAnswers(voters)
+	answers = slices.DeleteFunc(answers, func(a answer) bool { return !a.joined || a.epoch() != r.epoch() })
+	var newest raftlog.Position
+	for _, a := range answers {
+		newest = later(newest, a.end)
+	}
+	answers = slices.DeleteFunc(answers, func(a answer) bool { return newest.Before(a.floor) })
+	return len(answers) > len(voters)/2
+}
+
+func (r *replica) tickTakeover() {
+	if r.pledge.epoch != 0 {
+		r.pledgeLeft--
+		if r.pledgeLeft == 0 {
+			r.endPledge()
+		}
+	}
+	if r.viable() {
+		r.stuck, r.allowed, r.attempt = 0, 0, nil
+		return
+	}
+	if r.alone() {
+		r.takeOverAlone()
+		return
+	}
+	present, missing := r.recentAnswers(r.node.Nodes)
+	if !slices.Equal(missing, r.missing) {
+		r.stuck, r.allowed, r.missing = 0, 0, missing
+	}
+	r.stuck++
+	r.allowed++
+	if r.obstacle(present, missing) != "" {
+		r.allowed = 0
+	}
+	if r.allowed < stuckTicks || best(present).from != r.node.Self {
+		r.attempt = nil
+		return
+	}
+	highest := slices.MaxFunc(present, func(a, b answer) int { return cmp.Compare(a.epoch(), b.epoch()) }).epoch()
+	if r.attempt == nil || r.attempt.epoch <= highest {
+		r.attempt = &attempt{epoch: r.epochAfter(highest), tokens: map[wire.Addr]uint64{}}
+	}
+	r.advanceAttempt()
+}
+
+func (a answer) epoch() uint64 { return epochOf(a.members.At.Term) }
+
+// takeOverAlone is for a shard's only replica, which nobody can ever vouch for, and which has no rival to end.
+func (r *replica) takeOverAlone() {
+	if r.member() && r.quiescent() {
+		r.beginEpoch(r.epochAfter(r.epoch()), []answer{r.ownAnswer()})
+	}
+}
+
+// obstacle says what keeps these nodes from taking the shard over, or nothing.
+func (r *replica) obstacle(present []answer, missing []wire.Addr) string {
+	switch {
+	case len(present) < 2:
+		return "one node cannot go on alone"
+	case allFounding(present):
+		return "a new shard starts with all its replicas"
+	case r.node.vouched > 0:
+		return ""
+	case len(missing) > 1:
+		return "the shard may be running on those nodes"
+	case len(missing) > 0 && best(present).end.Index == 0:
+		return "every other disk is empty"
+	case !r.node.inReach:
+		return "no running replica can vouch for the disks, and too few other datacenters are in reach to do so"
+	}
+	return ""
+}
+
+// whyStuck completes "shard N ...".
+func (r *replica) whyStuck() string {
+	present, missing := r.recentAnswers(r.node.Nodes)
+	obstacle := r.obstacle(present, missing)
+	if r.stuck == 0 {
+		_, missing = r.memberAnswers()
+		obstacle = "a disk cannot tell by itself whether it is out of date"
+	}
+	switch {
+	case obstacle == "":
+		return "is about to go on from the newest disk, since no running replica can vouch for it"
+	case len(missing) == 0:
+		return "waits, since " + obstacle
+	}
+	return fmt.Sprintf("waits to hear from %s, since %s", r.node.names(missing), obstacle)
+}
+
+// best returns the answer with the newest log. Ties go to the node that is preferred as the leader.
+func best(answers []answer) answer {
+	return slices.MinFunc(answers, func(a, b answer) int {
+		return cmp.Or(
+			cmp.Compare(b.end.Term, a.end.Term), cmp.Compare(b.end.Index, a.end.Index),
+			cmp.Compare(a.members.Rank(a.from), b.members.Rank(b.from)), cmp.Compare(a.from, b.from))
+	})
+}
+
+// considerPledge gives or renews a pledge, unless this node sees a way for the shard to go on as it is.
+func (r *replica) considerPledge(epoch uint64, excluded []wire.Addr) {
+	if r.pledge.epoch == 0 && epoch > r.epoch() && r.stuck >= stuckTicks/2 && !slices.ContainsFunc(excluded, r.node.mayHaveLease) {
+		r.withdraw()
+		r.pledge = pledge{epoch, r.node.rand.Uint64() | 1}
+	}
+	if r.pledge.epoch == epoch {
+		r.pledgeLeft = pledgeTicks
+	}
+}
+
+// mayHaveLease reports whether a node may be counting on this one, or on its last process, not to go on without it.
+func (n *node) mayHaveLease(node wire.Addr) bool {
+	return !n.running || n.Now()-max(n.runningSince, n.askedAt[node]) < clock.Outlast(leaseLength)
+}
+
+// endPledge voids the answers too. A voucher that gave one may have withdrawn since.
+func (r *replica) endPledge() {
+	if r.pledge.epoch != 0 {
+		r.pledge, r.idleSince = pledge{}, r.node.Now()
+		r.voidAnswers()
+	}
+}
+
+// advanceAttempt takes steps 2 and 3.
+func (r *replica) advanceAttempt() {
+	t := r.attempt
+	if t == nil {
+		return
+	}
+	present, missing := r.recentAnswers(r.node.Nodes)
+	if !slices.Equal(missing, r.missing) {
+		return
+	}
+	if slices.ContainsFunc(present, func(a answer) bool { return a.from != r.node.Self && a.pledge.epoch != t.epoch }) {
+		return
+	}
+	r.considerPledge(t.epoch, missing)
+	confirmed := r.pledge.epoch == t.epoch
+	for i, a := range present {
+		if a.from == r.node.Self {
+			present[i] = r.ownAnswer()
+		}
+		if token := present[i].pledge.token; t.tokens[a.from] != token {
+			t.tokens[a.from], t.changedAt = token, r.node.Now()
+		}
+	}
+	for _, a := range present {
+		confirmed = confirmed && (a.from == r.node.Self || a.askedAt > t.changedAt)
+	}
+	if confirmed && r.quiescent() && best(present).from == r.node.Self {
+		r.node.Log.Warn("took a shard over from its newest disk, since no running replica could vouch for it",
+			"shard", r.shard, "without", r.node.names(missing))
+		r.beginEpoch(t.epoch, present)
+		r.leaseUntil = t.changedAt + leaseLength
+	}
+}
+
+func (r *replica) beginEpoch(epoch uint64, present []answer) {
+	var number uint64
+	for _, a := range present {
+		number = max(number, termNumber(a.term))
+	}
+	term, base := epoch<<termBits|(number+1), r.log.End()
+	members := r.hard.Members
+	if !r.alone() {
+		members = r.successors(present)
+	}
+	members.At = raftlog.Position{Term: term, Index: base.Index}
+	r.enterEpoch(members, base, term)
+	r.joined, r.informed, r.campaignIn = true, true, 1
+	r.stuck, r.allowed, r.attempt = 0, 0, nil
+}
+
+// successors chooses the members of a new epoch. They are the last that this node knows of, as far as possible.
+func (r *replica) successors(present []answer) raftlog.Members {
+	var here []wire.Addr
+	for _, a := range present {
+		here = append(here, a.from)
+	}
+	// In order of preference: this node, since it has the log; voters that are here; one that is missing; any other node.
+	old := r.hard.Members
+	away := slices.DeleteFunc(old.Places(), func(node wire.Addr) bool { return !slices.Contains(r.missing, node) })
+	stayed := slices.DeleteFunc(old.Places(), func(node wire.Addr) bool { return !slices.Contains(here, node) })
+	var places []wire.Addr
+	for _, node := range slices.Concat([]wire.Addr{r.node.Self}, stayed, away[:min(1, len(away))], here, r.missing) {
+		if len(places) < 3 && !slices.Contains(places, node) {
+			places = append(places, node)
+		}
+	}
+	slices.SortStableFunc(places, func(a, b wire.Addr) int { return cmp.Compare(old.Rank(a), old.Rank(b)) })
+	next := raftlog.Members{}.With(places, 0)
+	for _, node := range places {
+		if !slices.Contains(here, node) {
+			next.Absent = node
+		}
+	}
+	return next
+}

@@ -1,0 +1,242 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// cutOff is settled, with no other datacenter in reach.
+func cutOff(t *testing.T) (*sim, *ledger) {
+	s, l := settled(t)
+	s.reach = never
+	return s, l
+}
+
+// powerOff crashes machines, which then refuse no connections.
+func (s *sim) powerOff(machines ...int) {
+	for _, i := range machines {
+		s.crash(i)
+		s.machines[i].dark = true
+	}
+}
+
+func (s *sim) startAll(machines ...int) {
+	for _, i := range machines {
+		s.start(i)
+	}
+}
+
+// wantWrite requires a line to commit within some ticks.
+func (s *sim) wantWrite(l *ledger, ticks int) {
+	s.t.Helper()
+	began := s.now
+	if l.write(1); s.now-began > ticks*stepsPerTick {
+		s.t.Fatalf("a write took %d ticks, want at most %d", (s.now-began)/stepsPerTick, ticks)
+	}
+}
+
+// wantNoLeader runs for far longer than any recovery takes.
+func (s *sim) wantNoLeader(l *ledger, among ...int) {
+	s.t.Helper()
+	elections := l.elections
+	s.run(200)
+	for _, t := range l.terms {
+		if l.elections > elections && slices.Contains(among, t.machine.index) {
+			s.t.Fatalf("machine %d leads, though nothing vouches for its data", t.machine.index)
+		}
+	}
+}
+
+func TestSecondRestartWithOneNodeDead(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][2]int{{a, b}, {a, c}, {b, a}, {b, c}, {c, a}, {c, b}} {
+		for _, disk := range []string{"intact", "old", "empty"} {
+			s := newSim(t, 1, 3, 1)
+			s.converge()
+			l, dead, second := s.ledgers[0], order[0], order[1]
+			s.reach = never
+			old := s.copyDisk(second)
+			s.powerOff(dead)
+			s.run(100)
+			l.write(5)
+			switch s.crash(second); disk {
+			case "old":
+				s.replaceDisk(second, old)
+			case "empty":
+				s.replaceDisk(second, nil)
+			}
+			s.run(100)
+			s.start(second)
+			s.wantWrite(l, 20)
+			if s.converge(); l.suspects > 0 {
+				t.Fatalf("with %d dead and %d's disk %s, a term was Suspect", dead, second, disk)
+			}
+		}
+	}
+}
+
+// With no refusals to go by, the fourth node is what shows a that the shard has not gone on without it.
+func TestAnyNeighbourKeepsALoneVoterInTouch(t *testing.T) {
+	s, l := withSpares(t, 4)
+	s.reach = never
+	s.powerOff(c)
+	s.run(100)
+	s.powerOff(b)
+	s.run(100)
+	s.start(b)
+	s.wantWrite(l, 20)
+}
+
+func TestTwoRestartsBesideARunningReplica(t *testing.T) {
+	s, l := cutOff(t)
+	s.crash(a)
+	s.crash(b)
+	s.run(100)
+	s.startAll(a, b)
+	if s.wantWrite(l, 20); l.suspects > 0 {
+		t.Fatal("a term was Suspect")
+	}
+}
+
+// c lags by a moment, so it cannot speak for all that a and b had committed.
+func TestTwoOldDisksBesideARunningReplicaAreSuspect(t *testing.T) {
+	s, l := cutOff(t)
+	oldA, oldB := s.copyDisk(a), s.copyDisk(b)
+	l.write(5)
+	s.run(2)
+	s.isolate(c)
+	l.write(2)
+	s.replaceDisk(a, oldA)
+	s.replaceDisk(b, oldB)
+	clear(s.cut)
+	s.startAll(a, b)
+	s.wantNoLeader(l, a, b, c)
+	l.mayLose, s.reach = true, always
+	s.converge()
+}
+
+func TestPowerCutWaitsForOtherDatacentersOrAnOperator(t *testing.T) {
+	s, l := cutOff(t)
+	s.powerOff(a, b, c)
+	s.startAll(a, b, c)
+	s.wantNoLeader(l, a, b, c)
+	s.wantWaiting(a, "too few other datacenters are in reach")
+	for _, m := range s.machines {
+		m.node.vouch()
+	}
+	if s.wantWrite(l, 25); l.suspects == 0 {
+		t.Fatal("no term was Suspect")
+	}
+}
+
+func TestPowerCutAfterWhichOneMachineStaysOff(t *testing.T) {
+	t.Parallel()
+	for missing := range 3 {
+		s := newSim(t, 1, 3, 1)
+		s.converge()
+		l := s.ledgers[0]
+		s.reach, s.writing = always, true
+		s.run(20)
+		s.powerOff(a, b, c)
+		s.startAll((missing+1)%3, (missing+2)%3)
+		s.wantWrite(l, 45)
+		if s.converge(); l.suspects == 0 || l.losses > 0 {
+			t.Fatalf("%d Suspect terms, and %d reports of a loss", l.suspects, l.losses)
+		}
+	}
+}
+
+func TestMissingDiskThatReturnsWithMoreIsReported(t *testing.T) {
+	s, l := settled(t)
+	loseOnB(s, l)
+	l.mayLose, s.reach = true, always
+	if l.write(1); l.suspects == 0 || l.losses > 0 || len(l.lines) != 2 {
+		t.Fatalf("%d Suspect terms, %d reports of a loss and %d lines", l.suspects, l.losses, len(l.lines))
+	}
+	for s.machines[b].node.log.Newest() < 3*tinyLimits.retainSegments { // so that no append shows a the difference
+		l.write(10)
+	}
+	if s.converge(); l.losses != 1 {
+		t.Fatalf("the loss was reported %d times", l.losses)
+	}
+}
+
+func TestEmptyDisksWaitForTheOnlyCopy(t *testing.T) {
+	s, l := settled(t)
+	s.reach = always
+	s.powerOff(c)
+	s.replaceDisk(a, nil)
+	s.replaceDisk(b, nil)
+	s.startAll(a, b)
+	s.wantNoLeader(l, a, b)
+	s.wantWaiting(a, "every other disk is empty")
+	s.converge()
+}
+
+// returnAsAnotherGoes leaves b and c with the shard. c had been suspended, and a is then lost in the given way.
+// It returns b's disk from before that.
+func returnAsAnotherGoes(s *sim, l *ledger, lose func(machine int)) (old *vfs.MemFS) {
+	s.reach = always
+	s.powerOff(c)
+	s.run(100)
+	l.write(5)
+	old = s.copyDisk(b)
+	lose(a)
+	s.start(c)
+	s.until("b or c is Elected", func() bool { return l.suspects > 0 })
+	l.write(5)
+	return old
+}
+
+func TestNodeReturnsJustAsAnotherDies(t *testing.T) {
+	s, l := settled(t)
+	returnAsAnotherGoes(s, l, func(i int) { s.powerOff(i) })
+	if s.converge(); l.losses > 0 {
+		t.Fatal("nothing was lost, yet a loss was reported")
+	}
+}
+
+// To a, this looks just like TestSecondRestartWithOneNodeDead, except that nobody has refused its connections.
+func TestVoterThatWasOutOfTouchDoesNotVouch(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*sim, int){
+		"isolated": (*sim).isolate,
+		"frozen":   func(s *sim, i int) { s.machines[i].frozen = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSim(t, 1, 3, 1)
+			s.converge()
+			l := s.ledgers[0]
+			old := returnAsAnotherGoes(s, l, func(i int) { lose(s, i) })
+			s.reach = never
+			s.crash(c)
+			s.replaceDisk(b, old)
+			s.run(5)
+			clear(s.cut)
+			s.flying, s.machines[a].frozen = nil, false
+			s.run(5)
+			s.start(b)
+			s.wantNoLeader(l, a, b)
+			s.reach = whenWhole
+			s.converge()
+		})
+	}
+}
+
+// b could restart on an old disk straight after the takeover, and a would then bring it back into the epoch that has ended.
+func TestTakeoverOutlastsTheLeaseOfTheNodeThatItLeavesOut(t *testing.T) {
+	s, l := settled(t)
+	s.reach = always
+	s.powerOff(c)
+	s.run(100)
+	s.isolate(a)
+	s.crash(b)
+	s.startAll(b, c)
+	s.until("b is in another epoch", func() bool { return s.machines[b].node.replicas[0].epoch() != 0 })
+	if s.machines[a].node.replicas[0].vouches() {
+		t.Fatal("a still vouches for the epoch that has ended")
+	}
+	l.write(1)
+}
