@@ -111,7 +111,7 @@ func (r *replica) agrees(theirs raftlog.Position) bool {
 		return true
 	}
 	r.catchUpWithRaft()
-	r.floor = later(r.floor, r.hard.Base) // with no log, it could otherwise vote for anybody
+	r.hard.Floor = later(r.hard.Floor, r.hard.Base) // with no log, it could otherwise vote for anybody
 	r.dropDiverged()
 	return false
 }

@@ -39,6 +39,9 @@ func (l *ledger) reseat(t *term, out, in wire.Addr) {
 // reseatAtRandom heeds nobody's health, and asks deposed leaders too.
 func (l *ledger) reseatAtRandom() {
 	s := l.sim
+	if s.resting && s.now/(2*lingerTicks*stepsPerTick)%3 == 2 {
+		return
+	}
 	for _, t := range l.terms {
 		if s.rand.IntN(10) == 0 {
 			l.reseat(t, s.nodes[s.rand.IntN(len(s.nodes))], s.nodes[s.rand.IntN(len(s.nodes))])
@@ -79,14 +82,14 @@ func TestOneDiskAtATimeWhileReplicasMove(t *testing.T) {
 
 func TestCrashesLoseNothingWhileReplicasMove(t *testing.T) {
 	overSeeds(t, 4, movingMarks, func(s *sim) {
-		s.moving = true
+		s.moving, s.resting = true, true
 		s.crashAtWill()
 	})
 }
 
 func TestRestartsInTurnAreNeverSuspectWhileReplicasMove(t *testing.T) {
 	overSeeds(t, 4, movingMarks, func(s *sim) {
-		s.moving = true
+		s.moving, s.resting = true, true
 		s.restartInTurn()
 	})
 }

@@ -111,7 +111,7 @@ func (r *replica) asked(by wire.Addr, q question) {
 func (r *replica) ownAnswer() answer {
 	return answer{
 		from: r.node.Self, members: r.hard.Members,
-		term: r.hard.Term, end: r.log.End(), floor: r.floor, base: r.hard.Base, witnessed: r.witnessed,
+		term: r.hard.Term, end: r.log.End(), floor: r.hard.Floor, base: r.hard.Base, witnessed: r.witnessed,
 		joined: r.joined, vouches: r.vouches(), founding: r.founding(), willing: r.node.willing(),
 		idleFor: r.node.Now() - r.idleSince, pledge: r.pledge,
 	}

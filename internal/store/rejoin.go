@@ -25,7 +25,8 @@ import (
 // So a voter vouches only while it has been in touch, without a break, with some node that the others would
 // have needed in order to go on without it.
 //
-// If nobody can vouch, takeover.go applies. None of this is on disk, since a restart begins again.
+// If nobody can vouch, takeover.go applies. Only the floor is on disk, since a restart begins again:
+// without it, an empty disk that had been partly refilled would pass for one that had merely restarted.
 
 // leaseLength is how long a voter may be out of touch and still vouch.
 const leaseLength = 3 * time.Second
@@ -33,13 +34,12 @@ const leaseLength = 3 * time.Second
 // rejoining is what a replica knows because its process has been running.
 type rejoining struct {
 	joined     bool
-	floor      raftlog.Position // zero once it has been reached
-	witnessed  uint64           // the highest commit index that it has heard of in this epoch
+	witnessed  uint64 // the highest commit index that it has heard of in this epoch
 	leaseUntil time.Duration
 	informed   bool // a voter that vouches has told it who the members are
 }
 
-func (r *replica) behind() bool { return r.floor != raftlog.Position{} }
+func (r *replica) behind() bool { return r.hard.Floor != raftlog.Position{} }
 
 func (r *replica) vouches() bool {
 	return r.joined && r.votes() && (r.alone() || r.node.Now() < r.leaseUntil)
@@ -140,8 +140,9 @@ func (r *replica) join(answers []answer) {
 	term := r.hard.Members.At.Term
 	for _, a := range answers {
 		term, r.witnessed = max(term, a.term), max(r.witnessed, a.witnessed)
-		if a.members.Votes(a.from) { // a learner cannot be elected, so its log could be a floor that nobody reaches
-			r.floor = later(r.floor, later(a.end, a.floor))
+		// A learner cannot be elected, so its log could be a floor that nobody reaches. But one that was a voter may have commits.
+		if a.members.Votes(a.from) || a.from == a.members.Absent {
+			r.hard.Floor = later(r.hard.Floor, later(a.end, a.floor))
 		}
 		if a.from != r.node.Self && (a.vouches || a.founding) {
 			r.leaseUntil = max(r.leaseUntil, a.askedAt+leaseLength)
@@ -163,8 +164,8 @@ func (r *replica) leave() {
 
 // noticeProgress lifts the floor once the log has reached it, since from there Raft's own rule is as strict.
 func (r *replica) noticeProgress() {
-	if !r.log.End().Before(r.floor) {
-		r.floor = raftlog.Position{}
+	if !r.log.End().Before(r.hard.Floor) {
+		r.hard.Floor = raftlog.Position{}
 	}
 }
 

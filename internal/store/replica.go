@@ -169,7 +169,7 @@ func (r *replica) receive(p *peer, m *raftMessage) {
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		theirs := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		if theirs.Before(r.floor) {
+		if theirs.Before(r.hard.Floor) {
 			return
 		}
 		if m.GetType() == pb.MsgPreVote && !r.entertains(p, m.GetTerm(), theirs) {

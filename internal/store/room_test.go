@@ -100,15 +100,17 @@ func TestFollowerWithNoRoomFallsBehind(t *testing.T) {
 
 func TestFlushOfOneShardKeepsTheLogOfAnother(t *testing.T) {
 	t.Parallel()
-	s := newSim(t, 1, 1, 2)
-	quiet, busy := s.ledgers[0], s.ledgers[1]
-	for range 10 {
-		quiet.write(1)
-		busy.write(1)
-		s.fill(busy, a)
-		s.machines[a].stall[bulkLane] = 0
-		s.run(3)
+	for _, rounds := range []int{10, 8, 6} { // the quiet shard may happen to have been flushed in the last
+		s := newSim(t, 1, 1, 2)
+		quiet, busy := s.ledgers[0], s.ledgers[1]
+		for range rounds {
+			quiet.write(1)
+			busy.write(1)
+			s.fill(busy, a)
+			s.machines[a].stall[bulkLane] = 0
+			s.run(3)
+		}
+		s.crash(a)
+		s.converge()
 	}
-	s.crash(a)
-	s.converge()
 }

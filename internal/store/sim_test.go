@@ -37,6 +37,7 @@ type sim struct {
 	cut     map[[2]int]bool
 	writing bool // leaders propose at random
 	moving  bool // and move replicas
+	resting bool // but now and then not, for long enough that former members drop their data
 	reach   reach
 }
 

@@ -16,6 +16,9 @@ import (
 // A leader also suspends a voter that has fallen silent. That costs no availability, since the other two are
 // both needed anyway. But every commit is then known to be on both of them, so either can vouch for the other
 // after a restart. The absent voter comes back as a learner, or another learner takes its place.
+//
+// It goes by way of learner too. The entry that suspends it may be committed with its own acknowledgement, if it wakes
+// just then, so it must still be heard until a second entry has shown that both of the others have the first.
 
 // absentTicks is how long a voter may be silent before it is suspended, and a learner silent or without room before it is dropped.
 const absentTicks = 50
@@ -38,7 +41,7 @@ func (n *node) reseat(shard wire.Shard, want *wire.Members) {
 	m := r.hard.Members
 	next := m.With(voters, wire.Addr(want.Learner))
 	current := m.At == raftlog.Position{Term: want.Term, Index: want.Index}
-	idle := len(m.Places()) == 3 && m.Learner == 0
+	idle := len(m.Places()) == 3 && m.Learner == 0 && r.voterToSuspend() == 0
 	if current && idle && next.Valid() && slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(m.Places()))) {
 		r.change(next)
 	}
@@ -61,11 +64,11 @@ func (r *replica) tickSwap(committed uint64) {
 	switch silent := r.voterToSuspend(); {
 	case m.Voters[3] == r.node.Self:
 		r.handOverToGo()
-	case silent != 0:
-		m.Absent = silent
-		r.change(m)
 	case m.Learner != 0:
-		r.tickLearner(committed)
+		r.tickLearner(committed, silent != 0)
+	case silent != 0:
+		m.Absent, m.Learner = silent, silent
+		r.change(m)
 	case m.Absent != 0:
 		if a, ok := r.recentAnswer(m.Absent); ok && a.members == m && a.willing {
 			r.change(m.With(m.Places(), m.Absent))
@@ -91,7 +94,8 @@ func (r *replica) voterToSuspend() (silent wire.Addr) {
 }
 
 // tickLearner makes the learner a voter once it has what was committed a tick ago.
-func (r *replica) tickLearner(committed uint64) {
+// It is in the way if a voter is to be suspended, since there is only one learner at a time.
+func (r *replica) tickLearner(committed uint64, inTheWay bool) {
 	m := r.hard.Members
 	places, learner, caughtUp := m.Places(), r.peer(m.Learner), false
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
@@ -102,8 +106,8 @@ func (r *replica) tickLearner(committed uint64) {
 		r.unfit = 0
 	}
 	switch last := len(places) - 1; {
-	case r.unfit >= absentTicks:
-		r.node.Log.Warn("gave up on a learner", "shard", r.shard, "peer", r.node.Name(m.Learner))
+	case r.unfit >= absentTicks || learner.silent >= absentTicks || inTheWay && !caughtUp:
+		r.node.Log.Warn("went on without a replica", "shard", r.shard, "peer", r.node.Name(m.Learner))
 		r.change(m.With(places, 0))
 	case !caughtUp:
 	case m.Absent != 0:

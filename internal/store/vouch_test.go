@@ -240,3 +240,43 @@ func TestTakeoverOutlastsTheLeaseOfTheNodeThatItLeavesOut(t *testing.T) {
 	}
 	l.write(1)
 }
+
+// c lags. b is wiped, gets back as much as c has seen and restarts, and a is wiped too.
+func TestPartlyRefilledDiskDoesNotPassForIntact(t *testing.T) {
+	s, l := settled(t)
+	s.run(pollTicks)
+	old := s.copyDisk(b)
+	s.cut[[2]int{a, c}], s.cut[[2]int{b, c}] = true, true
+	l.write(5)
+	s.replaceDisk(b, old)
+	s.cut[[2]int{b, c}] = false
+	s.start(b)
+	s.until("b has joined", func() bool { return s.machines[b].node.replicas[0].joined })
+	s.cut[[2]int{b, c}] = true
+	s.replaceDisk(a, nil)
+	s.until("b has synced", s.machines[b].node.replicas[0].quiescent)
+	s.crash(b)
+	l.mayLose = true
+	s.converge()
+}
+
+// c wakes just in time to commit its own suspension, and some lines, while b hears of none of that but the members.
+func TestSuspendedVoterIsHeardUntilBothOthersHaveItsCommits(t *testing.T) {
+	s, l := cutOff(t)
+	s.machines[c].frozen = true
+	leader := s.machines[a].node.replicas[0]
+	s.until("a is about to suspend c", func() bool { return leader.peer(addr(c)).silent == absentTicks-1 })
+	s.machines[b].fs.TestingSetDiskUsage(fullDisk)
+	s.machines[b].node.checkSpace()
+	l.propose(l.terms[0], false)
+	s.run(2)
+	s.machines[c].frozen = false
+	s.until("b knows that c is suspended", func() bool { return s.machines[b].node.replicas[0].hard.Members.Absent != 0 })
+	s.run(10)
+	s.replaceDisk(a, nil)
+	s.machines[b].fs.TestingSetDiskUsage(vfs.DiskUsage{})
+	s.start(a)
+	s.run(50)
+	s.reach = whenWhole
+	s.converge()
+}

@@ -122,7 +122,8 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 		case hardRecord:
 			s.hard = Hard{
 				Term: field(), Vote: field(), Commit: field(), Loss: field(),
-				Base: Position{Term: field(), Index: field()}, Members: ReadMembers(field),
+				Base: Position{Term: field(), Index: field()}, Floor: Position{Term: field(), Index: field()},
+				Members: ReadMembers(field),
 			}
 		case resetRecord:
 			s.base, s.places = Position{Term: field(), Index: field()}, nil

@@ -34,6 +34,7 @@ type Hard struct {
 	Commit     uint64   // entries up to this one are known to be committed; it may lag
 	Loss       uint64   // the latest term in which some replica found that committed entries had been lost
 	Base       Position // the end of the log from which the present epoch began
+	Floor      Position // its log may lack entries that it once acknowledged, until it gets this far; then zero
 	Members    Members  // the newest that it has heard of
 }
 
@@ -70,7 +71,7 @@ func (s *Shard) SetHard(h Hard) {
 
 func (s *Shard) recordHard() {
 	h := &s.hard
-	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index)
+	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index, h.Floor.Term, h.Floor.Index)
 	s.log.frame = h.Members.Append(s.log.frame)
 }
 
