@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,7 +16,9 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/backup"
 	"berth.dev/berth/internal/cli"
+	"berth.dev/berth/internal/wire"
 )
 
 // vault has megabytes of state, and an alarm that its hook for lost state does not set again.
@@ -156,4 +159,56 @@ func TestABackupBringsADatacenterBack(t *testing.T) {
 	w.add(usEast, "moved", 3)
 	w.add(usEast, "succeeded", 1)
 	w.add(usWest, "wiped", 2)
+}
+
+// The largest entry goes into the file by hand, since only a host that uses no SDK can save one.
+func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
+	w := start(t, 1)
+	w.host(euWest, vault)
+	w.host(usWest, vault)
+	ref := w.client(usEast).Actor("default", "vault", "v")
+	move := func(home string) {
+		w.until("it moves to "+home, func() bool {
+			_, err := w.berth("", "actor", "move", "vault", "v", home)
+			return err == nil
+		})
+	}
+	backUp := func(dc string) (*wire.BackupHeader, *wire.Bundle) {
+		file, err := exec.CommandContext(w.ctx, binary, "backup", "-", "--dc", dc, "--dir", w.options.Dir).Output()
+		w.must(err)
+		r, err := backup.NewReader(bytes.NewReader(file))
+		w.must(err)
+		bundle, _ := r.Next()
+		return r.Header, bundle
+	}
+	_, err := w.call(w.client(euWest).Actor("default", "vault", "v"), "show", nil)
+	w.must(err)
+	_, err = w.call(ref, "fill", []byte("key"))
+	w.must(err)
+
+	backUp(usWest)
+	move(usWest)
+	header, bundle := backUp(euWest)
+	if len(bundle.GetActors()) != 1 {
+		t.Fatal("the actor is in neither backup")
+	}
+
+	largest := &wire.Entry{Key: []byte("uz"), Value: bytes.Repeat([]byte{1}, wire.MaxSave-200)}
+	bundle.Actors[0].Entries = append(bundle.Actors[0].Entries, largest)
+	var file bytes.Buffer
+	out, err := backup.NewWriter(&file, header)
+	w.must(errors.Join(err, out.Add(wire.Marshal(bundle)), out.End()))
+	w.until("the hold is decided", func() bool { _, err := w.berth("", "restore", "hold"); return err == nil })
+	w.each(w.Wipe, w.processes("node", usWest)...)
+	w.each(w.Start, w.processes("node", usWest)...)
+	if out, err := w.berth(file.String(), "restore", "-"); err != nil || !strings.Contains(out, " 1 restored") {
+		t.Fatalf("%v: %s", err, out)
+	}
+	move(euWest)
+	_, err = w.call(ref, "show", nil)
+	w.must(err)
+	_, bundle = backUp(euWest)
+	if entries := bundle.Actors[0].Entries; !bytes.Equal(entries[len(entries)-1].Value, largest.Value) {
+		t.Fatal("the largest entry is gone")
+	}
 }

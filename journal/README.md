@@ -29,6 +29,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Adding and removing nodes](members.md)
 - [Drains, deploys and versions](deploys.md)
 - [Backup and restore](backup.md)
+- [Actors that move between backups, and actors that fail in one](moves-between-backups.md)
+- [Keeping generations below 2^53](generations.md)
 - [Metrics, traces and logs](observing.md)
 - [Following the operator's page](following-the-page.md)
 

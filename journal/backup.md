@@ -103,6 +103,4 @@ Replacement nodes once never became ready after `berth fault lose`. That was `be
 
 ## An actor that moves between two backups
 
-If it moves from A to B after B's backup and before A's, it is in neither file. We looked for a small way to close that or report it, and left it.
-Neither backup can tell: B's is over before the move, and A's does not know when B's was. A restore cannot tell such an actor from one that had saved nothing, unless every file lists those as well.
-A could keep a moved state for some time, but for how long depends on the operator's schedule. So the runbook has the round before restored too.
+At first this was left as a limit. It is [now closed](moves-between-backups.md).

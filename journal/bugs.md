@@ -325,6 +325,22 @@ That hurt only a client that uses several, with an operator's token or none. Now
 **An honest TypeScript host could make a `Save` that no node takes.** It counted only keys and values towards a call's 2 MiB, so 360,000 short keys passed. By the limits, a home ignores a `Save` of over about 210,000 of them,
 which leaves the actor stuck, and a node closes the connection at about 350,000, at every repeat. We did not run that on real nodes. The host now counts 16 bytes more for each key, as the Go host does, and the call fails as `too_large`.
 
+## Found by reviewing backups and generations
+
+**One tenant could make a backup unrestorable.** A home took an entry of 8 MiB, and the restore's route only 6 MiB. The refusal ended the restore for everyone, though `verify` had called the file whole.
+Both limits now derive from one constant, and a failure concerns one actor: `TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry`, `TestARestoreNamesEachFailureAndRestoresTheRest`.
+
+**Restores that started together could crash a node.** One commit released all their first pages into one batch, which reached 25 MB, and the store panics above 14 MiB.
+It was found by reading while fixing the first. `TestRestoresThatStartTogetherFitTheirBatches` failed first.
+
+**An actor that did not stop withheld the answer for up to 255 others** for 7 s, which is as long as a half-restored actor waits for its next page. After 30 s of that the whole restore ended.
+`TestAnActorThatDoesNotStopDelaysNoOtherRestore` failed first.
+
+**An actor that moved between two backups could be in neither.** `TestARoundOfBackupsHasAnActorThatMoves` failed in all six orders. [The design](moves-between-backups.md).
+
+**Generations could pass 2^53.** Each move added a billion for every incarnation that the new home had ever had, and nothing kept an incarnation within its billion.
+The three tests in `internal/shard/generation_test.go` failed first. [The design](generations.md).
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`

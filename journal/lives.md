@@ -15,7 +15,7 @@ its home's life. Then:
 - **Declaring a loss** is an ordinary decision, on a reserved key, that says "lives before n are dead". Bindings that name such a life are orphans, and
   whoever next needs one claims it.
 - **A replacement datacenter** is empty nodes that rejoin. It needed no code of its own.
-- Terms, sessions, feed positions and generations all take the life as their high part, so none of them can go backwards.
+- Terms, sessions and feed positions all take the life as their high part, so none of them can go backwards. [Generations](generations.md) count lives from the actor's arrival.
 
 ## Options that lost, on paper
 

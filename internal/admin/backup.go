@@ -10,8 +10,12 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Backup passes a question on to a shard's leader.
+// Backup passes a question on to a shard's leader. It does not wait for a moved actor's home that is known to be out of reach.
 func (a *Admin) Backup(ctx context.Context, m *wire.Backup) (*wire.BackedUp, *wire.Error) {
+	dc, known := a.cfg.Cluster.DC(m.Datacenter)
+	if known && len(m.Wanted) > 0 && a.cfg.View().CutOff(dc) {
+		return &wire.BackedUp{Error: wire.Errorf(wire.CodeUnavailable, "%s is cut off", m.Datacenter)}, nil
+	}
 	return relay[*wire.BackedUp](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
 		question := m.CloneVT()
 		question.Seq = seq

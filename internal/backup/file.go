@@ -17,12 +17,12 @@ import (
 // A file can be written and read in one pass. Numbers are big-endian.
 //
 //	magic | version (4) | a record of a BackupHeader | a record of each Bundle | an empty record
-//	record: length (4) | message | CRC-32C (4)
+//	record: length (8) | message | CRC-32C (4)
 //
 // Each checksum covers all that came before it but the checksums, so no record can be dropped, repeated or moved.
 const (
 	magic   = "berth backup\n"
-	version = 1
+	version = 2
 )
 
 var (
@@ -48,12 +48,9 @@ func NewWriter(w io.Writer, header *wire.BackupHeader) (*Writer, error) {
 	return out, out.Add(wire.Marshal(header))
 }
 
-// Add writes an encoded Bundle that has actors.
+// Add writes an encoded Bundle that is not empty.
 func (w *Writer) Add(message []byte) error {
-	if len(message) > math.MaxInt32 {
-		return fmt.Errorf("an actor's state of %d bytes is more than a backup can hold", len(message))
-	}
-	if err := errors.Join(w.write(order.AppendUint32(nil, uint32(len(message)))), w.write(message)); err != nil {
+	if err := errors.Join(w.write(order.AppendUint64(nil, uint64(len(message)))), w.write(message)); err != nil {
 		return err
 	}
 	_, err := w.w.Write(order.AppendUint32(nil, w.sum))
@@ -118,11 +115,11 @@ func (r *Reader) Next() (*wire.Bundle, error) {
 }
 
 func (r *Reader) record() ([]byte, error) {
-	length, err := r.read(4)
+	length, err := r.read(8)
 	if err != nil {
 		return nil, err
 	}
-	message, err := r.read(int(order.Uint32(length)))
+	message, err := r.read(int(min(order.Uint64(length), math.MaxInt)))
 	if err != nil {
 		return nil, err
 	}

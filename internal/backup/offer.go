@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 
 	"berth.dev/berth/internal/wire"
@@ -16,6 +17,7 @@ type Offer struct {
 
 	waiting []*offered
 	asked   []*offered
+	stalled []*offered // those of the last question that must start again
 }
 
 // offered is an actor that has no final verdict yet.
@@ -26,9 +28,11 @@ type offered struct {
 	furthest int    // that has ever been asked for
 	home     string // "" for the datacenter that is restoring
 	version  uint64
+	obstacle *wire.Error // the last error that it was given
 }
 
 // NewOffer calls done once for each actor. A verdict of no kind has an error, which a repeat would not mend.
+// The bundle must have been through OmitUnrestorable, since a home refuses a whole question for one bad piece.
 func NewOffer(header *wire.BackupHeader, token uint64, bundle *wire.Bundle, done func(key string, verdict *wire.Verdict)) *Offer {
 	o := &Offer{header: header, token: token, shard: bundle.Shard, done: done}
 	for _, a := range bundle.Actors {
@@ -37,13 +41,25 @@ func NewOffer(header *wire.BackupHeader, token uint64, bundle *wire.Bundle, done
 	return o
 }
 
+// OmitUnrestorable moves the actors that no home would take from a bundle's actors to its omissions.
+func OmitUnrestorable(header *wire.BackupHeader, bundle *wire.Bundle) {
+	bundle.Actors = slices.DeleteFunc(bundle.Actors, func(a *wire.ActorState) bool {
+		err := wire.CheckRestorable(a.Key, a.Id, a.Entries, bundle.Shard, int(header.GetShards()))
+		if err != nil {
+			bundle.Omitted = append(bundle.Omitted, &wire.Omission{Key: a.Key, Reason: err.Detail})
+		}
+		return err != nil
+	})
+}
+
+// paginate gives an entry that is larger than a page a page of its own, so that no page is larger than a home takes.
 func paginate(entries []*wire.Entry) (pages [][]*wire.Entry) {
 	start, size := 0, 0
 	for i, e := range entries {
-		if size >= wire.PageBytes {
+		if size > 0 && size+e.RestoreSize() > wire.PageBytes {
 			pages, start, size = append(pages, entries[start:i]), i, 0
 		}
-		size += e.SizeVT()
+		size += e.RestoreSize()
 	}
 	return append(pages, entries[start:])
 }
@@ -54,15 +70,20 @@ func (o *Offer) Next() *wire.Restore {
 		return nil
 	}
 	m, size := &wire.Restore{Datacenter: o.waiting[0].home, Shard: o.shard, Backup: o.header, Token: o.token}, 0
+	// A first page waits for its actor to stop. Later pages go without any, or one actor that does not stop would delay each.
+	first := o.waiting[0].page == 0
 	o.waiting = slices.DeleteFunc(o.waiting, func(a *offered) bool {
-		if a.home != m.Datacenter || size >= wire.PageBytes || len(m.Pieces) == wire.MaxBundle {
+		if a.home != m.Datacenter || (a.page == 0) != first || len(m.Pieces) == wire.MaxBundle {
 			return false
 		}
 		piece := &wire.Piece{
 			Key: a.Key, Id: a.Id, HostVersion: a.HostVersion, Version: a.version,
 			Page: uint32(a.page), Last: a.page == len(a.pages)-1, Entries: a.pages[a.page],
 		}
-		m.Pieces, o.asked, size = append(m.Pieces, piece), append(o.asked, a), size+piece.SizeVT()
+		if size > 0 && size+piece.RestoreSize() > wire.PageBytes {
+			return false
+		}
+		m.Pieces, o.asked, size = append(m.Pieces, piece), append(o.asked, a), size+piece.RestoreSize()
 		return true
 	})
 	return m
@@ -71,7 +92,7 @@ func (o *Offer) Next() *wire.Restore {
 // Take is given the verdicts on that question, or none if it failed. It reports whether any actor got further than ever.
 func (o *Offer) Take(verdicts []*wire.Verdict) (progress bool) {
 	asked := o.asked
-	o.asked = nil
+	o.asked, o.stalled = nil, nil
 	for i, a := range asked {
 		v := new(wire.Verdict)
 		if len(verdicts) == len(asked) {
@@ -89,9 +110,18 @@ func (o *Offer) Take(verdicts []*wire.Verdict) (progress bool) {
 			progress = true
 			o.done(a.Key, v)
 		default: // its home may be lost by now, so look for it again
-			a.page, a.home = 0, ""
-			o.waiting = append(o.waiting, a)
+			a.page, a.home, a.obstacle = 0, "", cmp.Or(v.Error, a.obstacle)
+			o.waiting, o.stalled = append(o.waiting, a), append(o.stalled, a)
 		}
 	}
 	return progress
+}
+
+// GiveUp fails the actors that the last Take left to start again. It gives the reason for those whose homes gave none.
+func (o *Offer) GiveUp(reason string) {
+	for _, a := range o.stalled {
+		o.done(a.Key, &wire.Verdict{Error: cmp.Or(a.obstacle, wire.Errorf(wire.CodeUnavailable, "%s", reason))})
+	}
+	o.waiting = slices.DeleteFunc(o.waiting, func(a *offered) bool { return slices.Contains(o.stalled, a) })
+	o.stalled = nil
 }

@@ -3,40 +3,73 @@ package backup
 import (
 	"io"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
 
-// Taker writes one datacenter's backup. Each shard has at most one question under way. They take turns,
-// so that each is asked seldom, and so that a restore that reads the file in order keeps them all busy.
-type Taker struct {
-	Tally
-	Header wire.BackupHeader
+// maxLookups bounds how often a backup asks for one actor that is always said to be elsewhere.
+const maxLookups = 16
 
-	out     io.Writer
-	file    *Writer           // nil until the first answer has said which cluster this is
-	due     []*wire.Backup    // yet to be asked
-	bundles map[uint32][]byte // for each shard that has more, as much of its reading as has come
+// Options are an operator's choices for a backup.
+type Options struct {
+	// Round is at least how long it takes to back up all datacenters. The backup also has the actors that left so recently.
+	Round time.Duration
+	// MaxActorBytes bounds the state of one actor, which its leader holds in memory. 0 is no bound.
+	MaxActorBytes uint64
 }
 
-// Tally says how much a backup holds.
+// Taker writes one datacenter's backup. Each shard has at most one question under way. They take turns,
+// so that each is asked seldom, and so that a restore that reads the file in order keeps them all busy.
+//
+// A shard is first read in the datacenter itself. Then the actors that were said to be elsewhere are read from their homes.
+type Taker struct {
+	Tally
+	Header  wire.BackupHeader
+	Omitted []*wire.Omission
+
+	options Options
+	out     io.Writer
+	file    *Writer                   // nil until the first answer has said which cluster this is
+	due     []*wire.Backup            // yet to be asked
+	shards  map[uint32]*shardProgress // those that are not finished
+}
+
+type shardProgress struct {
+	encoded   []byte           // as much of the present reading as has come
+	elsewhere []*wire.Location // actors that are yet to be asked for at their homes
+	lookups   map[string]int   // by key: how often an actor has been said to be elsewhere
+}
+
+// Tally says how much a backup holds, and how many actors it fails to hold.
 type Tally struct {
 	Actors int `json:"actors"`
 	Bytes  int `json:"bytes"`
+	Failed int `json:"failed"`
 }
 
 // Count adds a Bundle.
-func (t *Tally) Count(b *wire.Bundle) { t.Actors, t.Bytes = t.Actors+len(b.Actors), t.Bytes+b.SizeVT() }
-
-// NewTaker is given the time, in milliseconds since 1970, before it asks anything.
-func NewTaker(out io.Writer, now uint64) *Taker {
-	return &Taker{Header: wire.BackupHeader{Taken: now}, out: out, due: []*wire.Backup{{}}, bundles: map[uint32][]byte{0: nil}}
+func (t *Tally) Count(b *wire.Bundle) {
+	t.Actors, t.Bytes, t.Failed = t.Actors+len(b.Actors), t.Bytes+b.SizeVT(), t.Failed+len(b.Omitted)
 }
 
-// Next returns a question to ask until it is answered, or nil. If none is under way either, the file is whole.
+// NewTaker is given the time, in milliseconds since 1970, before it asks anything.
+func NewTaker(out io.Writer, now uint64, options Options) *Taker {
+	t := &Taker{Header: wire.BackupHeader{Taken: now}, options: options, out: out, shards: map[uint32]*shardProgress{}}
+	t.startShard(0)
+	return t
+}
+
+func (t *Taker) startShard(shard uint32) {
+	t.shards[shard] = &shardProgress{lookups: map[string]int{}}
+	t.due = append(t.due, &wire.Backup{Datacenter: t.Header.Datacenter, Shard: shard})
+}
+
+// Next returns a question to ask until it is answered, or nil. If none is under way either, the file has been ended.
 func (t *Taker) Next() (question *wire.Backup) {
 	if len(t.due) > 0 {
 		question, t.due = t.due[0], t.due[1:]
+		question.RoundSeconds, question.MaxActorBytes = uint32(t.options.Round/time.Second), t.options.MaxActorBytes
 	}
 	return question
 }
@@ -48,46 +81,112 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 			return err
 		}
 	}
-	next := &wire.Backup{Datacenter: t.Header.Datacenter, Shard: question.Shard, From: m.Next, Term: m.Term}
-	encoded := t.bundles[next.Shard]
+	s := t.shards[question.Shard]
+	next := &wire.Backup{Datacenter: m.Datacenter, Shard: question.Shard, Term: m.Term}
 	if m.Reading != question.Reading { // parts of two readings would be of two moments
-		encoded = nil
+		s.encoded = nil
 	}
-	switch encoded = append(encoded, m.Data...); {
-	case uint64(len(encoded)) < m.Size: // first, so that few are held in memory
-		next.From, next.Reading, next.Offset = question.From, m.Reading, uint64(len(encoded))
-		t.bundles[next.Shard], t.due = encoded, slices.Insert(t.due, 0, next)
+	s.encoded = append(s.encoded, m.Data...)
+	if uint64(len(s.encoded)) < m.Size {
+		next.From, next.Wanted, next.Reading, next.Offset = question.From, question.Wanted, m.Reading, uint64(len(s.encoded))
+		t.due = slices.Insert(t.due, 0, next) // first, so that few are held in memory
 		return nil
-	case len(m.Next) > 0:
-		t.bundles[next.Shard], t.due = nil, append(t.due, next)
-	default:
-		delete(t.bundles, next.Shard)
 	}
-	return t.write(encoded)
+	if err := t.takeBundle(s); err != nil {
+		return err
+	}
+	unread := slices.IndexFunc(question.Wanted, func(l *wire.Location) bool { return l.Key == string(m.Next) })
+	switch {
+	case len(m.Next) == 0:
+		return t.askElsewhere(question.Shard)
+	case unread >= 0:
+		next.Wanted = question.Wanted[unread:]
+	default:
+		next.From = m.Next
+	}
+	t.due = append(t.due, next)
+	return nil
+}
+
+// Fail is given a question that could not be answered. If that was for actors in another home, the file records them as
+// missing, and the backup goes on. Otherwise nobody can say which actors are missing, so Fail returns the error.
+func (t *Taker) Fail(question *wire.Backup, why error) error {
+	if len(question.Wanted) == 0 {
+		return why
+	}
+	bundle := &wire.Bundle{Shard: question.Shard}
+	for _, l := range question.Wanted {
+		bundle.Omitted = append(bundle.Omitted, &wire.Omission{Key: l.Key, Reason: "it could not be read from " + l.Home + ": " + why.Error()})
+	}
+	t.shards[question.Shard].encoded = nil
+	if err := t.write(bundle, nil); err != nil {
+		return err
+	}
+	return t.askElsewhere(question.Shard)
 }
 
 func (t *Taker) begin(m *wire.BackedUp) (err error) {
-	t.Header.Cluster, t.Header.Datacenter = m.Cluster, m.Datacenter
+	t.Header.Cluster, t.Header.Datacenter, t.Header.Shards = m.Cluster, m.Datacenter, m.Shards
 	for shard := uint32(1); shard < m.Shards; shard++ {
-		t.bundles[shard], t.due = nil, append(t.due, &wire.Backup{Datacenter: m.Datacenter, Shard: shard})
+		t.startShard(shard)
 	}
 	t.file, err = NewWriter(t.out, &t.Header)
 	return err
 }
 
-func (t *Taker) write(encoded []byte) error {
-	bundle := new(wire.Bundle)
+// takeBundle writes a reading that has come in full, and keeps what that says of actors that are elsewhere.
+func (t *Taker) takeBundle(s *shardProgress) error {
+	bundle, encoded := new(wire.Bundle), s.encoded
+	s.encoded = nil
 	if err := bundle.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	if len(bundle.Actors) > 0 {
-		t.Count(bundle)
-		if err := t.file.Add(encoded); err != nil {
-			return err
+	if len(bundle.Elsewhere) == 0 {
+		return t.write(bundle, encoded)
+	}
+	for _, l := range bundle.Elsewhere {
+		s.lookups[l.Key]++
+		if s.lookups[l.Key] <= maxLookups {
+			s.elsewhere = append(s.elsewhere, l)
+		} else {
+			bundle.Omitted = append(bundle.Omitted, &wire.Omission{Key: l.Key, Reason: "it keeps moving, or " + l.Home + " has yet to learn that it is the home"})
 		}
 	}
-	if len(t.bundles) == 0 {
-		return t.file.End()
+	bundle.Elsewhere = nil
+	return t.write(bundle, nil)
+}
+
+// write adds a bundle to the file. It is given the bundle's encoding if that is at hand.
+func (t *Taker) write(bundle *wire.Bundle, encoded []byte) error {
+	if len(bundle.Actors)+len(bundle.Omitted) == 0 {
+		return nil
 	}
+	if encoded == nil {
+		encoded = wire.Marshal(bundle)
+	}
+	t.Count(bundle)
+	t.Omitted = append(t.Omitted, bundle.Omitted...)
+	return t.file.Add(encoded)
+}
+
+// askElsewhere asks one home for some of a shard's actors that are there. If there are none, the shard is finished.
+func (t *Taker) askElsewhere(shard uint32) error {
+	s := t.shards[shard]
+	if len(s.elsewhere) == 0 {
+		delete(t.shards, shard)
+		if len(t.shards) == 0 {
+			return t.file.End()
+		}
+		return nil
+	}
+	question := &wire.Backup{Datacenter: s.elsewhere[0].Home, Shard: shard}
+	s.elsewhere = slices.DeleteFunc(s.elsewhere, func(l *wire.Location) bool {
+		if l.Home != question.Datacenter || len(question.Wanted) == wire.MaxBundle {
+			return false
+		}
+		question.Wanted = append(question.Wanted, l)
+		return true
+	})
+	t.due = append(t.due, question)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"berth.dev/berth/internal/backup"
@@ -16,9 +17,10 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// stuckAfter outlasts an election and the lease of a dead host, one after the other. Tests shorten it.
+var stuckAfter = 30 * time.Second
+
 const (
-	// stuckAfter outlasts an election and the lease of a dead host, one after the other.
-	stuckAfter = 30 * time.Second
 	retryEvery = 100 * time.Millisecond
 	// maxQuestions is how many shards a backup asks at once. A node reads for one at a time, so most only hide a round trip.
 	maxQuestions = 12
@@ -42,12 +44,13 @@ func (c Contents) String() string {
 	return fmt.Sprintf("%d actors (%.1f MB) of %s, as of %s", c.Actors, float64(c.Bytes)/1e6, printable(c.Datacenter), c.Taken.Format(time.RFC3339))
 }
 
-// Backup writes that of the node's datacenter. A file of that name is replaced only by one that is whole and durable.
-func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond float64) error {
+// Backup writes that of the node's datacenter. A file of that name is replaced only by one that is finished and durable.
+// If some actors cannot be read, the file has all the others, and Backup names the failures and returns an error.
+func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond float64, options backup.Options) error {
 	var contents Contents
 	began := time.Now()
 	take := func(out io.Writer) (err error) {
-		contents, err = s.take(ctx, out, megabytesPerSecond)
+		contents, err = s.take(ctx, out, megabytesPerSecond, options)
 		return err
 	}
 	var err error
@@ -61,15 +64,29 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	return s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds())
+	if contents.Failed > 0 {
+		err = fmt.Errorf("%d actors could not be backed up, and the file has all the others", contents.Failed)
+	}
+	return errors.Join(err, s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds()))
 }
 
-func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond float64) (Contents, error) {
+func (s *Session) nameFailures(failures []*wire.Omission) {
+	for _, f := range failures {
+		s.nameFailure(f.Key, f.Reason)
+	}
+}
+
+func (s *Session) nameFailure(key, reason string) {
+	fmt.Fprintf(s.Notes, "failed: %q: %s\n", key, printable(reason))
+}
+
+func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond float64, options backup.Options) (Contents, error) {
 	buffered := bufio.NewWriterSize(out, wire.PageBytes)
-	taker := backup.NewTaker(buffered, wire.Millis(time.Now()))
+	taker := backup.NewTaker(buffered, wire.Millis(time.Now()), options)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var p pacer
+	failing := new(outages)
 	answers := make(chan answered, maxQuestions)
 	for underWay := 0; ; underWay-- {
 		for ; underWay < maxQuestions; underWay++ {
@@ -77,14 +94,17 @@ func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond fl
 			if question == nil {
 				break
 			}
-			go func() { answers <- s.ask(ctx, question) }()
+			go func() { answers <- s.ask(ctx, question, failing) }()
 		}
 		if underWay == 0 {
+			s.nameFailures(taker.Omitted)
 			return contentsOf(&taker.Header, taker.Tally), buffered.Flush()
 		}
 		a := <-answers
 		if a.err == nil {
 			a.err = errors.Join(taker.Take(a.question, a.answer), p.wait(ctx, float64(len(a.answer.Data))/1e6/megabytesPerSecond))
+		} else if ctx.Err() == nil { // an interrupted backup must not end its file
+			a.err = taker.Fail(a.question, a.err)
 		}
 		if a.err != nil {
 			return Contents{}, a.err
@@ -98,14 +118,50 @@ type answered struct {
 	err      error
 }
 
-func (s *Session) ask(ctx context.Context, question *wire.Backup) answered {
-	answer := new(wire.BackedUp)
-	err := s.exchange(ctx, httpapi.BackupPath, question, answer)
+func (s *Session) ask(ctx context.Context, question *wire.Backup, failing *outages) answered {
 	begun := question.Datacenter != "" // or else the node may simply be the wrong one
-	for deadline := time.Now().Add(stuckAfter); begun && retryable(err) && time.Now().Before(deadline) && sleep(ctx, retryEvery) == nil; {
-		err = s.exchange(ctx, httpapi.BackupPath, question, answer)
+	for {
+		answer := new(wire.BackedUp)
+		err := s.exchange(ctx, httpapi.BackupPath, question, answer)
+		down := failing.record(question.Datacenter, question.Shard, err)
+		if err == nil && answer.Error != nil {
+			err = errors.New(answer.Error.Detail)
+		}
+		if !begun || !retryable(err) || down || sleep(ctx, retryEvery) != nil {
+			return answered{question, answer, err}
+		}
 	}
-	return answered{question, answer, err}
+}
+
+// outages knows since when each shard has failed every request. Once a shard has had its time, later requests to it get
+// only one attempt. Otherwise each would wait in turn, and hold up the work for all other shards.
+type outages struct {
+	mu    sync.Mutex
+	since map[shardAt]time.Time
+}
+
+type shardAt struct {
+	datacenter string
+	shard      uint32
+}
+
+// record takes the outcome of a request, and reports whether its shard has been failing for stuckAfter.
+func (o *outages) record(datacenter string, shard uint32, err error) (down bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	at := shardAt{datacenter, shard}
+	since, failing := o.since[at]
+	switch {
+	case err == nil:
+		delete(o.since, at)
+	case failing:
+		return time.Since(since) > stuckAfter
+	case o.since == nil:
+		o.since = map[shardAt]time.Time{at: time.Now()}
+	default:
+		o.since[at] = time.Now()
+	}
+	return false
 }
 
 func replaceFile(path string, write func(io.Writer) error) error {
@@ -127,16 +183,20 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Verify reads a backup to its end. It needs no cluster.
+// Verify reads a backup to its end, and names each actor that a restore would fail to take from it. It needs no cluster.
 func (s *Session) Verify(path string) error {
 	file, err := openInput(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	contents, err := verify(file)
+	contents, err := s.verify(file)
 	if err != nil {
 		return err
+	}
+	if contents.Failed > 0 {
+		err = fmt.Errorf("the backup is incomplete: %d actors cannot be restored from it", contents.Failed)
+		return errors.Join(err, s.report(contents, "The backup has %v, in cluster %s.", contents, printable(contents.Cluster)))
 	}
 	return s.report(contents, "The backup is whole: %v, in cluster %s.", contents, printable(contents.Cluster))
 }
@@ -148,12 +208,15 @@ func openInput(path string) (*os.File, error) {
 	return os.Open(path)
 }
 
-func verify(in io.Reader) (Contents, error) {
+// verify names each actor that cannot be restored from the file, and returns an error only if the file itself is bad.
+func (s *Session) verify(in io.Reader) (Contents, error) {
 	r, err := backup.NewReader(bufio.NewReader(in))
 	var tally backup.Tally
 	for err == nil {
 		var bundle *wire.Bundle
 		if bundle, err = r.Next(); err == nil {
+			backup.OmitUnrestorable(r.Header, bundle)
+			s.nameFailures(bundle.Omitted)
 			tally.Count(bundle)
 		}
 	}

@@ -56,19 +56,20 @@ func (s *Session) Hold(ctx context.Context, on bool) error {
 
 // Restore checks the whole of a backup, and only then offers its actors. Orphans go to the node's datacenter.
 func (s *Session) Restore(ctx context.Context, path string, pace Pace) error {
-	file, contents, err := openVerified(path)
+	file, contents, err := s.openVerified(path)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	defer file.Close()
 	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: contents}}
+	r.outcome.Failed = contents.Failed
 	err = r.run(ctx, file, pace)
 	o := r.outcome
-	if err == nil && o.Failed > 0 {
-		err = fmt.Errorf("%d actors could not be restored", o.Failed)
-	}
-	if err != nil {
+	switch {
+	case err != nil:
 		err = fmt.Errorf("the restore is unfinished, and it is safe to run it again: %w", err)
+	case o.Failed > 0:
+		err = fmt.Errorf("%d actors could not be restored, and it is safe to run the restore again", o.Failed)
 	}
 	return errors.Join(err, s.report(o, `The backup has %v. In %.1f s:
 %8d restored
@@ -80,7 +81,7 @@ func (s *Session) Restore(ctx context.Context, path string, pace Pace) error {
 }
 
 // openVerified keeps a copy of what cannot be read twice.
-func openVerified(path string) (_ *os.File, contents Contents, err error) {
+func (s *Session) openVerified(path string) (_ *os.File, contents Contents, err error) {
 	file, err := openInput(path)
 	if err != nil {
 		return nil, contents, err
@@ -94,7 +95,7 @@ func openVerified(path string) (_ *os.File, contents Contents, err error) {
 		_ = os.Remove(file.Name()) // it lasts for as long as it is open
 		in = io.TeeReader(in, file)
 	}
-	if contents, err = verify(in); err != nil {
+	if contents, err = s.verify(in); err != nil {
 		return nil, contents, errors.Join(err, file.Close())
 	}
 	return file, contents, nil
@@ -102,7 +103,8 @@ func openVerified(path string) (_ *os.File, contents Contents, err error) {
 
 type restorer struct {
 	*Session
-	token uint64
+	token   uint64
+	failing outages
 
 	mu      sync.Mutex
 	outcome Outcome
@@ -114,6 +116,7 @@ func (r *restorer) run(ctx context.Context, file io.ReadSeeker, pace Pace) error
 	room := semaphore.NewWeighted(maxOfferedBytes)
 	var p pacer
 	err := backup.AwakeFirst(file, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
+		backup.OmitUnrestorable(header, bundle) // these were named when the file was verified
 		size := bundle.SizeVT()
 		weight := int64(min(size, maxOfferedBytes))
 		if err := room.Acquire(ctx, weight); err != nil {
@@ -131,17 +134,23 @@ func (r *restorer) run(ctx context.Context, file io.ReadSeeker, pace Pace) error
 	return cmp.Or(offers.Wait(), err)
 }
 
+// offer fails the actors that make no progress, and goes on with the rest. It returns only errors that concern the whole
+// restore, such as a bad token or the wrong cluster.
 func (r *restorer) offer(ctx context.Context, o *backup.Offer) error {
 	deadline := time.Now().Add(stuckAfter)
 	for question := o.Next(); question != nil; question = o.Next() {
 		answer := new(wire.Restored)
-		switch err := r.exchange(ctx, httpapi.RestorePath, question, answer); {
-		case err != nil && !retryable(err):
+		err := r.exchange(ctx, httpapi.RestorePath, question, answer)
+		if err != nil && !retryable(err) {
 			return err
-		case o.Take(answer.Verdicts):
+		}
+		down := r.failing.record(question.Datacenter, question.Shard, err)
+		progress := o.Take(answer.Verdicts)
+		switch {
+		case progress:
 			deadline = time.Now().Add(stuckAfter)
-		case time.Now().After(deadline):
-			return cmp.Or(err, fmt.Errorf("shard %d has restored nothing for %v: %s", question.Shard, stuckAfter, obstacle(answer)))
+		case down || time.Now().After(deadline):
+			o.GiveUp(cmp.Or(err, errBusy).Error())
 		case sleep(ctx, retryEvery) != nil:
 			return ctx.Err()
 		}
@@ -149,14 +158,7 @@ func (r *restorer) offer(ctx context.Context, o *backup.Offer) error {
 	return nil
 }
 
-func obstacle(answer *wire.Restored) string {
-	for _, v := range answer.Verdicts {
-		if v.Error != nil {
-			return v.Error.Detail
-		}
-	}
-	return "its actors are busy with other changes, or are between homes"
-}
+var errBusy = errors.New("it does not stop, is busy with another change, or is between homes")
 
 // count names each actor that stays without what the backup has of it, since someone may have to mend that by hand.
 func (r *restorer) count(key string, v *wire.Verdict) {
@@ -176,6 +178,6 @@ func (r *restorer) count(key string, v *wire.Verdict) {
 		fmt.Fprintf(r.Notes, "newer: %q\n", key)
 	default:
 		o.Failed++
-		fmt.Fprintf(r.Notes, "failed: %q: %s\n", key, printable(v.Error.GetDetail()))
+		r.nameFailure(key, v.Error.GetDetail())
 	}
 }

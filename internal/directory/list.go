@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"slices"
 
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
@@ -32,26 +33,31 @@ func (d *Directory) List(m *wire.List) *wire.Listed {
 }
 
 // Most records are other homes', and each page of a backup costs a round trip.
-const maxOwnedScan = 8 * maxListScan
+const maxBackupScan = 8 * maxListScan
 
-// Owned returns a function that visits the durable live bindings of this datacenter from a key on, until visit
-// returns false or it has read many records. That returns where to go on, if anywhere, and may be run aside.
-func (d *Directory) Owned(from []byte) func(visit func(*wire.Binding) bool) (next []byte) {
-	here, firstLife := d.t.DC(), d.firstLife[d.t.DC()]
-	return func(visit func(*wire.Binding) bool) (next []byte) {
-		scanned, more := 0, true
-		d.t.Scan(lead.Bindings, "", from, func(key, value []byte) bool {
-			if scanned++; scanned > maxOwnedScan || !more {
-				next = bytes.Clone(key)
-				return false
-			}
-			var r wire.Record
-			if lead.Decode(value, &r); r.Binding.Live() && r.Binding.Home == here && r.Binding.HomeLife >= firstLife {
-				r.Binding.Key = string(key)
-				more = visit(r.Binding)
-			}
-			return true
-		})
-		return next
-	}
+// ScanLive visits the durable live bindings from a key on, until visit returns false or it has read many records.
+// It returns where to go on, if anywhere, and may be run aside.
+func (d *Directory) ScanLive(from []byte, visit func(*wire.Binding) bool) (next []byte) {
+	scanned, more := 0, true
+	d.t.Scan(lead.Bindings, "", from, func(key, value []byte) bool {
+		scanned++
+		if scanned > maxBackupScan || !more {
+			next = bytes.Clone(key)
+			return false
+		}
+		var r wire.Record
+		lead.Decode(value, &r)
+		if r.Binding.Live() {
+			r.Binding.Key = string(key)
+			more = visit(r.Binding)
+		}
+		return true
+	})
+	return next
+}
+
+// HasHome returns a test of whether a binding is live and not an orphan, by the losses known now. The test may be run aside.
+func (d *Directory) HasHome() func(*wire.Binding) bool {
+	firstLife := slices.Clone(d.firstLife)
+	return func(b *wire.Binding) bool { return b.Live() && b.HomeLife >= firstLife[b.Home] }
 }

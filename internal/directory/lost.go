@@ -16,14 +16,7 @@ const (
 	// unmetLives is how far a declaration reaches past the last life that its maker has met. A datacenter
 	// that is cut off may have met later ones, which never served, and would wait for them for ever.
 	unmetLives = 64
-	// generationsPerLife is more than one life of a home ever gives to one actor.
-	generationsPerLife = 1_000_000_000
 )
-
-// GenerationFloor is above every generation that an actor can have had before the given life of its home.
-func GenerationFloor(b *wire.Binding, life uint32) uint64 {
-	return b.Generation + uint64(life)*generationsPerLife
-}
 
 func (d *Directory) lossKey(dc wire.DC) string { return lossPrefix + d.name(dc) }
 

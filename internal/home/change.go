@@ -174,7 +174,7 @@ func (h *Home) stop(c *change) {
 		h.startCopy(c, last.generation+1)
 	case c.Op == wire.Op_DESTROY:
 		tombstone := directory.Successor(c.Binding)
-		tombstone.Destroyed, tombstone.Moves = true, nil
+		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt = true, nil, nil
 		h.propose(c, tombstone)
 	default:
 		route, err := h.wake(c.Binding, c.ranOn)
@@ -190,9 +190,10 @@ func (h *Home) stop(c *change) {
 }
 
 // owesHook reports whether a destroy must wait for its actor's hook. With no host left that has one and may run it, it need not.
+// Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
 func (h *Home) owesHook(c *change, last past) bool {
 	kind := wire.KindOf(c.Binding.Key)
-	return c.Op == wire.Op_DESTROY && !c.ready &&
+	return c.Op == wire.Op_DESTROY && !c.ready && (!h.Cold(c.Binding.Key) || h.mayWake(c.Binding, last) == nil) &&
 		slices.ContainsFunc(h.byKind[kind].from(last.hostVersion), func(s *session) bool { return slices.Contains(s.hooked, kind) })
 }
 

@@ -7,7 +7,7 @@
 // and that only the current generation's writes are kept. It holds nothing in memory for a sleeping actor,
 // unless that has an alarm that is due.
 //
-//   - session.go keeps hosts' leases, and choose.go picks a host for an actor that wakes.
+//   - session.go keeps hosts' leases, and choose.go picks a host for an actor that wakes. generation.go bounds its generations.
 //   - load.go sends an actor its state, and state.go takes its Saves.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
@@ -128,6 +128,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
 			return Route{}, wire.Errorf(wire.CodeHeld, "the actor lost its state, and waits for an operator to restore it")
+		}
+		if err := h.mayWake(b, last); err != nil {
+			return Route{}, err
 		}
 		s, err := h.place(b.Key, last, avoid)
 		if err != nil {

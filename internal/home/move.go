@@ -39,6 +39,11 @@ type copier struct {
 
 // startCopy uses up a generation to name the copy, so that no two attempts at a move share one.
 func (h *Home) startCopy(c *change, generation uint64) {
+	if err := h.needGenerations(c.Binding, generation-1, 1); err != nil {
+		h.dir.Unmark(c.Binding.Key)
+		h.finish(c, func() { c.Failed(err) })
+		return
+	}
 	h.enter(c, copying)
 	h.endCopy(c)
 	h.erasePartial(c.Binding)
@@ -142,6 +147,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved := c.successor()
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
+	h.noteDeparture(moved)
 	h.propose(c, moved)
 }
 

@@ -13,8 +13,6 @@ import (
 const (
 	// Any number of first pages may be on their way at once, so they are smaller than the rest.
 	firstPageBytes = 64 << 10
-	// Twice what a host may send, and well within what the store takes.
-	maxSaveBytes = 8 << 20
 	// Four times the calls that a host takes for one actor.
 	maxRiders = 32 << 10
 )
@@ -89,7 +87,7 @@ func (h *Home) onNudge(host wire.Addr, m *wire.Nudge) {
 
 // wellFormed bounds a Save, since a host is a tenant's program, and may send anything.
 func (h *Home) wellFormed(m *wire.Save) bool {
-	return m.SizeVT()+len(m.Entries)*len(statePrefix(m.Id, 0)) <= maxSaveBytes &&
+	return m.SizeVT()+len(m.Entries)*len(statePrefix(m.Id, 0)) <= wire.MaxSave &&
 		!slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return homesOwn(e) || len(e.Key) > wire.MaxEntryKey }) &&
 		len(m.Riders) <= maxRiders && outbox.WellFormed(m.Outbox) && h.ridersFit(m)
 }

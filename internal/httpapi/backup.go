@@ -13,9 +13,6 @@ const (
 	RestorePath = "/v1/admin/restore"
 	HoldPath    = "/v1/admin/restore/hold"
 	ReleasePath = "/v1/admin/restore/release"
-
-	// maxQuestion has room for two pages that each end in the largest entry.
-	maxQuestion = 6 << 20
 )
 
 // Backups is a backend's part in backups and restores. Each method returns within wire.MaxTimeout. See package admin.
@@ -34,7 +31,7 @@ func (h *handler) serveRestore(w http.ResponseWriter, r *http.Request, _ target)
 }
 
 func exchange[Q, A wire.Message](w http.ResponseWriter, r *http.Request, question Q, ask func(context.Context, Q) (A, *wire.Error)) {
-	body, err := readBody(w, r, maxQuestion)
+	body, err := readBody(w, r, wire.MaxRestore)
 	if err == nil && question.UnmarshalVT(body) != nil {
 		err = badRequest("the body is not the message that this route takes")
 	}

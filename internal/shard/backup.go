@@ -1,15 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/home"
+	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
 )
-
-// One question's writes must fit a batch, in which each entry takes up to entryOverhead more.
-const maxRestoreBytes, entryOverhead = 10 << 20, 32
 
 // onBackup proves its lead once for each backup, since a later leader may have acknowledged writes that this one lacks.
 // By then the store is also rid of whatever a rejoin found to be out of date.
@@ -17,10 +16,50 @@ func (l *Leader) onBackup(from wire.Addr, m *wire.Backup) {
 	switch err := l.unavailable(); {
 	case err != nil:
 		l.t.SendNow(from, &wire.BackedUp{Seq: m.Seq, Error: err})
+	case len(m.Wanted) > wire.MaxBundle:
+		l.t.SendNow(from, &wire.BackedUp{Seq: m.Seq, Error: wire.Errorf(wire.CodeBadRequest, "at most %d actors may be asked for at once", wire.MaxBundle)})
 	case m.Term == l.t.Number():
 		l.home.Backup(from, m)
 	default:
-		l.t.Confirm(func() { l.home.Backup(from, m) })
+		l.catchUp(m.Wanted, func() {
+			l.t.Confirm(func() { l.home.Backup(from, m) })
+		})
+	}
+}
+
+// catchUp tries to learn the moves that another datacenter has told a backup of, and then calls done.
+func (l *Leader) catchUp(wanted []*wire.Location, done func()) {
+	finished := l.awaitAll(len(wanted), done)
+	for _, w := range wanted {
+		if l.dir.Binding(w.Key).GetVersion() >= w.Version {
+			finished()
+			continue
+		}
+		l.dir.Resolve(&directory.Query{ // a query that is Authoritative adopts no orphan
+			Key: w.Key, Need: directory.Authoritative, Expires: l.t.Now + askLife, Done: func(directory.Result) { finished() },
+		})
+	}
+}
+
+// awaitAll calls done once: when the returned function has been called n times, or else after askLife.
+// The time limit keeps one actor that is stuck from withholding the answer for all the others in its request.
+func (l *Leader) awaitAll(n int, done func()) (finished func()) {
+	limit := new(timer.Timer)
+	limit.Fire = func() {
+		n = 0
+		l.t.Timers.Stop(limit)
+		done()
+	}
+	if n == 0 {
+		done()
+	} else {
+		l.t.Timers.Set(limit, l.t.Now+askLife)
+	}
+	return func() {
+		n--
+		if n == 0 {
+			limit.Fire()
+		}
 	}
 }
 
@@ -31,21 +70,24 @@ func (l *Leader) onHold(from wire.Addr, m *wire.Hold) {
 	})
 }
 
-// onRestore answers once every piece has its verdict. If one never has, the asker repeats.
+// onRestore answers once every piece has its verdict, or has had its time. The asker repeats those that have none.
 func (l *Leader) onRestore(from wire.Addr, m *wire.Restore) {
 	answer := &wire.Restored{Seq: m.Seq, Error: l.refuseRestore(m)}
 	if answer.Error != nil {
 		l.t.SendNow(from, answer)
 		return
 	}
-	answer.Verdicts = make([]*wire.Verdict, len(m.Pieces))
-	left := len(m.Pieces)
+	verdicts := make([]*wire.Verdict, len(m.Pieces))
+	finished := l.awaitAll(len(m.Pieces), func() {
+		for _, v := range verdicts { // copied, since a verdict that comes later is not covered by this proof of the lead
+			answer.Verdicts = append(answer.Verdicts, cmp.Or(v, new(wire.Verdict)))
+		}
+		l.t.Confirm(func() { l.t.SendNow(from, answer) })
+	})
 	for i, piece := range m.Pieces {
 		l.restore(m, piece, func(v *wire.Verdict) {
-			answer.Verdicts[i] = v
-			if left--; left == 0 {
-				l.t.Confirm(func() { l.t.SendNow(from, answer) })
-			}
+			verdicts[i] = v
+			finished()
 		})
 	}
 }
@@ -53,21 +95,16 @@ func (l *Leader) onRestore(from wire.Addr, m *wire.Restore) {
 // refuseRestore says what is wrong with a part of a restore, if anything. It came from a file, so nothing in it is trusted.
 func (l *Leader) refuseRestore(m *wire.Restore) *wire.Error {
 	malformed := func(p *wire.Piece) bool {
-		namespace, name, key := wire.SplitKey(p.Key)
-		return !wire.ValidName(namespace) || !wire.ValidName(name) || !wire.ValidKey(key) || !wire.ValidID(p.Id) ||
-			wire.ShardOf(p.Key, l.t.Cluster.Shards) != l.t.Shard ||
-			slices.ContainsFunc(p.Entries, func(e *wire.Entry) bool {
-				return e.Deleted || !wire.BackedUpEntry(e.Key) || len(e.Key) > wire.MaxEntryKey
-			})
+		return wire.CheckRestorable(p.Key, p.Id, p.Entries, uint32(l.t.Shard), l.t.Cluster.Shards) != nil
 	}
-	written := m.SizeVT()
+	written := 0
 	for _, p := range m.Pieces {
-		written += len(p.Entries) * entryOverhead
+		written += p.RestoreSize()
 	}
 	switch {
 	case m.Backup.GetCluster() != l.t.Cluster.ID:
 		return wire.Errorf(wire.CodeBadRequest, "the backup is of cluster %.64q, and this is %q", m.Backup.GetCluster(), l.t.Cluster.ID)
-	case m.Token == 0 || len(m.Pieces) == 0 || len(m.Pieces) > wire.MaxBundle || written > maxRestoreBytes || slices.ContainsFunc(m.Pieces, malformed):
+	case m.Token == 0 || len(m.Pieces) == 0 || len(m.Pieces) > wire.MaxBundle || written > wire.MaxRestore || slices.ContainsFunc(m.Pieces, malformed):
 		return wire.Errorf(wire.CodeBadRequest, "that is no part of a backup of shard %d", l.t.Shard)
 	}
 	return l.unavailable()

@@ -83,9 +83,9 @@ func (s *backupStage) write(h *host, with byte, pages int) {
 
 func (s *backupStage) backUp(dc wire.DC, meanwhile func()) (*wire.BackupHeader, *wire.Bundle) {
 	var file bytes.Buffer
-	taker := backup.NewTaker(&file, takenAt)
+	taker := backup.NewTaker(&file, takenAt, backup.Options{Round: time.Hour})
 	for m := taker.Next(); m != nil; m = taker.Next() {
-		if err := taker.Take(m, s.ask(dc, m).(*wire.BackedUp)); err != nil {
+		if err := taker.Take(m, s.ask(s.named(m.Datacenter, dc), m).(*wire.BackedUp)); err != nil {
 			s.Fatal(err)
 		}
 		meanwhile()

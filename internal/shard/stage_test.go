@@ -44,6 +44,7 @@ type host struct {
 	addr             wire.Addr
 	dc               wire.DC
 	frozen, draining bool
+	deaf             bool // it renews its lease, and ignores orders
 	version          uint64
 	term, session    uint64
 	woken            *wire.State
@@ -169,7 +170,7 @@ func (s *stage) obey(h *host, body wire.Message) {
 	case *wire.Ring:
 		s.onRing(h, m)
 	case *wire.Order:
-		if m.Kind == wire.Order_STOP {
+		if m.Kind == wire.Order_STOP && !h.deaf {
 			s.say(h, &wire.Stopped{Session: h.session, Key: m.Key, Id: m.Id, Generation: m.Generation})
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // What is required of backups and restores, besides all the other promises:
 //
-//   - A backup has each actor that stayed in its datacenter, from one moment, with all that was acknowledged before.
+//   - A backup has each actor that was in its datacenter when it began, even if that has moved since, from one moment, with all that was acknowledged before.
 //   - A restore writes only for the key's live actor, in its home, while no host has it and it has no state.
 //   - No handler sees that state before the hook for lost state has, together with its backup's time; nor does an older host than wrote it.
 //   - Under a hold, no actor without its state is given to a host.
@@ -67,12 +67,20 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 				w.inspectBackedUp(header, a, acknowledged[a.Id])
 				delete(acknowledged, a.Id)
 			}
+			for _, o := range bundle.Omitted {
+				delete(acknowledged, w.latest[o.Key].Id)
+			}
 		}
 		for i, b := range began {
 			k := w.keys[i]
-			g := dc.groups[k.shard]
-			stayed := b.Live() && b.Version == w.latest[k.name].Version && b.Home == dc.index && g.intact()
-			if acknowledged[b.GetId()] > 0 && stayed && !b.StateLost && b.HomeLife >= g.data.progress().IntactSince && dc.serves(k) {
+			if !b.Live() || b.Home != dc.index || acknowledged[b.Id] == 0 || w.latest[k.name].Id != b.Id {
+				continue
+			}
+			b := w.latest[k.name]
+			home := w.datacenters[b.Home]
+			g := home.groups[k.shard]
+			known := b.Live() && g.intact() && g.data.binding(k.name).GetVersion() == b.Version
+			if known && !b.StateLost && b.HomeLife >= g.data.progress().IntactSince && home.serves(k) {
 				w.failf("incomplete backup: that of %s lacks %s", dc.name, b.Id)
 			}
 		}

@@ -16,6 +16,9 @@ import (
 // restoreSeeds is the bit of a seed that adds an operator with backups to its run. Other seeds keep their course.
 const restoreSeeds = 1 << 44
 
+// aRound is longer than any run, and than any error of a wall clock.
+const aRound = 100 * 365 * 24 * time.Hour
+
 // operator is a reckless one: it restores any backup anywhere at any time, many at once, and walks away from some.
 // It holds and releases at random. backups.go has the checks.
 type operator struct {
@@ -98,7 +101,7 @@ func (o *operator) takes(m wire.Message) bool {
 
 func (w *world) backUp(dc *datacenter) {
 	var file bytes.Buffer
-	taker, inspect := backup.NewTaker(&file, uint64(w.now)), w.expectBackup(dc) // no two have the same time
+	taker, inspect := backup.NewTaker(&file, uint64(w.now), backup.Options{Round: aRound}), w.expectBackup(dc) // no two have the same time
 	var step func(m *wire.Backup, tries int)
 	step = func(m *wire.Backup, tries int) {
 		switch {

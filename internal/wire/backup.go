@@ -1,7 +1,24 @@
 package wire
 
-// MaxBundle bounds how many actors are read for a backup, or offered in a restore, at once.
-const MaxBundle = 256
+const (
+	// MaxBundle bounds how many actors are read for a backup, or offered in a restore, at once.
+	MaxBundle = 256
+
+	// MaxSave bounds what a home takes in one Save, and so also one entry. It is twice what an SDK sends, and well within
+	// what the store takes.
+	MaxSave = 8 << 20
+	// MaxRestore bounds one request of a restore. It is derived from MaxSave, so that any entry that was saved can be restored.
+	MaxRestore = MaxSave + PageBytes
+
+	// entryOverhead covers what the store adds to each entry's key.
+	entryOverhead = 32
+)
+
+// RestoreSize is at least what an entry takes up, both in a request and in the batch that writes it.
+func (e *Entry) RestoreSize() int { return e.SizeVT() + entryOverhead }
+
+// RestoreSize is the size of a piece, with each entry counted at its RestoreSize.
+func (p *Piece) RestoreSize() int { return p.SizeVT() + len(p.Entries)*entryOverhead }
 
 // BundleFull ends a Bundle at half a page, so that the last actor seldom takes it over a whole one.
 func BundleFull(actors, bytes int) bool { return actors >= MaxBundle || bytes >= PageBytes/2 }
@@ -10,4 +27,25 @@ func BundleFull(actors, bytes int) bool { return actors >= MaxBundle || bytes >=
 // does not: they closed when the state was lost, and an outbox that went back would number two posts alike.
 func BackedUpEntry(key []byte) bool {
 	return len(key) > 0 && key[0] > RestorationKey[0] && key[0] != ConnectionPrefix && key[0] != OutboxKey
+}
+
+// CheckRestorable says why a shard would refuse to restore these entries of an actor, or returns nil.
+// The home, the restore and the check of a file all use it, so that they cannot disagree.
+func CheckRestorable(actorKey, id string, entries []*Entry, shard uint32, shards int) *Error {
+	namespace, name, key := SplitKey(actorKey)
+	switch {
+	case !ValidName(namespace) || !ValidName(name) || !ValidKey(key) || !ValidID(id):
+		return Errorf(CodeBadRequest, "its key or ID is not valid")
+	case shards <= 0 || uint32(ShardOf(actorKey, shards)) != shard:
+		return Errorf(CodeBadRequest, "it does not belong to shard %d", shard)
+	}
+	for _, e := range entries {
+		switch {
+		case e.Deleted || !BackedUpEntry(e.Key) || len(e.Key) > MaxEntryKey:
+			return Errorf(CodeBadRequest, "its entry %.64q is not one that a host can save", e.Key)
+		case e.SizeVT() > MaxSave:
+			return Errorf(CodeTooLarge, "its entry %.64q has %d bytes, and a home takes at most %d", e.Key, e.SizeVT(), MaxSave)
+		}
+	}
+	return nil
 }

@@ -91,7 +91,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8, 0}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // BackupHeader is the first record of a backup's file.
@@ -101,7 +101,9 @@ type BackupHeader struct {
 	Cluster    string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Datacenter string `protobuf:"bytes,2,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
 	// When the backup began, in milliseconds since 1970. It has all that was acknowledged before.
-	Taken         uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	Taken uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	// How many the cluster has.
+	Shards        uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,11 +159,22 @@ func (x *BackupHeader) GetTaken() uint64 {
 	return 0
 }
 
+func (x *BackupHeader) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 // Bundle is the whole states of some of one shard's actors. It is every later record of the file.
 type Bundle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Actors        []*ActorState          `protobuf:"bytes,2,rep,name=actors,proto3" json:"actors,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Actors []*ActorState          `protobuf:"bytes,2,rep,name=actors,proto3" json:"actors,omitempty"`
+	// Actors that the backup should have, and does not.
+	Omitted []*Omission `protobuf:"bytes,3,rep,name=omitted,proto3" json:"omitted,omitempty"`
+	// Actors that the backup must read from another home. A file has none of these.
+	Elsewhere     []*Location `protobuf:"bytes,4,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +223,141 @@ func (x *Bundle) GetActors() []*ActorState {
 	return nil
 }
 
+func (x *Bundle) GetOmitted() []*Omission {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
+func (x *Bundle) GetElsewhere() []*Location {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return nil
+}
+
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_berth_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Omission) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Omission) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// Location says where one version of a key's binding puts its actor.
+type Location struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Home          string                 `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Location) Reset() {
+	*x = Location{}
+	mi := &file_berth_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Location) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Location) ProtoMessage() {}
+
+func (x *Location) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Location.ProtoReflect.Descriptor instead.
+func (*Location) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Location) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Location) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Location) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Location) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
 // ActorState is what one actor had saved at one moment, less its sockets.
 type ActorState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +374,7 @@ type ActorState struct {
 
 func (x *ActorState) Reset() {
 	*x = ActorState{}
-	mi := &file_berth_v1_backup_proto_msgTypes[2]
+	mi := &file_berth_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +386,7 @@ func (x *ActorState) String() string {
 func (*ActorState) ProtoMessage() {}
 
 func (x *ActorState) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[2]
+	mi := &file_berth_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +399,7 @@ func (x *ActorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActorState.ProtoReflect.Descriptor instead.
 func (*ActorState) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ActorState) GetKey() string {
@@ -302,14 +450,20 @@ type Backup struct {
 	Reading uint64 `protobuf:"fixed64,5,opt,name=reading,proto3" json:"reading,omitempty"`
 	Offset  uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Of the last leader of this shard to have answered for this backup, which need not prove its lead again.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// If there are any: read these actors, in this order, and not the range that starts at "from".
+	Wanted []*Location `protobuf:"bytes,8,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// The range also covers actors that left the datacenter no longer ago than this.
+	RoundSeconds uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
+	// An actor with more state is omitted. 0 is no bound.
+	MaxActorBytes uint64 `protobuf:"varint,10,opt,name=max_actor_bytes,json=maxActorBytes,proto3" json:"max_actor_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_berth_v1_backup_proto_msgTypes[3]
+	mi := &file_berth_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +475,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[3]
+	mi := &file_berth_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +488,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Backup) GetSeq() uint64 {
@@ -386,6 +540,27 @@ func (x *Backup) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Backup) GetWanted() []*Location {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Backup) GetRoundSeconds() uint32 {
+	if x != nil {
+		return x.RoundSeconds
+	}
+	return 0
+}
+
+func (x *Backup) GetMaxActorBytes() uint64 {
+	if x != nil {
+		return x.MaxActorBytes
+	}
+	return 0
+}
+
 type BackedUp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Seq        uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -397,7 +572,7 @@ type BackedUp struct {
 	// A part of the encoded Bundle, and the size of the whole. It starts where the question asked, or at 0 if the reading is another.
 	Data []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	Size uint64 `protobuf:"varint,9,opt,name=size,proto3" json:"size,omitempty"`
-	// The "from" of the next Bundle. Empty on the last.
+	// The "from" of the next Bundle, or the first wanted key that was not read. Empty on the last.
 	Next          []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
 	Term          uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -406,7 +581,7 @@ type BackedUp struct {
 
 func (x *BackedUp) Reset() {
 	*x = BackedUp{}
-	mi := &file_berth_v1_backup_proto_msgTypes[4]
+	mi := &file_berth_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +593,7 @@ func (x *BackedUp) String() string {
 func (*BackedUp) ProtoMessage() {}
 
 func (x *BackedUp) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[4]
+	mi := &file_berth_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +606,7 @@ func (x *BackedUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackedUp.ProtoReflect.Descriptor instead.
 func (*BackedUp) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackedUp) GetSeq() uint64 {
@@ -521,7 +696,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_berth_v1_backup_proto_msgTypes[5]
+	mi := &file_berth_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +708,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[5]
+	mi := &file_berth_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +721,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restore) GetSeq() uint64 {
@@ -610,7 +785,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	mi := &file_berth_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +797,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	mi := &file_berth_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +810,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Piece) GetKey() string {
@@ -699,7 +874,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_berth_v1_backup_proto_msgTypes[7]
+	mi := &file_berth_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +886,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[7]
+	mi := &file_berth_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +899,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restored) GetSeq() uint64 {
@@ -761,7 +936,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_berth_v1_backup_proto_msgTypes[8]
+	mi := &file_berth_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +948,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[8]
+	mi := &file_berth_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +961,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -829,7 +1004,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_berth_v1_backup_proto_msgTypes[9]
+	mi := &file_berth_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1016,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[9]
+	mi := &file_berth_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1029,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restoration) GetToken() uint64 {
@@ -886,7 +1061,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_berth_v1_backup_proto_msgTypes[10]
+	mi := &file_berth_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1073,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[10]
+	mi := &file_berth_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1086,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetSeq() uint64 {
@@ -954,7 +1129,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_berth_v1_backup_proto_msgTypes[11]
+	mi := &file_berth_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1141,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[11]
+	mi := &file_berth_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1154,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Held) GetSeq() uint64 {
@@ -1007,23 +1182,34 @@ var File_berth_v1_backup_proto protoreflect.FileDescriptor
 
 const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\"^\n" +
+	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\"v\n" +
 	"\fBackupHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\x02 \x01(\tR\n" +
 	"datacenter\x12\x14\n" +
-	"\x05taken\x18\x03 \x01(\x04R\x05taken\"L\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x16\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\"\xac\x01\n" +
 	"\x06Bundle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\x06actors\x18\x02 \x03(\v2\x14.berth.v1.ActorStateR\x06actors\"\x92\x01\n" +
+	"\x06actors\x18\x02 \x03(\v2\x14.berth.v1.ActorStateR\x06actors\x12,\n" +
+	"\aomitted\x18\x03 \x03(\v2\x12.berth.v1.OmissionR\aomitted\x120\n" +
+	"\telsewhere\x18\x04 \x03(\v2\x12.berth.v1.LocationR\telsewhere\"4\n" +
+	"\bOmission\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"Z\n" +
+	"\bLocation\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04home\x18\x04 \x01(\tR\x04home\"\x92\x01\n" +
 	"\n" +
 	"ActorState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12)\n" +
 	"\aentries\x18\x03 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12!\n" +
 	"\fhost_version\x18\x04 \x01(\x04R\vhostVersion\x12\x14\n" +
-	"\x05awake\x18\x05 \x01(\bR\x05awake\"\xaa\x01\n" +
+	"\x05awake\x18\x05 \x01(\bR\x05awake\"\xa3\x02\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1033,7 +1219,11 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x18\n" +
 	"\areading\x18\x05 \x01(\x06R\areading\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"\x85\x02\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12*\n" +
+	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
+	"\rround_seconds\x18\t \x01(\rR\froundSeconds\x12&\n" +
+	"\x0fmax_actor_bytes\x18\n" +
+	" \x01(\x04R\rmaxActorBytes\"\x85\x02\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -1110,44 +1300,49 @@ func file_berth_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_berth_v1_backup_proto_goTypes = []any{
 	(Verdict_Kind)(0),    // 0: berth.v1.Verdict.Kind
 	(*BackupHeader)(nil), // 1: berth.v1.BackupHeader
 	(*Bundle)(nil),       // 2: berth.v1.Bundle
-	(*ActorState)(nil),   // 3: berth.v1.ActorState
-	(*Backup)(nil),       // 4: berth.v1.Backup
-	(*BackedUp)(nil),     // 5: berth.v1.BackedUp
-	(*Restore)(nil),      // 6: berth.v1.Restore
-	(*Piece)(nil),        // 7: berth.v1.Piece
-	(*Restored)(nil),     // 8: berth.v1.Restored
-	(*Verdict)(nil),      // 9: berth.v1.Verdict
-	(*Restoration)(nil),  // 10: berth.v1.Restoration
-	(*Hold)(nil),         // 11: berth.v1.Hold
-	(*Held)(nil),         // 12: berth.v1.Held
-	(*Entry)(nil),        // 13: berth.v1.Entry
-	(*Error)(nil),        // 14: berth.v1.Error
-	(*Binding)(nil),      // 15: berth.v1.Binding
+	(*Omission)(nil),     // 3: berth.v1.Omission
+	(*Location)(nil),     // 4: berth.v1.Location
+	(*ActorState)(nil),   // 5: berth.v1.ActorState
+	(*Backup)(nil),       // 6: berth.v1.Backup
+	(*BackedUp)(nil),     // 7: berth.v1.BackedUp
+	(*Restore)(nil),      // 8: berth.v1.Restore
+	(*Piece)(nil),        // 9: berth.v1.Piece
+	(*Restored)(nil),     // 10: berth.v1.Restored
+	(*Verdict)(nil),      // 11: berth.v1.Verdict
+	(*Restoration)(nil),  // 12: berth.v1.Restoration
+	(*Hold)(nil),         // 13: berth.v1.Hold
+	(*Held)(nil),         // 14: berth.v1.Held
+	(*Entry)(nil),        // 15: berth.v1.Entry
+	(*Error)(nil),        // 16: berth.v1.Error
+	(*Binding)(nil),      // 17: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
-	3,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
-	13, // 1: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	14, // 2: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	1,  // 3: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	7,  // 4: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	13, // 5: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	14, // 6: berth.v1.Restored.error:type_name -> berth.v1.Error
-	9,  // 7: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 8: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	14, // 9: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	15, // 10: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	14, // 11: berth.v1.Held.error:type_name -> berth.v1.Error
-	15, // 12: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
+	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
+	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
+	15, // 3: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
+	4,  // 4: berth.v1.Backup.wanted:type_name -> berth.v1.Location
+	16, // 5: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	1,  // 6: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	9,  // 7: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	15, // 8: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	16, // 9: berth.v1.Restored.error:type_name -> berth.v1.Error
+	11, // 10: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 11: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	16, // 12: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	17, // 13: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	16, // 14: berth.v1.Held.error:type_name -> berth.v1.Error
+	17, // 15: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -1164,7 +1359,7 @@ func file_berth_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_backup_proto_rawDesc), len(file_berth_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

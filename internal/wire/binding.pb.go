@@ -36,6 +36,7 @@ type Binding struct {
 	// A tombstone. It keeps the ID and home of the actor that it ended.
 	Destroyed bool `protobuf:"varint,5,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	// Names the copy of the state that the home starts from. Every generation that runs there is higher.
+	// It changes only together with home_life, from which the home's ranges of generations are counted.
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Of the destroy or move that made this version, so that a retry knows its own work.
 	// A new actor keeps the token of the destroy before it, whose answer may still be on its way.
@@ -52,7 +53,10 @@ type Binding struct {
 	// Only under a namespace's key, which no actor can have.
 	Namespace *Namespace `protobuf:"bytes,70,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The highest of any host that the actor was placed on in its earlier homes.
-	HostVersion   uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// By datacenter: when that last proposed to move the actor away, by its wall clock in milliseconds since 1970, or 0.
+	// Only backups read it.
+	LeftAt        []uint64 `protobuf:"varint,111,rep,packed,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,11 +182,18 @@ func (x *Binding) GetHostVersion() uint64 {
 	return 0
 }
 
+func (x *Binding) GetLeftAt() []uint64 {
+	if x != nil {
+		return x.LeftAt
+	}
+	return nil
+}
+
 var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xeb\x02\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\x84\x03\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -200,7 +211,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	" \x03(\x06R\x05moves\x12\x14\n" +
 	"\x05holds\x18n \x01(\bR\x05holds\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersionB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
+	"\aleft_at\x18o \x03(\x04R\x06leftAtB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_binding_proto_rawDescOnce sync.Once

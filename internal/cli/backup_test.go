@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/backup"
+	"berth.dev/berth/internal/wire"
+)
+
+func actorWith(key string, entry *wire.Entry) *wire.ActorState {
+	return &wire.ActorState{Key: "default/counter/" + key, Id: id, Entries: []*wire.Entry{entry}}
+}
+
+func smallActor(key string) *wire.ActorState { return actorWith(key, &wire.Entry{Key: []byte("u")}) }
+
+// sessionAt returns a session whose node answers each request's body as told, and the session's notes.
+// A nil answer is a retryable failure.
+func sessionAt(t *testing.T, answer func(body []byte) wire.Message) (*Session, *bytes.Buffer) {
+	was := stuckAfter
+	stuckAfter = 200 * time.Millisecond
+	t.Cleanup(func() { stuckAfter = was })
+	var mu sync.Mutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		body, _ := io.ReadAll(r.Body)
+		if m := answer(body); m != nil {
+			_, _ = w.Write(wire.Marshal(m))
+		} else {
+			http.Error(w, `{"code": "unavailable", "detail": "no leader", "retryable": true}`, http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(server.Close)
+	notes := new(bytes.Buffer)
+	return &Session{Target: Target{URL: server.URL}, Out: io.Discard, Notes: notes}, notes
+}
+
+func wantNamed(t *testing.T, err error, notes *bytes.Buffer, keys ...string) {
+	t.Helper()
+	text := notes.String()
+	notes.Reset()
+	named := strings.Count(text, "failed: ") == len(keys)
+	for _, key := range keys {
+		named = named && strings.Contains(text, fmt.Sprintf("failed: %q", "default/counter/"+key))
+	}
+	if err == nil || !named {
+		t.Fatalf("wrong failures: want %q, and got %v, with the notes:\n%s", keys, err, text)
+	}
+}
+
+func TestARestoreNamesEachFailureAndRestoresTheRest(t *testing.T) {
+	var file bytes.Buffer
+	w, err := backup.NewWriter(&file, &wire.BackupHeader{Shards: 1})
+	err = errors.Join(err, w.Add(wire.Marshal(&wire.Bundle{
+		Actors: []*wire.ActorState{
+			smallActor("first"), smallActor("stuck"), smallActor("abroad"),
+			actorWith("huge", &wire.Entry{Key: []byte("u"), Value: make([]byte, wire.MaxSave)}),
+			actorWith("forged", &wire.Entry{Key: []byte(wire.RestorationKey)}),
+			smallActor("last"),
+		},
+		Omitted: []*wire.Omission{{Key: "default/counter/omitted"}},
+	})), w.End())
+	path := filepath.Join(t.TempDir(), "backup")
+	if err := errors.Join(err, os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	var restored []string
+	s, notes := sessionAt(t, func(body []byte) wire.Message {
+		var m wire.Restore
+		if m.UnmarshalVT(body) != nil || m.Datacenter != "" {
+			return nil
+		}
+		answer := new(wire.Restored)
+		for _, p := range m.Pieces {
+			v := new(wire.Verdict)
+			switch _, _, key := wire.SplitKey(p.Key); key {
+			case "stuck":
+			case "abroad":
+				v.Kind, v.Home = wire.Verdict_ELSEWHERE, "down"
+			default:
+				v.Kind, restored = wire.Verdict_RESTORED, append(restored, key)
+			}
+			answer.Verdicts = append(answer.Verdicts, v)
+		}
+		return answer
+	})
+	wantNamed(t, s.Verify(path), notes, "huge", "forged", "omitted")
+	err = s.Restore(t.Context(), path, Pace{Megabytes: 1e3, Actors: 1e6})
+	wantNamed(t, err, notes, "huge", "forged", "omitted", "stuck", "abroad")
+	slices.Sort(restored)
+	if !slices.Equal(restored, []string{"first", "last"}) {
+		t.Fatalf("restored %q", restored)
+	}
+}
+
+func TestABackupNamesEachFailureAndHasTheRest(t *testing.T) {
+	at := func(key, home string) *wire.Location {
+		return &wire.Location{Key: "default/counter/" + key, Home: home}
+	}
+	s, notes := sessionAt(t, func(body []byte) wire.Message {
+		var m wire.Backup
+		_ = m.UnmarshalVT(body)
+		bundle, answer := new(wire.Bundle), &wire.BackedUp{Datacenter: m.Datacenter, Shards: 1}
+		switch m.Datacenter {
+		case "":
+			bundle.Actors, answer.Datacenter = []*wire.ActorState{smallActor("here")}, "a"
+			bundle.Elsewhere = []*wire.Location{at("abroad", "down"), at("restless", "c"), at("one", "b"), at("two", "b")}
+		case "b": // which has room for one actor at a time
+			_, _, key := wire.SplitKey(m.Wanted[0].Key)
+			bundle.Actors = []*wire.ActorState{smallActor(key)}
+			if len(m.Wanted) > 1 {
+				answer.Next = []byte(m.Wanted[1].Key)
+			}
+		case "c":
+			bundle.Elsewhere = m.Wanted
+		default:
+			return nil
+		}
+		answer.Data, answer.Size = wire.Marshal(bundle), uint64(bundle.SizeVT())
+		return answer
+	})
+	path := filepath.Join(t.TempDir(), "backup")
+	wantNamed(t, s.Backup(t.Context(), path, 1e3, backup.Options{}), notes, "abroad", "restless")
+	var out bytes.Buffer
+	s.Out = &out
+	wantNamed(t, s.Verify(path), notes, "abroad", "restless")
+	if !strings.Contains(out.String(), "has 3 actors") {
+		t.Fatal(out.String())
+	}
+}
