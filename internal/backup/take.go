@@ -69,6 +69,7 @@ func (t *Taker) startShard(shard uint32) {
 func (t *Taker) Next() (question *wire.Backup) {
 	if len(t.due) > 0 {
 		question, t.due = t.due[0], t.due[1:]
+		question.Taken = t.Header.Taken
 		question.RoundSeconds, question.MaxActorBytes = uint32(t.options.Round/time.Second), t.options.MaxActorBytes
 	}
 	return question

@@ -24,10 +24,11 @@ const (
 
 // reading is an encoded Bundle. Readings are touched only aside.
 type reading struct {
-	number uint64
-	bundle []byte
-	next   []byte
-	idle   bool
+	number  uint64
+	request string // see requestIdentity
+	bundle  []byte
+	next    []byte
+	idle    bool
 }
 
 // Backup answers with a part of a Bundle. The lead must have been proved since the backup began.
@@ -45,19 +46,41 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		h: h, request: m, number: h.t.Random() | 1, hasHome: h.dir.HasHome(),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
+	identity := requestIdentity(m)
 	h.t.Aside(func() {
 		var r *reading
-		offset := m.Offset
-		if i := slices.IndexFunc(h.readings, func(r *reading) bool { return r.number == m.Reading && offset < uint64(len(r.bundle)) }); i >= 0 {
+		i := slices.IndexFunc(h.readings, func(r *reading) bool { return r.request == identity })
+		if i >= 0 {
 			r = h.readings[i]
-		} else if r, offset = reader.read(), 0; len(r.bundle) > wire.PageBytes {
-			h.readings = append(slices.Delete(h.readings, 0, max(0, len(h.readings)+1-maxReadings)), r)
+		} else {
+			r = reader.read()
+			r.request = identity
+			h.keepReading(r)
+		}
+		var offset uint64
+		if r.number == m.Reading {
+			offset = min(m.Offset, uint64(len(r.bundle)))
 		}
 		r.idle = false
 		answer.Reading, answer.Size, answer.Next = r.number, uint64(len(r.bundle)), r.next
 		answer.Data = r.bundle[offset:min(offset+wire.PageBytes, answer.Size)]
 		h.t.SendFromAside(to, answer)
 	})
+}
+
+// requestIdentity is the same for all requests for one Bundle of one backup. A repeat of the first request thus finds its
+// reading. Otherwise an actor that takes longer to read than a request may last would be read again and again.
+func requestIdentity(m *wire.Backup) string {
+	same := m.CloneVT()
+	same.Seq, same.Datacenter, same.Reading, same.Offset, same.Term = 0, "", 0, 0, 0
+	return string(wire.Marshal(same))
+}
+
+// keepReading keeps a reading that does not fit in one answer.
+func (h *Home) keepReading(r *reading) {
+	if len(r.bundle) > wire.PageBytes {
+		h.readings = append(slices.Delete(h.readings, 0, max(0, len(h.readings)+1-maxReadings)), r)
+	}
 }
 
 func (h *Home) dropIdleReadings() {

@@ -229,3 +229,12 @@ func TestAnActorOverTheLimitIsNamedAndStopsNoOther(t *testing.T) {
 		t.Fatalf("%d actors, and {%v} omitted: %v", len(bundle.Actors), bundle.Omitted, err)
 	}
 }
+
+func TestARepeatedRequestDoesNotReadALargeActorAgain(t *testing.T) {
+	s := newBackupStage(t)
+	reading := func(taken uint64) uint64 { return s.ask(0, &wire.Backup{Taken: taken}).(*wire.BackedUp).Reading }
+	first, repeat, other := reading(1), reading(1), reading(2)
+	if repeat != first || other == first {
+		t.Fatalf("reading %d is followed by %d for a repeat, and by %d for another backup", first, repeat, other)
+	}
+}

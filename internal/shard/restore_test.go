@@ -22,8 +22,9 @@ const (
 type backupStage struct {
 	*stage
 	*testing.T
-	header *wire.BackupHeader
-	bundle *wire.Bundle
+	header  *wire.BackupHeader
+	bundle  *wire.Bundle
+	backups uint64 // so far, so that each has its own time
 }
 
 func newBackupStage(t *testing.T) *backupStage {
@@ -83,7 +84,8 @@ func (s *backupStage) write(h *host, with byte, pages int) {
 
 func (s *backupStage) backUp(dc wire.DC, meanwhile func()) (*wire.BackupHeader, *wire.Bundle) {
 	var file bytes.Buffer
-	taker := backup.NewTaker(&file, takenAt, backup.Options{Round: time.Hour})
+	taker := backup.NewTaker(&file, takenAt+s.backups, backup.Options{Round: time.Hour})
+	s.backups++
 	for m := taker.Next(); m != nil; m = taker.Next() {
 		if err := taker.Take(m, s.ask(s.named(m.Datacenter, dc), m).(*wire.BackedUp)); err != nil {
 			s.Fatal(err)

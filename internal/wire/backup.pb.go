@@ -457,6 +457,8 @@ type Backup struct {
 	RoundSeconds uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
 	// An actor with more state is omitted. 0 is no bound.
 	MaxActorBytes uint64 `protobuf:"varint,10,opt,name=max_actor_bytes,json=maxActorBytes,proto3" json:"max_actor_bytes,omitempty"`
+	// As in BackupHeader. It tells a repeat of a request from the same request in another backup.
+	Taken         uint64 `protobuf:"varint,11,opt,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *Backup) GetRoundSeconds() uint32 {
 func (x *Backup) GetMaxActorBytes() uint64 {
 	if x != nil {
 		return x.MaxActorBytes
+	}
+	return 0
+}
+
+func (x *Backup) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
 	}
 	return 0
 }
@@ -1209,7 +1218,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12)\n" +
 	"\aentries\x18\x03 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12!\n" +
 	"\fhost_version\x18\x04 \x01(\x04R\vhostVersion\x12\x14\n" +
-	"\x05awake\x18\x05 \x01(\bR\x05awake\"\xa3\x02\n" +
+	"\x05awake\x18\x05 \x01(\bR\x05awake\"\xb9\x02\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1223,7 +1232,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
 	"\rround_seconds\x18\t \x01(\rR\froundSeconds\x12&\n" +
 	"\x0fmax_actor_bytes\x18\n" +
-	" \x01(\x04R\rmaxActorBytes\"\x85\x02\n" +
+	" \x01(\x04R\rmaxActorBytes\x12\x14\n" +
+	"\x05taken\x18\v \x01(\x04R\x05taken\"\x85\x02\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +

@@ -156,6 +156,7 @@ func (m *Backup) CloneVT() *Backup {
 	r.Term = m.Term
 	r.RoundSeconds = m.RoundSeconds
 	r.MaxActorBytes = m.MaxActorBytes
+	r.Taken = m.Taken
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -712,6 +713,11 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Taken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Taken))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MaxActorBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxActorBytes))
@@ -1495,6 +1501,9 @@ func (m *Backup) SizeVT() (n int) {
 	}
 	if m.MaxActorBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxActorBytes))
+	}
+	if m.Taken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Taken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2764,6 +2773,25 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxActorBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Taken", wireType)
+			}
+			m.Taken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Taken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
