@@ -186,6 +186,7 @@ func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
 	_, err = w.call(ref, "fill", []byte("key"))
 	w.must(err)
 
+	w.add(usWest, "witness", 1)
 	backUp(usWest)
 	move(usWest)
 	header, bundle := backUp(euWest)
@@ -201,7 +202,8 @@ func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
 	w.until("the hold is decided", func() bool { _, err := w.berth("", "restore", "hold"); return err == nil })
 	w.each(w.Wipe, w.processes("node", usWest)...)
 	w.each(w.Start, w.processes("node", usWest)...)
-	if out, err := w.berth(file.String(), "restore", "-"); err != nil || !strings.Contains(out, " 1 restored") {
+	w.until("its home is back", func() bool { return w.once(usWest, "POST", "witness/call/add", "").Code == "held_for_restore" })
+	if out, err := w.berth(file.String(), "restore", "-", "--dc", usWest); err != nil || !strings.Contains(out, " 1 restored") {
 		t.Fatalf("%v: %s", err, out)
 	}
 	move(euWest)
