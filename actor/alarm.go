@@ -57,16 +57,12 @@ func (c *Context) SetAlarm(name string, at time.Time, payload []byte) {
 		panic("actor: SetAlarm in a kind that has no OnAlarm")
 	}
 	payload = bytes.Clone(payload)
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	c.shard.core.SetAlarm(c.call, name, at, payload)
+	c.write("SetAlarm", func(call *host.Call) { c.shard.core.SetAlarm(call, name, at, payload) })
 }
 
 // CancelAlarm removes an alarm, if there is one of that name.
 func (c *Context) CancelAlarm(name string) {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	c.shard.core.CancelAlarm(c.call, name)
+	c.write("CancelAlarm", func(call *host.Call) { c.shard.core.CancelAlarm(call, name) })
 }
 
 // Alarm returns an alarm that has yet to run. It sees the call's own writes.

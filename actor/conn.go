@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"time"
 
 	"berth.dev/berth/internal/host"
 	"berth.dev/berth/internal/wire"
@@ -38,6 +39,8 @@ type ConnectRequest struct {
 
 // Conn is one call's view of a WebSocket. To use it in a later call, keep its ID and see [Context.Conn].
 // What its methods do takes effect if the call succeeds. They do nothing once it has closed.
+//
+// A Send or Close after the handler has returned is lost: the host logs an error, and closes the socket with the code 1012.
 type Conn struct {
 	ctx *Context
 	id  string
@@ -49,17 +52,17 @@ func (c Conn) ID() string { return c.id }
 // Send sends a copy of a message. A socket gets all that is sent or broadcast to it, in order, or is closed.
 func (c Conn) Send(m Message) {
 	data := bytes.Clone(m.Data)
-	c.ctx.withCall(func(call *host.Call) { call.Send(c.id, data, m.Text) })
+	c.post("Send", func(call *host.Call) { call.Send(c.id, data, m.Text) })
 }
 
 // Close closes the socket after all that has been sent on it. The code must be 1000, or 3000 to 4999, and the reason at most 123 bytes.
 func (c Conn) Close(code int, reason string) {
-	c.ctx.withCall(func(call *host.Call) { call.Disconnect(c.id, code, reason) })
+	c.post("Close", func(call *host.Call) { call.Disconnect(c.id, code, reason) })
 }
 
 // Attach keeps a copy of a small value with the connection, through sleep, reschedule and move.
 func (c Conn) Attach(attachment []byte) {
-	c.ctx.withCall(func(call *host.Call) { call.Attach(c.id, attachment) })
+	c.ctx.write("Attach", func(call *host.Call) { call.Attach(c.id, attachment) })
 }
 
 // Attachment returns a copy of what was last attached.
@@ -74,7 +77,10 @@ func (c *Context) Broadcast(m Message, except ...Conn) {
 	for i, conn := range except {
 		ids[i] = conn.id
 	}
-	c.withCall(func(call *host.Call) { call.Broadcast(data, m.Text, ids) })
+	late := c.write("Broadcast", func(call *host.Call) { call.Broadcast(data, m.Text, ids) })
+	if late {
+		c.shard.do(func(core *host.Shard, now time.Duration) { core.LoseBroadcast(now, c.call, ids) })
+	}
 }
 
 // Conn returns the connection with an ID, and whether it is open.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/internal/host"
@@ -28,12 +29,17 @@ const stateKey = ""
 // Context is a handler's view of its actor for one call. It is safe for concurrent use.
 //
 // As a [context.Context], it is done when the handler returns, its deadline passes, its
-// generation ends, or the caller of its stream goes away. Writes after that are ignored.
+// generation ends, or the caller of its stream goes away.
 // If the caller traces, it holds the handler's span, which is made by OpenTelemetry's global provider.
+//
+// Nothing that is written or sent through it after that takes effect. If the handler had returned, the host
+// logs an error, and closes each socket that so lost a message. To act later, set an alarm.
 type Context struct {
 	shard *shard
 	call  *host.Call
 	task  loop.Task
+
+	lateWrites atomic.Uint32
 
 	// Most handlers never wait for anything, so the timer and channel are made on first use.
 	once sync.Once
@@ -77,9 +83,7 @@ func (c *Context) BackupTime() (_ time.Time, ok bool) {
 // SleepAfter sets how long this actor may be idle before it sleeps, in place of its kind's
 // setting. It takes effect if the call succeeds, and lasts until the actor sleeps or restarts.
 func (c *Context) SleepAfter(idle time.Duration) {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	c.call.SleepAfter(idle)
+	c.write("SleepAfter", func(call *host.Call) { call.SleepAfter(idle) })
 }
 
 // Get returns a copy of a key's value. It sees the call's own writes.
@@ -104,9 +108,7 @@ func (c *Context) Delete(key string) {
 	if key == stateKey {
 		return
 	}
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	c.call.Delete(key)
+	c.write("Delete", func(call *host.Call) { call.Delete(key) })
 }
 
 // Scan yields, in order, the keys that start with prefix and copies of their values.
@@ -138,9 +140,7 @@ func (c *Context) get(key string) ([]byte, bool) {
 }
 
 func (c *Context) put(key string, value []byte) {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	c.call.Put(key, value)
+	c.write("Put", func(call *host.Call) { call.Put(key, value) })
 }
 
 func (c *Context) seek(from string) (string, []byte, bool) {

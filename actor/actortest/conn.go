@@ -50,10 +50,16 @@ func (c *Conn) Send(m actor.Message) error {
 	c.a.h.settle(func() {
 		c.a.send(c.request(&wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: c.sent, Data: m.Data, Text: m.Text}), func(r *wire.Reply) {
 			if reply = r; r.Error != nil {
-				c.close(wire.CloseFailed, wire.CloseReason(r.Error))
+				c.close(wire.CloseLost, wire.CloseReason(r.Error))
 			}
 		})
 	})
+	if len(reply.Body) > 0 { // OnMessage failed, and the host has closed the socket
+		reply.Error = new(wire.Error)
+		if err := reply.Error.UnmarshalVT(reply.Body); err != nil {
+			return err
+		}
+	}
 	return errorOf(reply)
 }
 

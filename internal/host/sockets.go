@@ -14,6 +14,8 @@ const maxCloseHook = wire.MaxTimeout / 2
 type sockets struct {
 	connections table // by ID, each a wire.Connection; with every finished call's writes
 	epoch, next uint64
+	// lateCloses has the recipients of the closes that late sends have caused, since a call last changed the sockets.
+	lateCloses map[string]bool
 }
 
 // socketWrites is what one call, or a backlog, has done to an actor's sockets.
@@ -75,6 +77,9 @@ func (s *Shard) runEvent(c *Call) {
 		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: own.next})
 		c.socket.connections.set(event.Connection, []byte{})
 	case c.closes() && entry != nil:
+		if entry.Failure != "" { // the client may have left before it could be told
+			event.Code, event.Reason = wire.CloseFailed, entry.Failure
+		}
 		c.removeConnection()
 	case c.closes(), entry.GetClosing(), event.Number <= entry.GetReceived():
 		s.hold(c, nil, nil)
@@ -102,13 +107,33 @@ func (c *Call) removeConnection() {
 	}
 }
 
-// settleEvent turns a hook's result into its call's. A connection closes even if its hook fails.
+// failConnection closes the connection whose message has failed, in place of all that its hook did.
+//
+// The failure must be saved before anyone hears of it. A gateway repeats a message that is slow to be answered, and
+// that copy could otherwise succeed, here or in the next generation, after the client had been told that it failed.
+func (c *Call) failConnection(err *wire.Error) {
+	id := c.socket.event.Connection
+	c.socket.socketWrites = socketWrites{}
+	entry := c.entry(id)
+	entry.Closing, entry.Failure = true, wire.CloseReason(err)
+	c.socket.connections.set(id, wire.Marshal(entry))
+	c.socket.add(&wire.Post{To: id, Code: wire.CloseFailed, Reason: entry.Failure})
+	c.socket.reply = wire.Marshal(err)
+}
+
+// settleEvent turns a hook's result into its call's. If the hook for a message or a close fails, its
+// writes are dropped, and the call succeeds in closing the connection.
 func (c *Call) settleEvent(err *wire.Error) ([]byte, *wire.Error) {
-	if err != nil && !err.Retryable() && c.closes() {
-		c.writes, c.alarms, c.sleepAfter, err = writes{}, nil, 0, nil
-		c.removeConnection()
+	if err == nil || err.Retryable() || c.Event().Kind == wire.SocketEvent_CONNECT {
+		return c.socket.reply, err
 	}
-	return c.socket.reply, err
+	c.writes, c.alarms, c.sleepAfter = writes{}, nil, 0
+	if c.closes() {
+		c.removeConnection()
+	} else {
+		c.failConnection(err)
+	}
+	return c.socket.reply, nil
 }
 
 func (w *socketWrites) add(post *wire.Post) {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,5 +95,81 @@ func TestAConnectionClosesThoughItsHookHangsForAsLongAsTheKindAllows(t *testing.
 	s.now = s.running.Deadline
 	if s.finish(""); len(s.save.Outbox.Parties) > 0 {
 		t.Fatal("the connection stays")
+	}
+}
+
+func (s *story) message(number uint64) {
+	s.event(&wire.SocketEvent{Kind: wire.SocketEvent_MESSAGE, Number: number})
+}
+
+// wantClose requires that the last Save posts one close and nothing else.
+func (s *story) wantClose(code uint32) *wire.Post {
+	s.t.Helper()
+	posts := s.save.Outbox.GetPosts()
+	if len(posts) != 1 || posts[0].Code != code {
+		s.t.Fatalf("the last Save posts %v; want a close with %d", posts, code)
+	}
+	return posts[0]
+}
+
+// A gateway repeats a message that is slow to be answered, so a copy of it may wait behind the one that fails.
+func TestNoMessageIsHandledAfterOneHasFailed(t *testing.T) {
+	for name, fail := range map[string]func(*story, *Call){
+		"error":   func(s *story, c *Call) { s.shard.Finish(s.now, c, nil, wire.Errorf(wire.CodeActorError, "no")) },
+		"overrun": func(s *story, _ *Call) { s.pass(s.kind.CallTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := connectedStory(t)
+			s.message(1)
+			first := s.running
+			s.write("x=1")
+			first.Send(visitor, []byte("undone"), true)
+			for _, number := range []uint64{2, 3, 1, 2, 3} {
+				s.message(number)
+			}
+			s.skip()
+			fail(s, first)
+			if s.running != nil {
+				t.Fatalf("message %d is handled after the failure", s.running.Event().Number)
+			}
+			s.want("save 2 in term 1: age") // only the connection's entry, and no reply before it is saved
+			reason := s.wantClose(wire.CloseFailed).Reason
+
+			s.ack()
+			s.restart()
+			s.message(1)
+			if s.running != nil {
+				t.Fatal("the next generation handles the message that failed")
+			}
+			s.event(&wire.SocketEvent{Kind: wire.SocketEvent_CLOSE, Code: 1000}) // its client had left already
+			if e := s.running.Event(); e.Code != wire.CloseFailed || e.Reason != reason {
+				t.Fatalf("the close hook sees %v", e)
+			}
+		})
+	}
+}
+
+func TestLateSendsInALoopPostOneClose(t *testing.T) {
+	s := connectedStory(t)
+	returned := s.running
+	s.skip()
+	for range 3 {
+		s.shard.LoseSend(s.now, returned, visitor)
+	}
+	s.wantClose(wire.CloseLost)
+	s.ack()
+	s.want("save 2 in term 1:")
+}
+
+func TestLateBroadcastsCannotOverfillASave(t *testing.T) {
+	s := connectedStory(t)
+	returned := s.running
+	for i := range 10_000 {
+		s.shard.LoseBroadcast(s.now, returned, []string{fmt.Sprintf("%01000d", i)})
+	}
+	s.ack()
+	posts := s.save.Outbox.Posts
+	if last := posts[len(posts)-1]; s.save.SizeVT() > 2*maxBacklog || last.To != "" || len(last.Except) > 0 {
+		t.Fatalf("a Save of %d bytes ends with %.80v", s.save.SizeVT(), last)
 	}
 }

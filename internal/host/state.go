@@ -109,6 +109,7 @@ func (s *Shard) commit(c *Call, reply []byte) {
 	}
 	if c.socketBytes() > 0 {
 		a.commitSockets(&c.socket.socketWrites)
+		a.sockets.lateCloses = nil // it may have added a connection, which those closes do not reach
 	}
 	a.state.apply(&c.writes)
 	backlog.writes.absorb(&c.writes)

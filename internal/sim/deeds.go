@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strconv"
+	"strings"
 
 	hosting "berth.dev/berth/internal/host"
 	"berth.dev/berth/internal/wire"
@@ -60,6 +61,9 @@ func (h *host) noteDeed(c *hosting.Call, d deed) []byte {
 // The codes with which a client, and an actor, close a socket.
 const farewell, dismissal = 1000, 4000
 
+// diceFailure starts the error of a hook that fails on purpose. The number of its message follows.
+const diceFailure = "the dice failed message "
+
 // handleSocket is the counter's hooks.
 func (h *host) handleSocket(c *hosting.Call) *wire.Error {
 	w, event := h.w, c.Event()
@@ -82,7 +86,7 @@ func (h *host) handleSocket(c *hosting.Call) *wire.Error {
 		return nil
 	}
 	if h.speak(c); w.turmoil && w.oneIn(60) {
-		return wire.Errorf(wire.CodeActorError, "as the dice said")
+		return wire.Errorf(wire.CodeActorError, "%s%d", diceFailure, event.Number)
 	}
 	return nil
 }
@@ -114,7 +118,11 @@ func (h *host) speak(c *hosting.Call) {
 // inspectDeeds requires that deeds first commit while their generation is current,
 // and that a connection's are its acceptance, its messages in order, and its close.
 func (w *world) inspectDeeds(key, value []byte) {
-	if string(key[wire.IDLength+8:]) != "u"+deedKey {
+	name := key[wire.IDLength+8:]
+	if len(name) > 1 && name[0] == wire.ConnectionPrefix {
+		w.noteFailure(string(name[1:]), value)
+	}
+	if string(name) != "u"+deedKey {
 		return
 	}
 	for d := w.deeds[order.Uint32(value)]; d != nil && !d.saved; d = d.before {
@@ -123,6 +131,9 @@ func (w *world) inspectDeeds(key, value []byte) {
 		if d.kind > buried {
 			continue
 		}
+		if v := w.visitorOf(d.connection); d.kind == heard && v != nil && v.toldOfFailure {
+			w.failf("saved after 1011: message %d of %s", d.number, v.name)
+		}
 		last := d.before
 		for last != nil && (last.kind > buried || last.connection != d.connection) {
 			last = last.before
@@ -130,6 +141,34 @@ func (w *world) inspectDeeds(key, value []byte) {
 		if (last == nil) != (d.kind == accepted) || last != nil && last.kind == buried || d.kind == heard && d.number != last.number+1 {
 			w.failf("out of order: %s saves %+v after %+v", d.id, d, last)
 		}
+	}
+}
+
+func (w *world) visitorOf(connection string) *visitor {
+	for _, v := range w.visitors {
+		if v.connection == connection {
+			return v
+		}
+	}
+	return nil
+}
+
+// noteFailure records that a connection's entry was committed with the failure of a message.
+func (w *world) noteFailure(connection string, value []byte) {
+	var entry wire.Connection
+	if v := w.visitorOf(connection); v != nil && entry.UnmarshalVT(value) == nil && entry.Failure != "" {
+		v.failureSaved = true
+	}
+}
+
+// inspectFailure requires of a close with 1011 that the message which it blames was not saved.
+// From then on, inspectDeeds requires that no message of the connection is.
+func (v *visitor) inspectFailure(reason string) {
+	v.toldOfFailure = true
+	_, blamed, _ := strings.Cut(reason, diceFailure)
+	number, err := strconv.ParseUint(blamed, 10, 32)
+	if err == nil && v.did(heard, uint32(number)) {
+		v.node.w.failf("saved before 1011: message %d of %s", number, v.name)
 	}
 }
 

@@ -29,6 +29,8 @@ type visitor struct {
 	connection    string
 	last          *deed
 	said, handled uint32
+	failureSaved  bool // its actor has committed the failure of one of its messages
+	toldOfFailure bool // it was closed with 1011
 }
 
 func (v *visitor) open() bool { return v.actor != "" && !v.closed && v.node.state != dead }
@@ -105,7 +107,7 @@ func (v *visitor) Deliver(post *wire.Post) bool {
 
 // Handled implements sockets.Client.
 func (v *visitor) Handled(int) {
-	if v.handled++; !v.did(heard, v.handled) && !v.did(dismissed, 0) {
+	if v.handled++; !v.did(heard, v.handled) && !v.did(dismissed, 0) && !v.failureSaved {
 		v.node.w.failf("lost message: number %d of %s counts as handled", v.handled, v.name)
 	}
 }
@@ -120,6 +122,9 @@ func (v *visitor) Close(code uint32, reason string) {
 	if code == dismissal {
 		number, _ := hex.DecodeString(reason) // speak wrote it
 		v.inspectDelivery(number)
+	}
+	if code == wire.CloseFailed {
+		v.inspectFailure(reason)
 	}
 	v.closed = true
 }

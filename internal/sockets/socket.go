@@ -147,6 +147,9 @@ func (k *Socket) deliver(post *wire.Post) {
 	if k.phase != open || post.Number < k.next {
 		return
 	}
+	if post.Code == wire.CloseFailed {
+		k.s.Note("closed a socket whose message failed")
+	}
 	if k.next = post.Number + 1; post.Code != 0 {
 		k.abort(post.Code, post.Reason)
 	} else if !k.client.Deliver(post) {
@@ -209,11 +212,10 @@ func (k *Socket) onReply(event *wire.SocketEvent, err *wire.Error) {
 		return
 	case err.Retryable() || err.Code == wire.CodeOutOfOrder || closes:
 		k.failed = true
-	case err.Code == wire.CodeStateLost:
-		k.abort(wire.CloseLost, wire.CloseReason(err))
 	default:
-		k.s.Note("closed a socket whose message failed")
-		k.abort(wire.CloseFailed, wire.CloseReason(err))
+		// This attempt did not reach the hook, but another still may, so the message's fate is unknown.
+		// If the hook itself fails, the host saves that, and its close comes by way of the outbox.
+		k.abort(wire.CloseLost, wire.CloseReason(err))
 	}
 	if !k.failed {
 		k.pump()

@@ -148,6 +148,14 @@ func TestASocketWhoseActorTakesNothingIsClosedAndForgotten(t *testing.T) {
 	}
 }
 
+// The error is of one attempt, and another may yet be handled. Only a close in the outbox says that none will be.
+func TestOnlyTheActorClosesASocketAsFailed(t *testing.T) {
+	s := newStory(t)
+	s.socket.Say(nil, false)
+	s.calls[0](&wire.Reply{Error: wire.Errorf(wire.CodeActorError, "the actor's hook for waking failed")})
+	s.want("close 1012")
+}
+
 // No home sweeps a party that is followed, so nobody else would ever run this close hook.
 func TestACloseOutlastsAnOutageWhileOtherSocketsStay(t *testing.T) {
 	s := newStory(t)

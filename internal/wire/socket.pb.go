@@ -30,6 +30,7 @@ const (
 	SocketEvent_KIND_UNSPECIFIED SocketEvent_Kind = 0
 	// Answered with an Outbox that has the epoch, and as next the first post that the connection is to get.
 	SocketEvent_CONNECT SocketEvent_Kind = 1
+	// Answered with nothing, or with the Error of its handler. The host has then saved a close with 1011.
 	SocketEvent_MESSAGE SocketEvent_Kind = 2
 	SocketEvent_CLOSE   SocketEvent_Kind = 3
 	// Close one connection of a party whose gateway has gone. Answered with its ID, or nothing if none is left.
@@ -202,7 +203,9 @@ type Connection struct {
 	Received   uint64 `protobuf:"varint,1,opt,name=received,proto3" json:"received,omitempty"`
 	Attachment []byte `protobuf:"bytes,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// The actor has closed it, and its hook has yet to run.
-	Closing       bool `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	Closing bool `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	// Set with closing if a message failed: the reason of the close with 1011, which its hook is to see.
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +259,13 @@ func (x *Connection) GetClosing() bool {
 		return x.Closing
 	}
 	return false
+}
+
+func (x *Connection) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 // Post is one thing that an actor has sent: a message or, if it has a code, a close.
@@ -819,14 +829,15 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\aCONNECT\x10\x01\x12\v\n" +
 	"\aMESSAGE\x10\x02\x12\t\n" +
 	"\x05CLOSE\x10\x03\x12\t\n" +
-	"\x05SWEEP\x10\x04\"b\n" +
+	"\x05SWEEP\x10\x04\"|\n" +
 	"\n" +
 	"Connection\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x02 \x01(\fR\n" +
 	"attachment\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosing\"\x9a\x01\n" +
+	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\x9a\x01\n" +
 	"\x04Post\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
