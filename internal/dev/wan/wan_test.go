@@ -142,11 +142,20 @@ func TestStreamSurvivesAFlappingLink(t *testing.T) {
 	go func() {
 		defer near.Close()
 		flaps := []func(){r.out.Cut, r.out.Uncut, func() { r.out.Scale(3) }, r.out.Heal}
+		var unsent []byte
 		for i, piece := range slices.Collect(slices.Chunk(want, 100_003)) {
 			flaps[i%len(flaps)]()
-			_, _ = near.Write(piece)
+			if _, cut := r.out.State(); cut {
+				// If the reader is a window behind, this write waits for the end of the cut, which only this goroutine can bring.
+				_ = near.SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
+			}
+			unsent = append(unsent, piece...)
+			n, _ := near.Write(unsent)
+			unsent = unsent[n:]
+			_ = near.SetWriteDeadline(time.Time{})
 		}
 		r.out.Heal()
+		_, _ = near.Write(unsent)
 	}()
 	if got, err := io.ReadAll(far); err != nil || !bytes.Equal(got, want) {
 		t.Fatalf("read %d bytes, %v; want the %d that were sent", len(got), err, len(want))
