@@ -162,6 +162,24 @@ func tellSockets(s *story) {
 	ada.closes(4410)
 }
 
+// The gateway repeats the three messages while the first one's handler overruns. Run again, it would succeed.
+func tellOverrun(s *story) {
+	ada, bob := s.visit("ada", 1), s.visit("bob", 2)
+	for _, text := range []string{"overrun once", "two", "three"} {
+		ada.say(text)
+	}
+	ada.closes(1011)
+	allHear("ada left with 1011", bob)
+}
+
+func tellLate(s *story) {
+	ada, bob := s.visit("ada", 1), s.visit("bob", 2)
+	ada.say("answer late")
+	ada.closes(1012)
+	allHear("ada left with 1012", bob)
+	s.until("the host has logged the lost message", func() bool { return strings.Contains(s.first.output(), "its handler had returned") })
+}
+
 type probeSocket struct {
 	*story
 	conn *websocket.Conn

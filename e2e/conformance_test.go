@@ -27,6 +27,7 @@ var stories = map[string]func(*story){
 	"kill": tellKill, "freeze": tellFreeze, "block": tellBlock, "drain": tellDrain, "deploy": tellDeploy, "reschedule": tellReschedule, "move": tellMove,
 	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
+	"overrun": tellOverrun, "late": tellLate,
 }
 
 func TestConformance(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -218,12 +219,21 @@ func onConnect(c *actor.Context, _ *state, conn actor.Conn, request actor.Connec
 	return nil
 }
 
+var overran atomic.Bool
+
 func onMessage(c *actor.Context, _ *state, conn actor.Conn, m actor.Message) error {
 	switch text := string(m.Data); text {
 	case "bye":
 		conn.Close(4000, "bye")
 	case "fail":
 		return errors.New("no")
+	case "overrun once":
+		if !overran.Swap(true) {
+			<-c.Done()
+		}
+		c.Broadcast(actor.Text("overran"))
+	case "answer late":
+		context.AfterFunc(c, func() { conn.Send(actor.Text("late")) })
 	default:
 		c.Broadcast(actor.Text(unquote(conn.Attachment()) + ": " + text))
 	}

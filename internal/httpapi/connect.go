@@ -56,6 +56,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	t.pass.Confine(req)
 	client := newSocket(backlogOf(t.namespace))
 	defer client.end()
+	client.heartbeats, _ = strconv.ParseBool(r.URL.Query().Get(ownPrefix + "heartbeat")) // false if it is absent
 	actor := h.connector.Connect(req, query, client)
 	reply := <-client.opened
 	if setActorHeaders(w, reply); reply.Error != nil {
@@ -149,7 +150,7 @@ func parseConnect(r *http.Request, t target) (*wire.Request, string, *wire.Error
 		switch create, notBool := strconv.ParseBool(values[0]); {
 		case len(values) > 1:
 			return nil, "", badRequest("the parameter %.64q is given twice", name)
-		case name == tokenParameter:
+		case name == tokenParameter, own == "heartbeat" && notBool == nil:
 		case own == "home":
 			req.Home = values[0]
 		case own == "create" && notBool == nil:

@@ -57,6 +57,8 @@ type problem struct {
 	Retryable bool   `json:"retryable"`
 	Executed  string `json:"executed"`
 	CutOff    bool   `json:"cut_off,omitempty"`
+	// StreamOpened tells a client that a retry would be a second run of a stream's handler.
+	StreamOpened bool `json:"stream_opened,omitempty"`
 }
 
 // actor is the answer to everything but a call.
@@ -93,8 +95,9 @@ func respond(w http.ResponseWriter, op wire.Op, reply *wire.Reply) {
 	}
 }
 
-func refuse(w http.ResponseWriter, err *wire.Error) {
-	p := problemOf(err)
+func refuse(w http.ResponseWriter, err *wire.Error) { refuseWith(w, problemOf(err)) }
+
+func refuseWith(w http.ResponseWriter, p problem) {
 	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		setHeader(w, "Retry-After", "1")

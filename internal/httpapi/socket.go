@@ -42,6 +42,8 @@ type socket struct {
 	unhandled int
 	closed    bool
 	hangUp    *time.Timer // once it runs
+
+	heartbeats bool // the client asked for them; set before it runs
 }
 
 // queued is a post that waits to be written.
@@ -179,6 +181,14 @@ func (s *socket) awaitRoom(bytes int) {
 
 // write ends with the close, or at the first failure, which the reader sees too.
 func (s *socket) write(conn *websocket.Conn) {
+	send := func(kind websocket.MessageType, data []byte) error {
+		return conn.Write(context.Background(), kind, data)
+	}
+	if s.heartbeats {
+		beating := startHeartbeats(send)
+		defer beating.stop()
+		send = beating.send
+	}
 	for {
 		post, kind := s.next(), websocket.MessageBinary
 		if post.Code != 0 {
@@ -188,7 +198,7 @@ func (s *socket) write(conn *websocket.Conn) {
 		if post.Text {
 			kind = websocket.MessageText
 		}
-		err := conn.Write(context.Background(), kind, post.Data)
+		err := send(kind, post.Data)
 		if s.release(post); err != nil {
 			return
 		}

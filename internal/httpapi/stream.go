@@ -94,8 +94,10 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 			events.data("problem", bytes.TrimSpace(marshal(problemOf(part.Error))))
 			return
 		default:
-			reply.Error = part.Error
-			respond(w, req.Op, reply)
+			p := problemOf(part.Error)
+			p.StreamOpened = true
+			setActorHeaders(w, reply)
+			refuseWith(w, p)
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,18 @@ func TestAnErrorBeforeAnyPartHasItsStatus(t *testing.T) {
 	_, response, body := streaming(t, &wire.Part{Kind: wire.Part_END, Error: wire.Errorf(wire.CodeBadRequest, "no")})
 	if response.Code != http.StatusBadRequest {
 		t.Errorf("got %d and %q", response.Code, body)
+	}
+}
+
+// Both errors are retryable, but only after the first would a retry be a second run of the handler.
+func TestAnEarlyErrorSaysWhetherTheStreamHadOpened(t *testing.T) {
+	const opened = `"stream_opened":true`
+	overloaded := wire.Errorf(wire.CodeOverloaded, "no")
+	_, _, after := streaming(t, &wire.Part{Kind: wire.Part_END, Error: overloaded})
+	b := &backend{reply: &wire.Reply{Error: overloaded}}
+	before := b.do(t, "POST "+actors+"k/call/ask", "", "Accept: text/event-stream").Body.String()
+	if !strings.Contains(after, opened) || strings.Contains(before, opened) {
+		t.Errorf("after the opening: %s\nbefore it: %s", after, before)
 	}
 }
 

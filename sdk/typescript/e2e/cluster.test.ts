@@ -44,6 +44,11 @@ const notes = actor({
       await once(c.signal, "abort");
       handlers.emit("cancelled");
     },
+    async *thoughtful(c) {
+      handlers.emit("thinking");
+      await once(c.signal, "abort");
+      yield "too late";
+    },
   },
   onConnect(_, __, { query }) {
     if (query.has("unwelcome")) throw new Error("go away");
@@ -156,6 +161,52 @@ test("calls count once while their node dies, and a socket says that it may have
   deepEqual(await next(), Uint8Array.of(1));
   await east.actor("notes", "socket").destroy();
   equal(await next(), 4410);
+});
+
+test("a stream whose node dies before the first part is not run again", async (t) => {
+  const [first, ...others] = nodesOf("eu-central");
+  t.mock.method(Math, "random", () => 0, { times: 1 }); // so that the client starts at the first node
+  const client = new Client({ url: [first, ...others].map((node) => node?.url as string) });
+  const handle = client.actor<typeof notes>("notes", "thinker", { home: "us-east" });
+  let runs = 0;
+  handlers.on("thinking", () => runs++);
+  const broken = rejects(
+    async () => {
+      for await (const _ of handle.stream.thoughtful());
+    },
+    { code: "stream_broken", executed: "maybe" },
+  );
+  await once(handlers, "thinking");
+  await fault("kill", first?.name as string);
+  await broken;
+  equal(runs, 1);
+  await fault("start", first?.name as string);
+});
+
+test("a socket notices that its node has frozen, and a quiet one stays open", async (t) => {
+  const node = nodesOf("eu-west")[1];
+  const [quietOptions, nextQuiet] = listen();
+  const quiet = east.actor("notes", "quiet").connect(quietOptions);
+  t.after(() => quiet.close());
+  equal(await nextQuiet(), "open");
+
+  const [options, next] = listen();
+  const onInterrupt = (close: unknown) => handlers.emit("interrupted", close);
+  const handle = new Client({ url: node?.url }).actor("notes", "frozen", { home: "us-east" });
+  const socket = handle.connect({ ...options, onInterrupt });
+  t.after(() => socket.close());
+  equal(await next(), "open");
+  const interrupted = once(handlers, "interrupted");
+  await fault("pause", node?.name as string);
+  deepEqual(await interrupted, [{ code: 1006, reason: "the node is silent" }]);
+  await fault("resume", node?.name as string);
+  equal(await next(), "open, missed");
+
+  // The actor's own messages are never taken for heartbeats.
+  for (const message of ["\0", "\u00001", "\0".repeat(20_000)]) {
+    quiet.send(message);
+    equal(await nextQuiet(), message);
+  }
 });
 
 /** Signs as a customer's backend would, by docs/security.md and with no code of Berth's. */

@@ -1,5 +1,6 @@
 // The TypeScript host of the conformance suite. e2e/probe/main.go is the Go one, and says what the actor must do.
 
+import { once } from "node:events";
 import { readSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorDefinition, actor, BerthError, type Context, serve } from "@berth/sdk";
@@ -16,6 +17,7 @@ interface Relay {
 type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number }>;
 
 const name = process.argv[2] as string;
+let overran = false;
 
 function note(c: C, event: string): void {
   c.state.log += `${event};`;
@@ -126,9 +128,14 @@ const probe = actor({
     connection.attach(who);
     connection.send(`hello ${who}, one of ${[...c.connections()].length}`);
   },
-  onMessage(c, connection, message) {
+  async onMessage(c, connection, message) {
+    if (message === "overrun once" && !overran) {
+      overran = true;
+      await once(c.signal, "abort");
+    }
     if (message === "bye") connection.close(4000, "bye");
     else if (message === "fail") throw new Error("no");
+    else if (message === "answer late") setTimeout(() => connection.send("late"));
     else c.broadcast(`${connection.attachment}: ${message}`);
   },
   onClose: (c, connection, { code }) => c.broadcast(`${connection.attachment} left with ${code}`),

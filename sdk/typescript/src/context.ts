@@ -5,12 +5,15 @@ import type { Calls } from "./stubs.js";
 
 /**
  * A handler's view of its actor, for one call. What it writes, sends and schedules takes effect
- * together if it succeeds in time, and otherwise not at all. After its turn is over, all that is ignored.
+ * together if it succeeds in time, and otherwise not at all.
+ *
+ * Nothing that is written or sent through it after the handler has returned takes effect. The host logs
+ * an error, and closes each socket that so lost a message, with the code 1012. To act later, set an alarm.
  */
 export interface Context<S = undefined, A = undefined> {
-  /** The typed state: this call's own copy, which is saved if it has changed. */
+  /** The typed state: this call's own copy, which is saved if it has changed. Once the handler returns, all that it holds is frozen. */
   state: S;
-  /** An ordered key-value space, for state that is too large to save whole. Its values are JSON. */
+  /** An ordered key-value space, for state that is too large to save whole. Its values are JSON, and what that cannot keep is refused. */
   readonly kv: KeyValues;
   readonly alarms: Alarms;
 
@@ -108,7 +111,7 @@ export interface Alarms {
 /** A text or binary message on a WebSocket, of up to 1 MiB. */
 export type Message = string | Uint8Array;
 
-/** One call's view of a WebSocket. To use it in a later call, keep its ID. */
+/** One call's view of a WebSocket. To use it in a later call, keep its ID: a send through a kept one closes the socket. */
 export interface Connection<A = undefined> {
   readonly id: string;
   /** A copy of what was last attached. */

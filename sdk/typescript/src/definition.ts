@@ -15,6 +15,20 @@ type Hook<S, A, Rest extends unknown[] = []> = (
   ...rest: Rest
 ) => Awaitable<unknown>;
 
+/**
+ * `T`, with `never` for each part that JSON cannot keep: a Map, a Set, a Date, bytes, a bigint, or anything else with methods.
+ * A host also refuses those at run time, along with NaN, the infinities and every other instance of a class.
+ */
+export type Storable<T> = T extends string | number | boolean | null | undefined
+  ? T
+  : T extends bigint | symbol | ((...args: never) => unknown)
+    ? never
+    : T extends readonly (infer Element)[]
+      ? readonly Storable<Element>[]
+      : T extends object
+        ? { [K in keyof T]: Storable<T[K]> }
+        : T;
+
 /** A kind of actor. Times are in milliseconds. */
 export interface ActorSpec<Name extends string, S, A, M> {
   /** The actor name by which callers know the kind. */
@@ -22,7 +36,7 @@ export interface ActorSpec<Name extends string, S, A, M> {
   /** "default" if left out. */
   readonly namespace?: string;
   /**
-   * The state of a new actor. Only what JSON keeps of it lasts from one call to the next.
+   * The state of a new actor. It is saved as JSON, and what JSON cannot keep is refused: see `Storable`.
    * If it is an object, it also supplies the properties that a saved state lacks.
    */
   readonly state?: S;
@@ -57,7 +71,7 @@ export interface ActorSpec<Name extends string, S, A, M> {
   readonly attachment?: A;
   /** Runs before a WebSocket opens, and may already send on it. Throwing refuses it. */
   readonly onConnect?: Hook<S, A, [connection: Connection<NoInfer<A>>, request: ConnectRequest]>;
-  /** Gets each connection's messages, in order and once. Throwing closes the socket with the code 1011. */
+  /** Gets each connection's messages, in order and once. If it throws or overruns, the socket closes with 1011, and no later message is handled. */
   readonly onMessage?: Hook<S, A, [connection: Connection<NoInfer<A>>, message: Message]>;
   /** Runs for every connection that was accepted, whoever ended it. Only its attachment is still of use. */
   readonly onClose?: Hook<S, A, [connection: Connection<NoInfer<A>>, close: SocketClose]>;
@@ -88,7 +102,12 @@ export function actor<
   S = undefined,
   A = undefined,
   M extends Record<string, Method<S, A>> = Record<never, never>,
->(spec: ActorSpec<Name, S, A, M & Record<string, Method<NoInfer<S>, NoInfer<A>>>>): ActorDefinition<Name, S, M> {
+>(
+  spec: ActorSpec<Name, S, A, M & Record<string, Method<NoInfer<S>, NoInfer<A>>>> & {
+    readonly state?: NoInfer<Storable<S>>;
+    readonly attachment?: NoInfer<Storable<A>>;
+  },
+): ActorDefinition<Name, S, M> {
   return spec;
 }
 

@@ -46,6 +46,7 @@ export interface BerthErrorOptions {
   readonly executed?: "no" | "maybe";
   readonly actorId?: string;
   readonly cutOff?: boolean;
+  readonly streamOpened?: boolean;
   readonly cause?: unknown;
 }
 
@@ -62,6 +63,8 @@ export class BerthError extends Error {
   readonly actorId: string | undefined;
   /** A datacenter that it needs has been out of reach for seconds, so a prompt retry would be wasted. */
   readonly cutOff: boolean;
+  /** It asked for a stream, whose handler may have started. A repeat would be another run. */
+  readonly streamOpened: boolean;
 
   constructor(code: ErrorCode, detail: string, options: BerthErrorOptions = {}) {
     super(`${code}: ${detail}`, options.cause === undefined ? {} : { cause: options.cause });
@@ -71,6 +74,7 @@ export class BerthError extends Error {
     this.executed = options.executed ?? "no";
     this.actorId = options.actorId;
     this.cutOff = options.cutOff || code === "no_majority";
+    this.streamOpened = options.streamOpened || code === "stream_broken";
   }
 }
 

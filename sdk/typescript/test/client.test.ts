@@ -156,6 +156,34 @@ test("a stream that ends without its result is an error", async () => {
   deepEqual(parts, ["one"]);
 });
 
+const streamed = () => new Response("event: result\ndata: true\n\n");
+const drain = async (stream: AsyncIterable<unknown>) => {
+  for await (const _ of stream);
+};
+
+test("a stream whose handler may have started is not tried again", async () => {
+  const opened = (code: string) =>
+    Response.json({ code, detail: "", executed: "no", retryable: true, stream_opened: true }, { status: 503 });
+  for (const [failure, code, executed] of [
+    [lost(), "stream_broken", "maybe"],
+    [new Response("Bad Gateway", { status: 502 }), "unavailable", "maybe"],
+    [problem("stream_broken", "maybe"), "stream_broken", "maybe"],
+    [opened("stream_broken"), "stream_broken", "no"],
+    [opened("overloaded"), "overloaded", "no"],
+  ] as const) {
+    const { handle, asked } = scripted(found("a"), failure, streamed());
+    await rejects(drain(handle.stream.words("")), { code, executed, actorId: "a" });
+    deepEqual(asked, ["PUT", "POST a"]);
+  }
+});
+
+test("a stream that surely did not open is tried again", async () => {
+  const refused = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
+  const { handle, asked } = scripted(found("a"), refused, problem("timeout", "maybe"), problem("no_host"), streamed());
+  await drain(handle.stream.words(""));
+  equal(asked.length, 5);
+});
+
 // The compiler is the test of this one.
 export async function types({ client, handle }: ReturnType<typeof scripted>) {
   (await handle.call.add(2)) satisfies number;

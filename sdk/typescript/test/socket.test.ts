@@ -1,15 +1,22 @@
 import { deepEqual, equal, notEqual } from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { Client } from "../src/client/index.js";
+import { Client, type SocketOptions } from "../src/client/index.js";
 
 /** Connects through two nodes that answer no handshake by themselves, and nothing else either if they are frozen. */
-function connecting(t: TestContext, frozen: boolean) {
+function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}) {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-  const attempts: { host: string; onclose?: (close: { code: number; reason: string }) => void }[] = [];
+  const attempts: {
+    host: string;
+    onopen?: () => void;
+    onmessage?: (event: { data: string }) => void;
+    onclose?: (close: { code: number; reason: string }) => void;
+  }[] = [];
+  const messages: unknown[] = [];
   const own = Object.getOwnPropertyDescriptor(globalThis, "WebSocket") ?? { value: undefined };
   class Unanswered {
     readonly host: string;
+    readonly protocol = "berth.accepted";
     constructor(url: string) {
       this.host = new URL(url).host;
       attempts.push(this);
@@ -18,7 +25,9 @@ function connecting(t: TestContext, frozen: boolean) {
   }
   Object.defineProperty(globalThis, "WebSocket", { value: Unanswered, configurable: true });
   const fetch = () => (frozen ? new Promise<Response>(() => {}) : Promise.resolve(new Response("ok")));
-  const socket = new Client({ url: ["http://a", "http://b"], fetch }).actor("room", "k").connect();
+  const socket = new Client({ url: ["http://a", "http://b"], fetch })
+    .actor("room", "k")
+    .connect({ onMessage: (message) => messages.push(message), ...options });
   t.after(() => {
     socket.close();
     Object.defineProperty(globalThis, "WebSocket", own);
@@ -30,7 +39,7 @@ function connecting(t: TestContext, frozen: boolean) {
     }
     return attempts.length;
   };
-  return { attempts, pass };
+  return { attempts, messages, pass };
 }
 
 test("a connect goes on from a node that is stopping", async (t) => {
@@ -50,4 +59,33 @@ test("a connect goes on from a node that has gone silent", async (t) => {
 test("a connect waits ten seconds for a node that is only slow", async (t) => {
   const { pass } = connecting(t, false);
   deepEqual([await pass(9900), await pass(200)], [1, 2]);
+});
+
+test("a socket leaves a node that has been silent for about six seconds", async (t) => {
+  const { attempts, messages, pass } = connecting(t, false);
+  await pass(0);
+  attempts[0]?.onopen?.();
+  for (const data of ["\0", "plain", "\0", "\0\0", "\0"]) {
+    equal(await pass(4000), 1);
+    attempts[0]?.onmessage?.({ data });
+  }
+  deepEqual([await pass(5900), await pass(1300)], [1, 2]);
+  notEqual(attempts[0]?.host, attempts[1]?.host);
+  deepEqual(messages, ["plain", "\0"]);
+});
+
+test("a socket waits longer for a large message that its node has announced", async (t) => {
+  const { attempts, pass } = connecting(t, false);
+  await pass(0);
+  attempts[0]?.onopen?.();
+  attempts[0]?.onmessage?.({ data: `\0${80 << 10}` });
+  deepEqual([await pass(15_900), await pass(1300)], [1, 2]);
+});
+
+test("a socket with no heartbeat waits for as long as its connection does", async (t) => {
+  const { attempts, messages, pass } = connecting(t, false, { heartbeat: false });
+  await pass(0);
+  attempts[0]?.onopen?.();
+  attempts[0]?.onmessage?.({ data: "\0" });
+  deepEqual([await pass(20_000), messages], [1, ["\0"]]);
 });

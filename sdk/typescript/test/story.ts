@@ -1,7 +1,7 @@
 // Plays the home and the clock to one shard of a real host.
 
 import { setImmediate } from "node:timers/promises";
-import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { Host } from "../src/core/host.js";
 import { Pacer } from "../src/core/pacer.js";
 import { Shard } from "../src/core/shard.js";
@@ -79,6 +79,16 @@ export class Story {
       method,
       ...more,
     };
+    return this.hear(create(wire.RequestSchema, request));
+  }
+
+  /** Sends an event of the one connection that a story has. */
+  socket(event: MessageInitShape<typeof wire.SocketEventSchema>) {
+    const body = toBinary(wire.SocketEventSchema, {
+      ...create(wire.SocketEventSchema, event),
+      connection: "0123456789abcdefghjk-1",
+    });
+    const request = { ...this.#named, op: wire.Op.CALL, seq: ++this.#seq, method: "$socket", body };
     return this.hear(create(wire.RequestSchema, request));
   }
 

@@ -26,12 +26,12 @@ export async function* readParts(
   try {
     for await (const { name, data } of events(read)) {
       if (signal?.aborted) break;
-      if (name === "problem") throw Object.assign(problem(data, "an error"), { actorId });
+      if (name === "problem") throw Object.assign(problem(data, "an error"), { actorId, streamOpened: true });
       const bytes = name.endsWith("base64") ? fromBase64(data) : new TextEncoder().encode(data);
       if (name.startsWith("result")) return bytes;
       yield bytes;
     }
-    const doubt = { executed: "maybe", actorId } as const;
+    const doubt = { executed: "maybe", actorId, streamOpened: true } as const;
     if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { ...doubt, cause: signal.reason });
     throw new BerthError("stream_broken", "the stream ended before its result", doubt);
   } finally {

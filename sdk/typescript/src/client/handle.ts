@@ -157,6 +157,7 @@ export class ActorHandle<D> {
         const headers = { ...request.headers, "Idempotency-Key": idempotencyKey, "Berth-Actor-Id": id };
         return this.#shared.nodes.send({ ...request, path, headers, left, signal }, read);
       },
+      isFinal: (error) => error.streamOpened,
     });
   }
 

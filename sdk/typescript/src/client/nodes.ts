@@ -172,11 +172,11 @@ export class Nodes {
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await read(response);
       }
-      throw problem(await response.text(), `HTTP status ${response.status}`, response.status);
+      throw problem(await response.text(), `HTTP status ${response.status}`, response.status, attempt.streams);
     } catch (error) {
       if (flight.ended === "overtaken") throw error;
       const failure = error instanceof BerthError ? error : unanswered(url, attempt, error, flight.ended !== undefined);
-      if (failure.code === "unavailable" || (failure.code === "timeout" && failure !== error)) this.leave(url);
+      if (failure.code === "unavailable" || (failure !== error && failure.code !== "aborted")) this.leave(url);
       throw failure;
     } finally {
       clearTimeout(timer);
@@ -191,23 +191,26 @@ function traceHeaders(): Record<string, string> | undefined {
 }
 
 /** Reads a node's account of an error. Anything else is a proxy's, which may have passed the request on. */
-export function problem(text: string, otherwise: string, status = 500): BerthError {
+export function problem(text: string, otherwise: string, status = 500, streams = false): BerthError {
   try {
-    const { code, detail, retryable, executed, cut_off: cutOff } = JSON.parse(text);
+    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened } = JSON.parse(text);
     if (typeof code === "string" && (executed === "no" || executed === "maybe")) {
-      return new BerthError(code, detail, { retryable, executed, cutOff });
+      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened });
     }
   } catch {
     // It is not even JSON.
   }
   const code = status >= 500 ? "unavailable" : status === 429 ? "overloaded" : "bad_request";
-  return new BerthError(code, `${otherwise}, and not from a node`, { executed: "maybe" });
+  return new BerthError(code, `${otherwise}, and not from a node`, { executed: "maybe", streamOpened: streams });
 }
 
-function unanswered(url: string, { method, signal }: Attempt, cause: unknown, timedOut: boolean): BerthError {
+function unanswered(url: string, { method, signal, streams }: Attempt, cause: unknown, timedOut: boolean): BerthError {
   const refused = (cause as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
   const executed = method === "GET" || refused ? "no" : "maybe";
   if (signal?.aborted) return new BerthError("aborted", "the caller gave up", { executed, cause: signal.reason });
-  if (timedOut) return new BerthError("timeout", "the node did not answer in time", { executed });
-  return new BerthError("unavailable", `no answer from the node at ${url}`, { executed, cause });
+  // A node sends nothing until the first part, so the handler may have started long ago.
+  const streamOpened = streams && !refused;
+  if (timedOut) return new BerthError("timeout", "the node did not answer in time", { executed, streamOpened });
+  const code = streamOpened ? "stream_broken" : "unavailable";
+  return new BerthError(code, `no answer from the node at ${url}`, { executed, cause });
 }

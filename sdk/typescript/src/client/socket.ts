@@ -1,6 +1,7 @@
 import type { Message, SocketClose } from "../context.js";
 import { backoff, pause } from "../retry/wait.js";
 import type { ActorOptions } from "./handle.js";
+import { Heartbeats } from "./heartbeat.js";
 import type { Nodes } from "./nodes.js";
 
 const FIRST_BACKOFF = 100;
@@ -24,6 +25,11 @@ const REFRESH = "\0berth-token ";
 export interface SocketOptions {
   /** For the actor's `onConnect`. A function is asked before each connection, so it can say how far the client got. */
   readonly query?: Record<string, string> | (() => Record<string, string>);
+  /**
+   * Unless this is false, the node sends a few bytes whenever it has been idle for 2 s, and the socket reconnects
+   * once it has heard nothing for about 6 s. Without that, it waits for a vanished node for as long as TCP does.
+   */
+  readonly heartbeat?: boolean;
   /** Closes the socket. */
   readonly signal?: AbortSignal;
   /**
@@ -50,6 +56,8 @@ interface Raw {
   onerror: (() => void) | null;
   send(message: Message): void;
   close(code?: number, reason?: string): void;
+  /** Only the package ws has it, whose close would keep the process alive for 30 s if the node did not answer. */
+  terminate?(): void;
 }
 
 type RawConstructor = new (url: string, protocols: string[]) => Raw;
@@ -130,13 +138,14 @@ export class Socket {
   }
 
   #query({ home, create = true, id }: ActorOptions): URLSearchParams {
-    const { query } = this.#options;
+    const { query, heartbeat = true } = this.#options;
     return new URLSearchParams({
       ...(typeof query === "function" ? query() : query),
       ...(home && { "berth-home": home }),
       ...(id && { "berth-actor-id": id }),
       // Reconnecting must not bring back an actor that was destroyed meanwhile.
       "berth-create": String(create && this.#early !== undefined),
+      "berth-heartbeat": String(heartbeat),
       "berth-refusal": "close",
     });
   }
@@ -145,10 +154,12 @@ export class Socket {
   #use(raw: Raw, nodes: Nodes, url: string, refresh: () => (() => void) | undefined): Promise<SocketClose> {
     const { signal } = this.#closing;
     let stopRefreshing: (() => void) | undefined;
+    let heartbeats: Heartbeats | undefined;
     return new Promise((resolve) => {
       const finish = ({ code, reason }: SocketClose) => {
         stopWaiting();
         stopRefreshing?.();
+        heartbeats?.stop();
         signal.removeEventListener("abort", close);
         raw.onopen = raw.onmessage = raw.onclose = null;
         this.#open = this.#interrupt = undefined;
@@ -159,11 +170,13 @@ export class Socket {
         finish(signal.reason);
       };
       this.#interrupt = (reason) => {
-        raw.close();
+        if (raw.terminate) raw.terminate();
+        else raw.close();
         finish({ code: 1006, reason });
       };
       const timer = setTimeout(this.#interrupt, OPEN_TIMEOUT, "the node did not answer in time");
-      const unwatch = nodes.watch(url, () => this.#interrupt?.("the node is silent"));
+      const onSilence = () => this.#interrupt?.("the node is silent");
+      const unwatch = nodes.watch(url, onSilence);
       const stopWaiting = () => {
         clearTimeout(timer);
         unwatch();
@@ -173,11 +186,15 @@ export class Socket {
       raw.binaryType = "arraybuffer";
       raw.onerror = () => {}; // a close follows
       raw.onclose = finish;
-      raw.onmessage = ({ data }) => this.#options.onMessage?.(typeof data === "string" ? data : new Uint8Array(data));
+      raw.onmessage = (event) => {
+        const data = heartbeats ? heartbeats.take(event.data) : event.data;
+        if (data !== undefined) this.#options.onMessage?.(typeof data === "string" ? data : new Uint8Array(data));
+      };
       raw.onopen = () => {
         if (raw.protocol !== ACCEPTED) return;
         stopWaiting();
         stopRefreshing = refresh();
+        if (this.#options.heartbeat !== false) heartbeats = new Heartbeats(onSilence);
         const early = this.#early;
         [this.#open, this.#early] = [raw, undefined];
         for (const message of early ?? []) raw.send(message);

@@ -3,7 +3,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type Alarm, AlarmSchema, type Ring } from "../wire/messages.js";
 import { type Bytes, fromArray, fromText, toArray, toText } from "./bytes.js";
-import type { Host } from "./host.js";
+import { type Host, NO_REPLY } from "./host.js";
 import { type Entries, scan } from "./table.js";
 import type { Task, Turn } from "./turn.js";
 
@@ -77,6 +77,7 @@ export function alarmTask(entries: Entries, ring: Ring, host: Host): Task | unde
     recover: (turn) => {
       const due = BigInt(Math.floor(host.wall()) + Math.min(FIRST_RETRY * 2 ** saved.failures, LONGEST_RETRY));
       turn.write(key, encode({ ...saved, due, failures: saved.failures + 1 }));
+      return NO_REPLY;
     },
   };
 }

@@ -19,8 +19,6 @@ import { type Task, Turn } from "./turn.js";
 
 const SLEEP_LIMIT = 1000;
 const DESTROY_LIMIT = 2000;
-/** Well within a call's time, so that a close hook that hangs is found at fault, and is not tried again for ever. */
-const CLOSE_LIMIT = MAX_TIMEOUT / 2;
 /** No handler starts while this many of its actor's that were given up on are still running. */
 const MAX_RUNAWAYS = 8;
 
@@ -131,7 +129,7 @@ export class Runner {
     this.#awake = true;
     if (call.request.stream) return this.#run(kind, task, call, kind.streamTimeout);
     if (call.ring) return this.#run(kind, task, call, Math.min(kind.callTimeout, MAX_TIMEOUT));
-    if (task.recover) return this.#run(kind, task, call, Math.min(kind.callTimeout, CLOSE_LIMIT), call.expires);
+    if (task.limit) return this.#run(kind, task, call, Math.min(kind.callTimeout, task.limit), call.expires);
     return this.#run(kind, task, call, kind.callTimeout, call.expires);
   }
 
@@ -183,6 +181,7 @@ export class Runner {
 
   #start(kind: Kind, turn: Turn): void {
     void kind.run(turn).then((outcome) => {
+      turn.returned = true;
       if (turn.over) {
         this.#runaways--;
         return;
@@ -213,8 +212,7 @@ export class Runner {
     let outcome = failure ?? task.reply ?? returned;
     if (failure && failure.code !== "timeout" && task.recover) {
       turn.discard();
-      task.recover(turn);
-      outcome = task.reply ?? NO_REPLY;
+      outcome = task.recover(turn, failure);
     }
     this.#end(turn, failure);
 

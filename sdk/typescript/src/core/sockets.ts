@@ -3,8 +3,9 @@
 
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as wire from "../wire/messages.js";
+import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
-import { Failure, MAX_BODY, NO_REPLY, type Outcome } from "./host.js";
+import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome } from "./host.js";
 import type { Storage } from "./storage.js";
 import { type Entries, scan } from "./table.js";
 import type { Task, Turn } from "./turn.js";
@@ -16,6 +17,14 @@ const OUTBOX_KEY = "o";
 /** A connection's ID starts with its party: one gateway's sockets to one actor. */
 const PARTY_LENGTH = 20;
 const MAX_ATTACHMENT = 4 << 10;
+/** Bounds the reason of a close, in bytes. */
+export const MAX_REASON = 123;
+/** Well within a call's time, so that a close hook that hangs is found at fault, and is not tried again for ever. */
+const CLOSE_LIMIT = MAX_TIMEOUT / 2;
+
+const CLOSE_FAILED = 1011;
+const CLOSE_LOST = 1012;
+const LATE_REASON = "actor_error: a message was lost, because the actor sent it after its handler had returned";
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
 const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
@@ -92,11 +101,13 @@ export function socketTask({ entries, numbering }: Storage, body: Uint8Array): T
     case wire.SocketEvent_Kind.MESSAGE:
       if (known && (known.closing || known.received >= event.number)) return NO_REPLY;
       if (known?.received !== event.number - 1n) return new Failure("out_of_order", "an earlier message is missing");
-      return { job, prepare: (turn) => write(turn, id, { ...known, received: event.number }) };
-    case wire.SocketEvent_Kind.CLOSE: {
-      const forget = (turn: Turn) => turn.write(keyOf(id), null);
-      return known ? { job, prepare: forget, recover: forget } : NO_REPLY;
-    }
+      return {
+        job,
+        prepare: (turn) => write(turn, id, { ...known, received: event.number }),
+        recover: (turn, failure) => failConnection(turn, id, known, failure),
+      };
+    case wire.SocketEvent_Kind.CLOSE:
+      return known ? closeTask(event, known) : NO_REPLY;
     case wire.SocketEvent_Kind.SWEEP:
       return sweepTask(entries, event) ?? NO_REPLY;
     default:
@@ -104,22 +115,58 @@ export function socketTask({ entries, numbering }: Storage, body: Uint8Array): T
   }
 }
 
+/**
+ * Closes the connection whose message has failed, in place of all that its hook did, and returns the call's reply.
+ *
+ * The failure must be saved before anyone hears of it. A gateway repeats a message that is slow to be answered, and
+ * that copy could otherwise succeed, here or in the next generation, after the client had been told that it failed.
+ */
+function failConnection(turn: Turn, id: string, connection: wire.Connection, { code, detail }: Failure): Uint8Array {
+  const cut = Buffer.alloc(MAX_REASON);
+  const reason = cut.toString("utf8", 0, cut.write(`${code}: ${detail}`)); // write keeps characters whole
+  write(turn, id, { ...connection, closing: true, failure: reason });
+  post(turn, { to: id, code: CLOSE_FAILED, reason });
+  return toBinary(wire.ErrorSchema, create(wire.ErrorSchema, { code, detail }));
+}
+
 /** Closes one connection of a party whose gateway has gone. */
 function sweepTask(entries: Entries, event: wire.SocketEvent): Task | undefined {
   const [first] = scan(entries, keyOf(event.connection));
-  if (!first) return undefined;
-  const [key, value] = first;
-  const id = key.slice(1);
-  const close = (turn: Turn) => {
-    post(turn, { to: id, code: event.code, reason: event.reason });
-    turn.write(key, null);
+  return first && closeTask({ ...event, connection: first[0].slice(1) }, decode(first[1]));
+}
+
+/** Removes a connection, even if its hook fails. */
+function closeTask(told: wire.SocketEvent, { attachment, failure }: wire.Connection): Task {
+  // If a message failed, the client may have left before it could be told.
+  const event = failure ? { ...told, code: CLOSE_FAILED, reason: failure } : told;
+  const { connection: id, code, reason } = event;
+  const sweeps = event.kind === wire.SocketEvent_Kind.SWEEP;
+  const reply = sweeps ? Buffer.from(id) : NO_REPLY;
+  const remove = (turn: Turn) => {
+    if (sweeps) post(turn, { to: id, code, reason }); // its gateway may only have been cut off
+    turn.write(keyOf(id), null);
+    return reply;
   };
-  return {
-    job: { type: "socket", event: { ...event, connection: id }, attachment: decode(value).attachment },
-    prepare: close,
-    recover: close,
-    reply: Buffer.from(id),
-  };
+  return { job: { type: "socket", event, attachment }, prepare: remove, recover: remove, reply, limit: CLOSE_LIMIT };
+}
+
+// A send is late if its handler has already returned, as when it comes from a timer or through a connection that was kept.
+// No call is left to save it with, so it is lost. A socket must never go on past a gap, so the host posts a close in its place.
+
+export function loseSend(actor: Actor, to: string): void {
+  if (actor.storage.entries.get(keyOf(to)) !== undefined) closeLate(actor, { to });
+}
+
+export function loseBroadcast(actor: Actor, except: string[]): void {
+  if (actor.storage.entries.ceiling(keyOf(""))?.startsWith(CONNECTION)) closeLate(actor, { except });
+}
+
+/** Commits a close at once, so that it is numbered ahead of anything that a running handler goes on to send. */
+function closeLate(actor: Actor, recipients: { to?: string; except?: string[] }): void {
+  if (actor.phase !== "serving" && actor.phase !== "stopping") return; // the generation can save nothing more
+  const close = create(wire.PostSchema, { ...recipients, code: CLOSE_LOST, reason: LATE_REASON });
+  // This is the user's code, which may be running in the middle of the host's.
+  if (actor.storage.commitLateClose(close)) queueMicrotask(() => actor.advance());
 }
 
 // The rest is for handlers, from which a connection that is closing is hidden.

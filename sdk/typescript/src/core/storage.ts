@@ -18,7 +18,7 @@ import { Receipts } from "./receipts.js";
 import { encodeAge, encodeSlot, type ReceiptClass, receiptSize, slotKey } from "./slots.js";
 import { CONNECTION, Numbering } from "./sockets.js";
 import { Table, Writes } from "./table.js";
-import type { Turn } from "./turn.js";
+import { postBytes, type Turn } from "./turn.js";
 
 /** Starts the key of each entry that is a handler's own. By itself it is the key of the typed state. */
 export const USER = "u";
@@ -62,6 +62,8 @@ export class Storage {
   readonly #host: Host;
   readonly #of: Generation;
   #backlog: Backlog | undefined;
+  /** The recipients of the closes that late sends have caused, since a turn last wrote. */
+  #lateCloses: Set<string> | undefined;
 
   constructor(host: Host, of: Generation) {
     this.#host = host;
@@ -110,10 +112,26 @@ export class Storage {
     }
     for (const post of posts.list) backlog.posts.push(this.numbering.stamp(post));
     backlog.otherBytes += posts.bytes;
+    this.#lateCloses = undefined; // the turn may have added a connection, which those closes do not reach
     if (call?.idempotencyKey) {
       backlog.writers[call.request.keepReceipt ? 1 : 0].push(call);
       backlog.otherBytes += receiptSize({ idempotencyKey: call.idempotencyKey, reply });
     }
+  }
+
+  /** Queues a close that belongs to no turn, and reports whether it did. It does not if it has just queued the same. */
+  commitLateClose(close: Post): boolean {
+    const size = (post: Post) => postBytes(post) + post.reason.length;
+    // Nothing slows late sends as a full backlog does calls. One close for everybody keeps the Save within its limit.
+    const post = (this.#backlog?.bytes ?? 0) + size(close) < MAX_BACKLOG ? close : { ...close, to: "", except: [] };
+    const recipients = [post.to, ...post.except].join("\0");
+    this.#lateCloses ??= new Set();
+    if (this.#lateCloses.has(recipients)) return false;
+    this.#lateCloses.add(recipients);
+    this.#backlog ??= new Backlog();
+    this.#backlog.posts.push(this.numbering.stamp(post));
+    this.#backlog.otherBytes += size(post);
+    return true;
   }
 
   /** Follows the success of the hook for lost state. With its age saved, the actor never looks lost again. */

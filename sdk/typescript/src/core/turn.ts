@@ -10,6 +10,8 @@ import { Draft } from "./table.js";
 const MAX_WRITES = 2 << 20;
 const POST_OVERHEAD = 64;
 
+export const postBytes = (post: Post): number => post.data.length + POST_OVERHEAD * (1 + post.except.length);
+
 /** Which of a kind's handlers to run, and on what. */
 export type Job =
   | { readonly type: "method"; readonly name: string; readonly body: Uint8Array }
@@ -24,8 +26,10 @@ export interface Task {
   readonly before?: Call;
   /** Writes before the handler does. */
   readonly prepare?: (turn: Turn) => void;
-  /** If the handler fails by its own fault, this writes in its place, and the call succeeds. */
-  readonly recover?: (turn: Turn) => void;
+  /** If the handler fails by its own fault, this writes in its place, and the call succeeds with the reply that it returns. */
+  readonly recover?: (turn: Turn, failure: Failure) => Uint8Array;
+  /** Bounds the handler's time, if it is less than the kind's limit. */
+  readonly limit?: number;
   /** Replaces the handler's reply. */
   readonly reply?: Uint8Array;
 }
@@ -40,6 +44,10 @@ export class Turn {
   failure: Failure | undefined;
   /** The Save that holds the last write before it. What the handler sends out on its way waits for that. */
   readonly after: number;
+  /** The turn is over and its handler has returned. One that was given up on may run on for a while before that. */
+  returned = false;
+  /** How many writes and sends have come since. */
+  lateWrites = 0;
 
   #ended: Failure | undefined;
   #controller: AbortController | undefined;
@@ -88,7 +96,7 @@ export class Turn {
   post(post: Post): void {
     if (this.over || this.failure) return;
     this.posts.list.push(post);
-    this.posts.bytes += post.data.length + POST_OVERHEAD * (1 + post.except.length);
+    this.posts.bytes += postBytes(post);
     this.#checkSize();
   }
 

@@ -1,8 +1,9 @@
 import type { Alarm, Alarms } from "../context.js";
 import { cancelAlarm, getAlarm, listAlarms, type NamedAlarm, setAlarm } from "../core/alarms.js";
 import type { Turn } from "../core/turn.js";
-import { decodeJson, encodeJson } from "./codecs.js";
+import { decodeJson, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
+import { isLate } from "./late.js";
 
 export const toAlarm = ({ name, saved }: NamedAlarm): Alarm => ({
   name,
@@ -16,14 +17,17 @@ export const toAlarm = ({ name, saved }: NamedAlarm): Alarm => ({
 
 export const alarmsOf = (turn: Turn, program: Program): Alarms => ({
   set(name, at, payload) {
+    if (isLate(turn, program, "alarms.set")) return;
     if (!program.hasAlarms) throw new TypeError(`${program.name} sets an alarm, and has no onAlarm`);
     if (Number.isNaN(new Date(at).getTime())) throw new RangeError(`an alarm cannot be set for ${at}`);
-    setAlarm(turn, name, Number(at), encodeJson(payload));
+    setAlarm(turn, name, Number(at), encodeStorable(payload, "payload"));
   },
   get(name) {
     const alarm = getAlarm(turn.draft, name);
     return alarm && toAlarm(alarm);
   },
-  cancel: (name) => cancelAlarm(turn, name),
+  cancel(name) {
+    if (!isLate(turn, program, "alarms.cancel")) cancelAlarm(turn, name);
+  },
   list: () => listAlarms(turn.draft).map(toAlarm),
 });

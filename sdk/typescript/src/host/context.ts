@@ -1,7 +1,7 @@
 import type { Alarms, Connection, Context, KeyValues, Local, Message } from "../context.js";
 import { type Bytes, fromText, toText } from "../core/bytes.js";
 import { Locals } from "../core/locals.js";
-import { broadcast, findConnection, listConnections } from "../core/sockets.js";
+import { broadcast, findConnection, listConnections, loseBroadcast } from "../core/sockets.js";
 import { USER } from "../core/storage.js";
 import type { Turn } from "../core/turn.js";
 import type { ActorDefinition } from "../definition.js";
@@ -11,8 +11,10 @@ import { activeTrace, type Trace } from "../tracing.js";
 import { alarmsOf } from "./alarms.js";
 import { Caller } from "./caller.js";
 import { keyValuesOf } from "./kv.js";
+import { isLate, logLate } from "./late.js";
 import type { Log } from "./options.js";
 import { ActorConnection, encodeMessage } from "./sockets.js";
+import { checkStorable } from "./storable.js";
 
 const STATE_KEY = USER as Bytes;
 
@@ -22,6 +24,8 @@ export interface Program {
   readonly namespace: string;
   /** As JSON. */
   readonly initialState: string | undefined;
+  /** Those that the initial state supplies to a saved state which lacks them. */
+  readonly initialProperties: readonly string[];
   readonly initialAttachment: Uint8Array;
   readonly hasAlarms: boolean;
   readonly pursuer: Pursuer;
@@ -34,6 +38,8 @@ export class ActorContext implements Context<unknown, unknown> {
   readonly #program: Program;
   readonly #trace: Trace | undefined;
   #state: { value: unknown; before: string | undefined } | undefined;
+  /** The handler has returned, so no change to the state can be saved any more. */
+  #finished = false;
   #kv: KeyValues | undefined;
   #caller: Caller | undefined;
 
@@ -52,7 +58,7 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   get kv(): KeyValues {
-    this.#kv ??= keyValuesOf(this.#turn);
+    this.#kv ??= keyValuesOf(this.#turn, this.#program);
     return this.#kv;
   }
 
@@ -97,6 +103,7 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   sleepAfter(milliseconds: number): void {
+    if (isLate(this.#turn, this.#program, "sleepAfter")) return;
     if (Number.isNaN(milliseconds)) throw new RangeError("sleepAfter takes a number of milliseconds");
     this.#turn.sleepAfter = milliseconds;
   }
@@ -136,7 +143,8 @@ export class ActorContext implements Context<unknown, unknown> {
 
   broadcast(message: Message, { except = [] }: { except?: Connection<unknown> | readonly Connection<unknown>[] } = {}) {
     const ids = [except].flat().map(({ id }) => id);
-    broadcast(this.#turn, ids, ...encodeMessage(message));
+    if (isLate(this.#turn, this.#program, "broadcast")) loseBroadcast(this.#turn.actor, ids);
+    else broadcast(this.#turn, ids, ...encodeMessage(message));
   }
 
   connection(id: string): Connection<unknown> | undefined {
@@ -150,14 +158,36 @@ export class ActorContext implements Context<unknown, unknown> {
     }
   }
 
-  /** Writes the typed state, if the handler has changed it. */
+  /**
+   * Writes the typed state, if the handler has changed it. It also freezes the state, so that a later change
+   * through a reference that was kept throws, where it would otherwise be lost without a word.
+   */
   saveState(): void {
-    if (!this.#state) return;
-    const after: string | undefined = JSON.stringify(this.#state.value);
-    if (after === this.#state.before || this.#onlyRespells(after)) return;
+    if (!this.#state || this.#turn.over) return;
+    const { value, before } = this.#state;
+    if (value !== undefined) checkStorable(value, "state", true);
+    this.#refuseUndefinedDefaults(value);
+    const after: string | undefined = JSON.stringify(value);
+    if (after === before || this.#onlyRespells(after)) return;
     const { actor } = this.#turn;
     actor.encodedState = after === undefined ? undefined : fromText(after);
     this.#turn.write(STATE_KEY, actor.encodedState ?? null);
+  }
+
+  /** Hears that the handler has returned. From now on `state` is a copy that is never saved, and each use is logged. */
+  finish(): void {
+    this.#finished = true;
+    this.#state = undefined;
+  }
+
+  /** JSON leaves such a property out, and the next call would find its initial value there. */
+  #refuseUndefinedDefaults(state: unknown): void {
+    if (typeof state !== "object" || state === null) return;
+    for (const key of this.#program.initialProperties) {
+      if ((state as Record<string, unknown>)[key] === undefined && key in state) {
+        throw new TypeError(`state.${key} is undefined, which would read back as its initial value: use null`);
+      }
+    }
   }
 
   /** What another language or version saved may encode otherwise here, and a large integer would be rounded. */
@@ -168,6 +198,7 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   #loadState() {
+    if (this.#finished) logLate(this.#turn, this.#program, "c.state");
     if (!this.#state) {
       const saved = this.#turn.draft.get(STATE_KEY);
       const before = saved === undefined ? this.#program.initialState : toText(saved);

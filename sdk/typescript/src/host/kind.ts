@@ -12,10 +12,11 @@ import { Pursuer } from "../retry/pursue.js";
 import { handleInNoSpan, handleInSpan, type Trace } from "../tracing.js";
 import { SocketEvent_Kind } from "../wire/messages.js";
 import { toAlarm } from "./alarms.js";
-import { decodeJson, encodeJson } from "./codecs.js";
+import { decodeJson, encodeJson, encodeStorable } from "./codecs.js";
 import { ActorContext, type Program } from "./context.js";
 import type { Log } from "./options.js";
 import { ActorConnection } from "./sockets.js";
+import { checkStorable } from "./storable.js";
 
 type Handler = (c: ActorContext, input: unknown) => unknown;
 type Spec = ActorSpec<string, unknown, unknown, Record<string, Handler>>;
@@ -47,6 +48,7 @@ class DefinedKind implements Kind, Program {
   readonly streamTimeout: number;
   readonly streamIdleTimeout: number;
   readonly initialState: string | undefined;
+  readonly initialProperties: string[];
   readonly initialAttachment: Uint8Array;
   readonly hasAlarms: boolean;
 
@@ -66,8 +68,10 @@ class DefinedKind implements Kind, Program {
     this.callTimeout = spec.callTimeout ?? 5000;
     this.streamTimeout = spec.streamTimeout ?? 300_000;
     this.streamIdleTimeout = spec.streamIdle ?? 60_000;
+    if (spec.state !== undefined) checkStorable(spec.state, `${this.name}: state`);
     this.initialState = JSON.stringify(spec.state);
-    this.initialAttachment = encodeJson(spec.attachment);
+    this.initialProperties = this.initialState?.[0] === "{" ? Object.keys(JSON.parse(this.initialState)) : [];
+    this.initialAttachment = encodeStorable(spec.attachment, `${this.name}: attachment`);
     this.hasAlarms = spec.onAlarm !== undefined;
 
     for (const name of [this.namespace, spec.name, ...this.methods]) {
@@ -117,6 +121,8 @@ class DefinedKind implements Kind, Program {
       return reply;
     } catch (error) {
       return this.#failure(turn, error);
+    } finally {
+      c.finish();
     }
   }
 

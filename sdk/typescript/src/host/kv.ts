@@ -3,6 +3,9 @@ import { type Bytes, fromArray, fromText, successor, toArray, toText } from "../
 import { USER } from "../core/storage.js";
 import { scan } from "../core/table.js";
 import type { Turn } from "../core/turn.js";
+import type { Program } from "./context.js";
+import { isLate } from "./late.js";
+import { checkStorable } from "./storable.js";
 
 const MAX_KEY = 1 << 10;
 
@@ -12,24 +15,29 @@ interface Codec<V> {
 }
 
 const json: Codec<unknown> = {
-  encode: (value) => fromText(JSON.stringify(value) ?? "null"),
+  encode(value) {
+    checkStorable(value, "value");
+    return fromText(JSON.stringify(value));
+  },
   decode: (bytes) => JSON.parse(toText(bytes)),
 };
 
 // Not a Buffer, whose memory would be shared with strangers'.
 const bytes: Codec<Uint8Array> = { encode: fromArray, decode: (value) => new Uint8Array(toArray(value)) };
 
-export const keyValuesOf = (turn: Turn): KeyValues =>
-  Object.assign(new TurnSpace(turn, json), { bytes: new TurnSpace(turn, bytes) });
+export const keyValuesOf = (turn: Turn, program: Program): KeyValues =>
+  Object.assign(new TurnSpace(turn, program, json), { bytes: new TurnSpace(turn, program, bytes) });
 
 const stored = (key: string) => (USER + fromText(key)) as Bytes;
 
 /** The empty key holds the typed state, so handlers may not use it. */
 class TurnSpace<V> implements Space<V> {
   readonly #turn: Turn;
+  readonly #program: Program;
   readonly #codec: Codec<V>;
 
-  constructor(turn: Turn, codec: Codec<V>) {
+  constructor(turn: Turn, program: Program, codec: Codec<V>) {
+    this.#program = program;
     this.#turn = turn;
     this.#codec = codec;
   }
@@ -40,11 +48,13 @@ class TurnSpace<V> implements Space<V> {
   }
 
   put(key: string, value: V): void {
+    if (isLate(this.#turn, this.#program, "kv.put")) return;
     if (key === "") throw new RangeError("a key cannot be empty");
     this.#write(stored(key), this.#codec.encode(value));
   }
 
   delete(key: string): void {
+    if (isLate(this.#turn, this.#program, "kv.delete")) return;
     if (key !== "") this.#write(stored(key), null);
   }
 

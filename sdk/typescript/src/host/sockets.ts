@@ -1,10 +1,9 @@
 import type { Connection, Message } from "../context.js";
-import { attach, close, findConnection, send } from "../core/sockets.js";
+import { attach, close, findConnection, loseSend, MAX_REASON, send } from "../core/sockets.js";
 import type { Turn } from "../core/turn.js";
-import { decodeJson, encodeJson } from "./codecs.js";
+import { decodeJson, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
-
-const MAX_REASON = 123;
+import { isLate } from "./late.js";
 
 /** A copy, since the handler may go on to change its own. */
 export const encodeMessage = (message: Message): [data: Uint8Array, text: boolean] => [
@@ -35,15 +34,21 @@ export class ActorConnection implements Connection<unknown> {
   }
 
   attach(attachment: unknown): void {
-    this.#lastAttachment = encodeJson(attachment);
+    if (isLate(this.#turn, this.#program, "attach")) return;
+    this.#lastAttachment = encodeStorable(attachment, "attachment");
     attach(this.#turn, this.id, this.#lastAttachment);
   }
 
   send(message: Message): void {
-    send(this.#turn, this.id, ...encodeMessage(message));
+    if (isLate(this.#turn, this.#program, "send")) loseSend(this.#turn.actor, this.id);
+    else send(this.#turn, this.id, ...encodeMessage(message));
   }
 
   close(code = 1000, reason = ""): void {
+    if (isLate(this.#turn, this.#program, "close")) {
+      loseSend(this.#turn.actor, this.id);
+      return;
+    }
     if (code !== 1000 && !(Number.isInteger(code) && code >= 3000 && code <= 4999)) {
       throw new RangeError("a close code is 1000, or 3000 to 4999");
     }

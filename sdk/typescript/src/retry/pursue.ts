@@ -23,6 +23,8 @@ export interface Errand<T> {
   /** Finds the ID of the key's actor. */
   resolve(left: number): Promise<string>;
   attempt(id: string, left: number): Promise<T>;
+  /** Says that no attempt may follow one that failed so, though the error is retryable for whoever asked. */
+  isFinal?(error: BerthError): boolean;
 }
 
 export class Pursuer {
@@ -48,6 +50,7 @@ export class Pursuer {
       } catch (error) {
         if (!(error instanceof BerthError)) throw error;
         doubt ||= error.executed === "maybe";
+        if (errand.isFinal?.(error)) throw new Final(amend(error, { actorId: id }));
         if (error.code !== "stale_actor") throw amend(error, { actorId: id });
         this.forget(key);
         if (pin || doubt) throw new Final(amend(error, { actorId: id }));

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
-import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { Alarm, Message, SocketClose } from "../context.js";
 import { listAlarms } from "../core/alarms.js";
 import { type Bytes, fromArray, toText, view } from "../core/bytes.js";
@@ -193,11 +193,13 @@ export class TestSocket {
 
   readonly #id = `${randomUUID().slice(0, 20)}-1`;
   readonly #record: ActorRecord;
-  readonly #tell: (event: Event) => Promise<unknown>;
+  readonly #tell: (event: Event) => Promise<Uint8Array>;
   #sent = 0n;
+  /** Resolves once `onClose` has run for a close that the actor posted. */
+  #closedByActor: Promise<void> | undefined;
 
   /** @internal */
-  constructor(record: ActorRecord, tell: (event: Event) => Promise<unknown>) {
+  constructor(record: ActorRecord, tell: (event: Event) => Promise<Uint8Array>) {
     this.#record = record;
     this.#tell = (event) => tell({ ...event, connection: this.#id });
   }
@@ -212,12 +214,15 @@ export class TestSocket {
   async send(message: Message): Promise<void> {
     if (this.closed) throw new Error(`the socket was closed with ${this.closed.code}`);
     const [data, text] = encodeMessage(message);
-    try {
-      await this.#tell({ kind: wire.SocketEvent_Kind.MESSAGE, number: ++this.#sent, data, text });
-    } catch (error) {
-      await this.close(1011, String(error));
+    const event = { kind: wire.SocketEvent_Kind.MESSAGE, number: ++this.#sent, data, text };
+    const failure = await this.#tell(event).catch(async (error) => {
+      await this.close(1012, String(error));
       throw error;
-    }
+    });
+    if (failure.length === 0) return;
+    await this.#closedByActor;
+    const { code, detail } = fromBinary(wire.ErrorSchema, failure);
+    throw new BerthError(code, detail);
   }
 
   /** Resolves once `onClose` has run. */
@@ -225,11 +230,11 @@ export class TestSocket {
     if (this.#end(code, reason)) await this.#tell({ kind: wire.SocketEvent_Kind.CLOSE, code, reason });
   }
 
-  readonly #hear = ({ to, except, data, text, code, reason }: wire.Post): void => {
+  readonly #hear = ({ to, except, data, text, code, reason }: wire.Post, forgotten = false): void => {
     if (to ? to !== this.#id : except.includes(this.#id)) return;
     if (!code) this.messages.push(text ? view(data).toString() : new Uint8Array(data));
-    else if (to) this.close(code, reason).catch(() => {});
-    else this.#end(code, reason);
+    else if (forgotten) this.#end(code, reason);
+    else this.#closedByActor = this.close(code, reason).catch(() => {});
   };
 
   #end(code: number, reason: string): boolean {
@@ -240,7 +245,7 @@ export class TestSocket {
 
 /** Closes every socket, with no word to the actor. */
 function hangUp(record: ActorRecord, code: number, reason: string): void {
-  for (const hear of record.listeners) hear(create(wire.PostSchema, { code, reason }));
+  for (const hear of record.listeners) hear(create(wire.PostSchema, { code, reason }), true);
 }
 
 function outcome({ error, body }: wire.Reply | wire.Part): Uint8Array {

@@ -22,8 +22,8 @@ export interface ActorRecord {
   awake: boolean;
   lost: boolean;
   readonly entries: Map<Bytes, Bytes>;
-  /** Hear what it posts. */
-  readonly listeners: Set<(post: wire.Post) => void>;
+  /** Hear what it posts. A close with `forgotten` is not its own: it no longer has the connection, and runs no hook. */
+  readonly listeners: Set<(post: wire.Post, forgotten?: boolean) => void>;
 }
 
 export class Home implements Host {

@@ -1,0 +1,73 @@
+package httpapi
+
+import (
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+// A browser cannot see a WebSocket's pings, so it cannot tell a quiet actor from a node that has vanished.
+// A client may therefore ask for heartbeats, which are text messages that start with a zero byte.
+// A text of the actor's that starts with one gets a second, so that it is never taken for a heartbeat.
+const (
+	heartbeatMark = 0
+	// A heartbeat is sent once nothing has been for this long.
+	heartbeatEvery = 2 * time.Second
+	// A client sees nothing of a message until it has all of it, which on a slow link looks like silence.
+	// So a message of more than this follows a heartbeat that gives its size.
+	maxUnannounced = 16 << 10
+)
+
+// heartbeats writes one socket's messages, and heartbeats among them.
+type heartbeats struct {
+	mu      sync.Mutex // keeps a heartbeat from coming between a message and its announcement
+	write   func(websocket.MessageType, []byte) error
+	idle    *time.Timer
+	stopped bool
+}
+
+func startHeartbeats(write func(websocket.MessageType, []byte) error) *heartbeats {
+	h := &heartbeats{write: write}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.idle = time.AfterFunc(heartbeatEvery, h.beat)
+	return h
+}
+
+func (h *heartbeats) beat() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.stopped {
+		return
+	}
+	err := h.write(websocket.MessageText, []byte{heartbeatMark})
+	if err == nil { // else the socket has closed, which its reader sees too
+		h.idle.Reset(heartbeatEvery)
+	}
+}
+
+// send writes one of the actor's messages.
+func (h *heartbeats) send(kind websocket.MessageType, data []byte) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	defer h.idle.Reset(heartbeatEvery)
+	if len(data) > maxUnannounced {
+		size := strconv.AppendInt([]byte{heartbeatMark}, int64(len(data)), 10)
+		if err := h.write(websocket.MessageText, size); err != nil {
+			return err
+		}
+	}
+	if kind == websocket.MessageText && len(data) > 0 && data[0] == heartbeatMark {
+		data = append([]byte{heartbeatMark}, data...) // a copy, since sockets share their messages
+	}
+	return h.write(kind, data)
+}
+
+func (h *heartbeats) stop() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stopped = true
+	h.idle.Stop()
+}

@@ -1,0 +1,36 @@
+package httpapi
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+func TestHeartbeatsFillSilencesAndCannotBeForged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var got []string
+		began := time.Now()
+		h := startHeartbeats(func(_ websocket.MessageType, data []byte) error {
+			got = append(got, fmt.Sprintf("%v %.6q", time.Since(began), data))
+			return nil
+		})
+		time.Sleep(5 * time.Second)
+		for _, text := range []string{"", "\x00", strings.Repeat("x", 20_000)} {
+			_ = h.send(websocket.MessageText, []byte(text))
+		}
+		_ = h.send(websocket.MessageBinary, []byte{0})
+		time.Sleep(3 * time.Second)
+		h.stop()
+		time.Sleep(time.Minute)
+
+		want := []string{`2s "\x00"`, `4s "\x00"`, `5s ""`, `5s "\x00\x00"`, `5s "\x0020000"`, `5s "xxxxxx"`, `5s "\x00"`, `7s "\x00"`}
+		if !slices.Equal(got, want) {
+			t.Errorf("got  %s\nwant %s", got, want)
+		}
+	})
+}

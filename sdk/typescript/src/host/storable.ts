@@ -1,0 +1,44 @@
+// JSON.stringify turns a Map into {}, a Date into a string and NaN into null, all without a word.
+// So whatever is to be saved is checked first, and refused unless it would read back as it is.
+
+const MAX_DEPTH = 1000;
+
+/**
+ * Throws a TypeError unless JSON keeps the value. A property that is undefined passes, since it reads back so.
+ * With `freeze`, it also freezes every object and array in it.
+ */
+export function checkStorable(value: unknown, name: string, freeze = false): void {
+  const flaw = findFlaw(value, freeze, 0);
+  if (flaw) throw new TypeError(`${name}${flaw}, which JSON cannot keep`);
+}
+
+/** Returns a path and what is there, such as ".users[0] is an instance of Map". The path costs nothing until then. */
+function findFlaw(value: unknown, freeze: boolean, depth: number): string | undefined {
+  if (typeof value === "string" || typeof value === "boolean" || value === null) return undefined;
+  if (typeof value === "number") return Number.isFinite(value) ? undefined : ` is ${value}`;
+  if (typeof value !== "object") return value === undefined ? " is undefined" : ` is a ${typeof value}`;
+  if (depth === MAX_DEPTH) throw new TypeError(`a value to be saved is circular, or over ${MAX_DEPTH} levels deep`);
+
+  if (Array.isArray(value)) {
+    for (let i = 0; i < value.length; i++) {
+      const flaw = findFlaw(value[i], freeze, depth + 1);
+      if (flaw) return `[${i}]${flaw}`;
+    }
+  } else if (isPlain(value)) {
+    for (const key in value) {
+      const property = value[key];
+      const flaw = property === undefined ? undefined : findFlaw(property, freeze, depth + 1);
+      if (flaw) return `.${key}${flaw}`;
+    }
+  } else {
+    return ` is an instance of ${value.constructor?.name}`;
+  }
+  if (freeze) Object.freeze(value);
+  return undefined;
+}
+
+/** It also knows the plain objects of another realm, in which some test runners put a program. */
+function isPlain(value: object): value is Record<string, unknown> {
+  const prototype = Object.getPrototypeOf(value);
+  return prototype === Object.prototype || prototype === null || Object.getPrototypeOf(prototype) === null;
+}
