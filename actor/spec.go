@@ -59,7 +59,7 @@ type Spec[S any] struct {
 
 	// OnConnect runs before a socket opens, and may already send on it. An error refuses it.
 	OnConnect func(ctx *Context, state *S, conn Conn, request ConnectRequest) error
-	// OnMessage gets each connection's messages in order. An error closes the socket with the code 1011.
+	// OnMessage gets each connection's messages in order. An error or an overrun closes the socket with the code 1011, and no later message is handled.
 	OnMessage func(ctx *Context, state *S, conn Conn, message Message) error
 	// OnClose runs for every connection that was accepted, whoever ended it, unless the actor is destroyed or loses its state first.
 	// The connection is no longer listed, but its attachment can be read. It has 5 s at most. An error drops only the hook's own changes.

@@ -226,12 +226,16 @@ paths:
         A browser gives its token by offering the subprotocols `berth.accepted` and `berth.token.TOKEN`. To outlast that token, send a text message
         of a zero byte, `berth-token `, and the next token, which must have the same subject and scope. The actor never sees such a message.
 
+        A browser cannot see pings. With `berth-heartbeat=true` the node sends a text message of one zero byte whenever it has sent nothing for 2 s, so a longer silence means that it has gone.
+        Before a message of over 16 KiB it sends a zero byte and that message's size in decimal, so that a client on a slow link can wait longer.
+        On such a socket, a text of the actor's that starts with a zero byte comes with one more, which the client must remove.
+
         | Close code | Reconnect? | Why |
         |---|---|---|
         | 1012 | yes | A message, either way, may have been lost; or the node is stopping. |
         | 1013 | yes | The client read too slowly. With `berth-refusal=close`, also a retryable refusal. |
         | 1006 | yes | The connection broke. |
-        | 1011 | no | The actor failed to handle a message. No later one was handled. |
+        | 1011 | no | The actor failed to handle a message, and saved nothing for it. No later one was handled, or will be. |
         | 1007, 1009 | no | A message was text and not UTF-8, or was too large. |
         | 1008 | no | With `berth-refusal=close`, a refusal that is not retryable. |
         | 4401 | with another token | Its token has expired, or its key has been withdrawn. |
@@ -245,6 +249,7 @@ paths:
         - &berthCreate {name: berth-create, in: query, schema: {type: boolean, default: true}}
         - &berthActorId {name: berth-actor-id, in: query, schema: {type: string}, description: "Pins it, as the header Berth-Actor-Id does, which a browser cannot send."}
         - &berthToken {name: berth-token, in: query, schema: {type: string}, description: "The token, for a client that can give neither a header nor a subprotocol. Berth logs no URL, but a proxy may."}
+        - &berthHeartbeat {name: berth-heartbeat, in: query, schema: {type: boolean, default: false}, description: Have the node send heartbeats among the messages.}
         - &berthRefusal {name: berth-refusal, in: query, schema: {type: string, enum: [close]}, description: "Refuse by opening the socket and closing it, since a browser cannot read an HTTP refusal. A client that offers the subprotocols berth.accepted and berth.refused is told which it is."}
       responses:
         "101": {$ref: "#/components/responses/Connected"}
@@ -263,6 +268,7 @@ paths:
         - *berthCreate
         - *berthActorId
         - *berthToken
+        - *berthHeartbeat
         - *berthRefusal
       responses:
         "101": {$ref: "#/components/responses/Connected"}
@@ -890,3 +896,6 @@ components:
         cut_off:
           type: boolean
           description: With `unavailable`, the actor's home has been out of reach for seconds. Wait seconds before a retry, as after `no_majority`.
+        stream_opened:
+          type: boolean
+          description: The call streams, and failed after its handler could start but before its first part. A retry would be a second run.

@@ -338,3 +338,22 @@ And `berth dev run` set `BERTH_URL` to a list, which no command could read. `Tes
 
 **A call whose route came just after its deadline was refused as `overloaded`,** with "too many calls are waiting for this actor" when none was. Timers fire at ticks, 20 ms apart, and in between the time that a call had left could be
 negative, which is less than even an empty line takes. Nothing ran, and the error said so, but it was a 429 and counted as a refusal. It is now a `timeout`: `TestALateRouteIsNoOverload`, which failed first.
+
+## Found in sockets and the SDKs
+
+[The design page](socket-failures.md) has the options for the first five.
+
+**A socket closed with 1011, and the failed message and later ones were saved.** The failure was not saved, so the gateway's repeat of the message ran again. Both SDKs did it.
+`TestNoMessageIsHandledAfterOneHasFailed`, the conformance story `overrun`, and a new check in the simulator.
+
+**Sends and writes after a handler had returned vanished,** and the socket went on past the gap. They are now logged as errors, and the socket closes: `TestWhatIsDoneAfterAHandlerHasReturnedIsReported`, and the story `late`.
+In Go, a late send that broke a limit could also turn the held reply of a call that had succeeded into an error.
+
+**A `Map`, `Set` or `Date` in TypeScript state was saved as something else.** It is now refused.
+
+**The TypeScript client could run a stream's handler twice,** after a lost connection or a retryable error before the first part.
+
+**TypeScript sockets never noticed a vanished node.** They now ask it for heartbeats.
+
+**`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
+With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
