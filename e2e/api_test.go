@@ -65,6 +65,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{200, "POST " + notesAt + "k/call/fill", "", []string{"Accept", "text/event-stream"}},
 		{409, "POST " + notesAt + "k/call/fill", "", dead},
 		{422, "POST " + notesAt + "k/call/fail", "", nil},
+		{422, "POST " + notesAt + "k/call/fail", "", []string{"Accept", "text/event-stream"}},
 		{404, "POST " + notesAt + "k/call/unknown", "", nil},
 		{101, "GET " + notesAt + "k/connect", "", upgrade},
 		{426, "GET " + notesAt + "k/connect", "", nil},

@@ -117,7 +117,9 @@ for (const [name, value] of Object.entries(unsaveable)) {
       state: {} as { any?: unknown },
       attachment: {} as unknown,
       methods: {
-        state: (c) => (c.state.any = nested),
+        state(c) {
+          c.state.any = nested;
+        },
         kv: (c) => c.kv.put("k", nested),
         alarm: (c) => c.alarms.set("a", 0, nested),
       },
