@@ -13,7 +13,9 @@ The simulator had been doing it all along, with no check to say so. With one, 5 
 | The host remembers the failure in memory | The next generation does not, and a copy can reach it. |
 | The gateway gives each message an idempotency key | Only a call that writes leaves a receipt, and every message would pay for one. |
 | The gateway tells the client only after its `CLOSE` is saved | That stops later messages, but the copy may already have succeeded. |
-| **The host saves the failure: it marks the connection as closing, and posts the close** | Chosen. It is what an actor's own close does, and costs nothing until a message fails. |
+| **The host saves the failure: it notes it in the connection's entry, and posts the close** | Chosen. It costs nothing until a message fails. |
+
+Our first version marked the connection as `closing`, as an actor's own close does. That hid it from handlers before its close hook had run, and the audit's rule `connections-are-kept` caught it.
 
 The close now also follows every earlier post, which the old one could overtake. A gateway no longer makes a 1011 itself. An error that it gets for a message, such as a failed hook for waking,
 speaks for one attempt only, so it closes with 1012, which promises nothing. The price is that a failed message counts in the gateway's metrics as a call that succeeded,

@@ -81,7 +81,7 @@ func (s *Shard) runEvent(c *Call) {
 			event.Code, event.Reason = wire.CloseFailed, entry.Failure
 		}
 		c.removeConnection()
-	case c.closes(), entry.GetClosing(), event.Number <= entry.GetReceived():
+	case c.closes(), entry.GetClosing(), entry.GetFailure() != "", event.Number <= entry.GetReceived():
 		s.hold(c, nil, nil)
 		return
 	case entry == nil || event.Number > entry.Received+1:
@@ -108,6 +108,7 @@ func (c *Call) removeConnection() {
 }
 
 // failConnection closes the connection whose message has failed, in place of all that its hook did.
+// Handlers still see the connection until its close hook runs, since the actor did not close it and has yet to hear.
 //
 // The failure must be saved before anyone hears of it. A gateway repeats a message that is slow to be answered, and
 // that copy could otherwise succeed, here or in the next generation, after the client had been told that it failed.
@@ -115,7 +116,7 @@ func (c *Call) failConnection(err *wire.Error) {
 	id := c.socket.event.Connection
 	c.socket.socketWrites = socketWrites{}
 	entry := c.entry(id)
-	entry.Closing, entry.Failure = true, wire.CloseReason(err)
+	entry.Failure = wire.CloseReason(err)
 	c.socket.connections.set(id, wire.Marshal(entry))
 	c.socket.add(&wire.Post{To: id, Code: wire.CloseFailed, Reason: entry.Failure})
 	c.socket.reply = wire.Marshal(err)

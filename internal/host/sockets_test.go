@@ -141,6 +141,11 @@ func TestNoMessageIsHandledAfterOneHasFailed(t *testing.T) {
 			if s.running != nil {
 				t.Fatal("the next generation handles the message that failed")
 			}
+			s.call("a")
+			if !s.running.Connected(visitor) {
+				t.Fatal("the connection is hidden before its close hook has run")
+			}
+			s.finish("")
 			s.event(&wire.SocketEvent{Kind: wire.SocketEvent_CLOSE, Code: 1000}) // its client had left already
 			if e := s.running.Event(); e.Code != wire.CloseFailed || e.Reason != reason {
 				t.Fatalf("the close hook sees %v", e)

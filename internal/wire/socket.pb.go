@@ -204,7 +204,7 @@ type Connection struct {
 	Attachment []byte `protobuf:"bytes,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// The actor has closed it, and its hook has yet to run.
 	Closing bool `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
-	// Set with closing if a message failed: the reason of the close with 1011, which its hook is to see.
+	// If a message has failed, the reason of the close with 1011, which its hook is to see. No more messages are handled.
 	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -14,6 +14,7 @@ for (const how of ["overruns", "throws"]) {
       actor({
         name: "room",
         callTimeout: 1000,
+        methods: { listed: (c) => [...c.connections()].length },
         async onMessage(c, connection) {
           c.kv.put("heard", ++runs);
           connection.send("heard");
@@ -40,6 +41,7 @@ for (const how of ["overruns", "throws"]) {
     );
 
     await story.saved(2);
+    deepEqual(await story.call("listed"), ["reply 8: 1"]); // until its close hook has run
     await story.socket({ kind: Kind.CLOSE, code: 1000 }); // its client had left already
     deepEqual(closed, { code: 1011, reason: outbox?.posts[0]?.reason });
   });

@@ -99,7 +99,7 @@ export function socketTask({ entries, numbering }: Storage, body: Uint8Array): T
         reply: toBinary(wire.OutboxSchema, numbering.position),
       };
     case wire.SocketEvent_Kind.MESSAGE:
-      if (known && (known.closing || known.received >= event.number)) return NO_REPLY;
+      if (known && (known.closing || known.failure || known.received >= event.number)) return NO_REPLY;
       if (known?.received !== event.number - 1n) return new Failure("out_of_order", "an earlier message is missing");
       return {
         job,
@@ -117,6 +117,7 @@ export function socketTask({ entries, numbering }: Storage, body: Uint8Array): T
 
 /**
  * Closes the connection whose message has failed, in place of all that its hook did, and returns the call's reply.
+ * Handlers still see the connection until its close hook runs, since the actor did not close it and has yet to hear.
  *
  * The failure must be saved before anyone hears of it. A gateway repeats a message that is slow to be answered, and
  * that copy could otherwise succeed, here or in the next generation, after the client had been told that it failed.
@@ -124,7 +125,7 @@ export function socketTask({ entries, numbering }: Storage, body: Uint8Array): T
 function failConnection(turn: Turn, id: string, connection: wire.Connection, { code, detail }: Failure): Uint8Array {
   const cut = Buffer.alloc(MAX_REASON);
   const reason = cut.toString("utf8", 0, cut.write(`${code}: ${detail}`)); // write keeps characters whole
-  write(turn, id, { ...connection, closing: true, failure: reason });
+  write(turn, id, { ...connection, failure: reason });
   post(turn, { to: id, code: CLOSE_FAILED, reason });
   return toBinary(wire.ErrorSchema, create(wire.ErrorSchema, { code, detail }));
 }
