@@ -28,6 +28,8 @@ var (
 	ErrUnknownMethod    = &Error{Code: wire.CodeUnknownMethod}
 	ErrUnknownHome      = &Error{Code: wire.CodeUnknownHome}
 	ErrNotFound         = &Error{Code: wire.CodeNotFound}
+	// The idempotency key was already used for a different request to the actor.
+	ErrKeyReused = &Error{Code: wire.CodeKeyReused}
 
 	// There is no good token, or it does not allow the request.
 	ErrUnauthenticated = &Error{Code: wire.CodeUnauthenticated}

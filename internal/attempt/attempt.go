@@ -109,6 +109,7 @@ func (p *Plan) InDoubt() bool { return p.maybe }
 func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	in := &p.intent
 	*req = wire.Request{Op: p.op, Key: in.Key, TimeoutMs: uint32(max((p.deadline - p.margin - now).Milliseconds(), 1))}
+	req.TimeoutFrom = int64(now)
 	req.FailsOver, req.Tombstone, req.Trace = true, p.tombstone, in.Trace
 	p.inFlight = true
 	switch p.op {
@@ -116,6 +117,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 		req.Home = in.Home
 	case wire.Op_INQUEST:
 		req.IdempotencyKey, req.KeepReceipt = in.IdempotencyKey, in.KeepReceipt
+		req.Method, req.Body = in.Method, in.Body // the node fingerprints them, as it did for the call
 		req.DoubtedMs = uint32((now - p.sentAt).Milliseconds() + 1)
 	}
 	if p.op != in.Op {

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"crypto/sha256"
-	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -74,17 +73,21 @@ func (p *Pass) covers(namespace, name, key string) bool {
 // Has reports whether the Pass has a right anywhere at all.
 func (p *Pass) Has(right Right) bool { return p.rights&right == right }
 
-// Confine marks a request as its subject's.
+// Confine marks a client's request as its subject's, and scopes its idempotency key to that subject.
 //
-// It gives the holder of a narrowed token idempotency keys of its subject's own. With a free choice it could
-// read the reply to somebody else's call, or take in advance the key of a call that a backend, a hook or an
-// alarm is going to make, which would then never run. Nobody else's keys start with the mark, unless they choose to.
+// With a free choice of keys a caller could read the reply to somebody else's call, or take in advance the key of a call
+// that a backend, a hook or an alarm is going to make, which would then never run. Narrowed tokens have scopes of their
+// own, so that a user who picks a backend's name, or has none, does not share that backend's keys.
 func (p *Pass) Confine(m *wire.Request) {
 	m.Subject = p.subject
-	if p.actor != "" && m.IdempotencyKey != "" && len(m.IdempotencyKey) <= wire.MaxIdempotencyKey { // a longer one is refused later
-		sum := sha256.Sum256(fmt.Appendf(nil, "%q%s", p.subject, m.IdempotencyKey))
-		m.IdempotencyKey = "~" + base64.RawURLEncoding.EncodeToString(sum[:18])
+	if m.IdempotencyKey == "" || !wire.ValidIdempotencyKey(m.IdempotencyKey) { // the gateway refuses an invalid one
+		return
 	}
+	reach := "wide/"
+	if p.actor != "" {
+		reach = "narrowed/"
+	}
+	m.IdempotencyKey = wire.ScopeIdempotencyKey(reach+p.subject, m)
 }
 
 func (p *Pass) String() string {

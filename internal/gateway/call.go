@@ -16,6 +16,10 @@ func (g *Gateway) fits(r *request, route *route) bool {
 
 // call sends a call one hop nearer to its actor.
 func (g *Gateway) call(r *request, route *route) {
+	if g.now >= r.deadline { // its route came before its timer could fire
+		g.fail(r, wire.Errorf(wire.CodeTimeout, "no time was left after finding the actor"))
+		return
+	}
 	id := r.pin
 	if id == "" {
 		id = string(route.id[:])
@@ -31,7 +35,7 @@ func (g *Gateway) call(r *request, route *route) {
 	m := &wire.Request{
 		Seq: g.next(r), Op: wire.Op_CALL, Key: r.Key, Id: id, Method: r.Method, Body: r.Body,
 		IdempotencyKey: r.IdempotencyKey, KeepReceipt: r.KeepReceipt, Stream: r.Stream, Chain: r.Chain, Trace: r.Trace,
-		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())),
+		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())), TimeoutFrom: int64(g.now),
 	}
 	r.acts, r.id = true, id
 	switch {

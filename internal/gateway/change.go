@@ -7,11 +7,8 @@ import (
 // ChangePatience is how long a gateway waits for a home to destroy, move or reschedule an actor, before it asks again.
 const ChangePatience = patienceAbroad
 
-// token is how a home knows a repeat: it is the same in every attempt at a change. It covers the operation and its target
-// too, since a caller may give two different changes one idempotency key.
-func (r *request) token() uint64 {
-	return wire.HashKey(r.Op.String() + "/" + r.Home + "/" + r.IdempotencyKey)
-}
+// token is how a home knows a repeat of a change.
+func (r *request) token() uint64 { return wire.ChangeToken(r.Op, r.home, r.IdempotencyKey) }
 
 // change asks an actor's home to destroy, move or reschedule it. Naming the version
 // keeps a late duplicate from undoing whatever happens to the key next.
@@ -21,7 +18,7 @@ func (g *Gateway) change(r *request, b *wire.Binding) {
 	}
 	ask := &wire.Ask{
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: b.Id, Home: r.home,
-		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.KeepReceipt,
+		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.KeepReceipt, Deadline: int64(r.deadline),
 	}
 	r.acts, r.id, r.version = true, b.Id, b.Version
 	g.send(r, wire.LeaderAddr(b.Home), ask, ChangePatience)

@@ -13,7 +13,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -164,7 +163,12 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	g.now, m.Stream = now, caller != nil && m.Op == wire.Op_CALL
 	var span Span
 	var own *tenant
+	deadline := m.Deadline(now, defaultTimeout)
 	home, err := g.validate(m)
+	if err == nil && now >= deadline {
+		g.Note("refused a request that was read after its deadline")
+		err = wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it")
+	}
 	if err == nil {
 		span = g.trace(m)
 		own, err = g.admit(m)
@@ -175,9 +179,8 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 		done(refusal)
 		return
 	}
-	timeout := min(cmp.Or(time.Duration(m.TimeoutMs)*time.Millisecond, defaultTimeout), wire.MaxTimeout)
 	g.lastNumber++
-	r := &request{Request: m, done: done, number: g.lastNumber, arrived: now, started: now, deadline: now + timeout, home: home, pin: m.Id}
+	r := &request{Request: m, done: done, number: g.lastNumber, arrived: now, started: now, deadline: deadline, home: home, pin: m.Id}
 	r.caller, r.span, r.tenant = caller, span, own
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
 	r.seq = r.number << attemptBits

@@ -85,9 +85,6 @@ func (g *Gateway) place(r *request) bool {
 		l.pace.since = g.now
 	}
 	switch {
-	case g.now >= r.deadline: // its route came before its timer could fire
-		g.fail(r, wire.Errorf(wire.CodeTimeout, "no time was left after finding the actor"))
-		return false
 	case l.hopeless(r.deadline - g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
 		return false

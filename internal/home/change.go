@@ -88,6 +88,10 @@ func (h *Home) Change(request Change) {
 		}
 		return
 	}
+	if h.reusesKey(request) {
+		request.Failed(wire.KeyReused())
+		return
+	}
 	if h.needless(request) {
 		return
 	}

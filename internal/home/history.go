@@ -31,6 +31,12 @@ func (h *Home) remember(c Change) {
 	h.t.Put(lead.States, statePrefix(c.Binding.Id, c.Binding.Generation), h.historyAfter(c))
 }
 
+// reusesKey reports whether the idempotency key of a change is that of a different one which the actor remembers.
+func (h *Home) reusesKey(c Change) bool {
+	differs := func(token uint64) bool { return wire.ReusesKey(token, c.Token) }
+	return slices.ContainsFunc(c.Binding.Moves, differs) || slices.ContainsFunc(h.history(c.Binding).Tokens, differs)
+}
+
 // needless ends a change that has been made already, or that would move an actor to where it is.
 func (h *Home) needless(c Change) bool {
 	switch {

@@ -40,16 +40,25 @@ func (s *Shard) onRecalled(m *wire.Recalled) {
 	if !ok || garbled(m.Entry) || a == nil || a.work.recalling.head == nil {
 		return
 	}
-	replies := make(map[string][]byte)
-	sl.each(func(key, reply []byte) { replies[string(key)] = reply })
+	type savedCall struct {
+		idempotencyKey string
+		reply          []byte
+	}
+	saved := make(map[string]savedCall)
+	sl.each(func(key, reply []byte) { saved[wire.WithoutFingerprint(string(key))] = savedCall{string(key), reply} })
 	a.work.recalling.filter(func(c *Call) bool {
 		// An answer that is late, or from a deposed leader, may show the slot's last use, even with this key in it.
-		reply, found := replies[c.Request.IdempotencyKey]
+		first, found := saved[wire.WithoutFingerprint(c.Request.IdempotencyKey)]
 		if !found || c.receipt.expires != sl.expires(a.receipts) {
 			return true
 		}
 		delete(a.work.recalls, sl.number)
-		s.hold(c, reply, nil)
+		if first.idempotencyKey == c.Request.IdempotencyKey {
+			s.hold(c, first.reply, nil)
+		} else {
+			c.effect = false // the receipt is another call's
+			s.hold(c, nil, wire.KeyReused())
+		}
 		return false
 	})
 	s.advance(a)

@@ -49,11 +49,11 @@ type receipt struct {
 	expires time.Duration
 }
 
-// digest stands for an idempotency key. No caller can find two with the same.
+// digest stands for an idempotency key without its fingerprint. No caller can find two with the same.
 type digest [16]byte
 
-func digestOf(key []byte) digest {
-	sum := sha256.Sum256(key)
+func digestOf(idempotencyKey string) digest {
+	sum := sha256.Sum256([]byte(wire.WithoutFingerprint(idempotencyKey)))
 	return digest(sum[:])
 }
 
@@ -70,7 +70,7 @@ func (r *receipts) find(idempotencyKey string, now time.Duration) (receipt, bool
 	if r.count() == 0 {
 		return receipt{}, false
 	}
-	key := digestOf([]byte(idempotencyKey))
+	key := digestOf(idempotencyKey)
 	if r.index != nil {
 		found, ok := r.index[key]
 		return found, ok && now < found.expires

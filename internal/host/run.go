@@ -38,20 +38,21 @@ func (s *Shard) admit(a *actor, at attempt, m *wire.Request) *wire.Error {
 	if a == nil {
 		return staleRoute()
 	}
-	expires := s.now + wire.MaxTimeout
-	if m.TimeoutMs != 0 {
-		expires = min(expires, s.now+time.Duration(m.TimeoutMs)*time.Millisecond)
-	}
+	expires := m.Deadline(s.now, wire.MaxTimeout)
 	if err := cycle(m); err != nil {
 		return err
 	}
-	key := callKey{a, m.IdempotencyKey}
-	if c := s.pending[key]; c != nil && c.stream != nil {
-		return c.joinStream(at, m, expires)
-	} else if c != nil {
-		return c.join(at, expires)
-	}
+	key := callKey{a, wire.WithoutFingerprint(m.IdempotencyKey)}
+	earlier := s.pending[key]
 	switch {
+	case earlier != nil && earlier.Request.IdempotencyKey != m.IdempotencyKey:
+		// Only a receipt can say which of the two calls owns the key, so the gateway must try again once the other has ended.
+		// A final refusal could turn away the true repeat of a saved call, because an impostor was queued first.
+		return wire.Errorf(wire.CodeUnavailable, "a different call with this idempotency key is under way")
+	case earlier != nil && earlier.stream != nil:
+		return earlier.joinStream(at, m, expires)
+	case earlier != nil:
+		return earlier.join(at, expires)
 	case a.phase >= stopping:
 		return staleRoute()
 	case !slices.Contains(a.kind.Methods, m.Method):
@@ -308,7 +309,7 @@ func (s *Shard) fail(c *Call, err *wire.Error) {
 
 func (s *Shard) forget(c *Call) {
 	a := c.actor
-	delete(s.pending, callKey{a, c.Request.IdempotencyKey})
+	delete(s.pending, callKey{a, wire.WithoutFingerprint(c.Request.IdempotencyKey)})
 	s.admitted.add(-1, -len(c.Request.Body))
 	a.work.admitted.add(-1, -len(c.Request.Body))
 	a.work.heldBytes -= len(c.reply)

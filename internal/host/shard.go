@@ -52,7 +52,7 @@ type Shard struct {
 
 type callKey struct {
 	actor          *actor
-	idempotencyKey string
+	idempotencyKey string // without its fingerprint
 }
 
 // NewShard returns a shard with no lease and no actors.

@@ -36,7 +36,9 @@ func (sl slot) each(visit func(idempotencyKey, reply []byte)) {
 }
 
 func (s *Shard) addSlot(r *receipts, sl slot) {
-	sl.each(func(key, _ []byte) { s.addReceipt(r, sl.class, receipt{digestOf(key), sl.number, sl.expires(r)}) })
+	sl.each(func(key, _ []byte) {
+		s.addReceipt(r, sl.class, receipt{digestOf(string(key)), sl.number, sl.expires(r)})
+	})
 }
 
 // loadReceipts reads the entries that an earlier generation's saveReceipts made.

@@ -18,7 +18,8 @@ type outflow struct {
 	to      attempt // the last that asked for the stream, if it is still waiting
 	due     bool    // its turn has come
 	opened  bool
-	started bool // its handler has
+	started bool          // its handler has
+	startBy time.Duration // the call's deadline, from when the stream opened
 
 	unsent         [][]byte
 	sent           uint64 // a count
@@ -92,6 +93,7 @@ func (s *Shard) pour(c *Call) {
 func (s *Shard) sendParts(c *Call) {
 	o := c.stream
 	if !o.opened {
+		o.startBy = c.expires
 		// The other attempts are most likely this caller's own, and an error could overtake the opening.
 		o.opened, c.attempts, c.expires = true, append(c.attempts[:0], o.to), s.now+stream.Patience
 		s.streams[o.key()] = c
@@ -149,6 +151,9 @@ func (s *Shard) onFlow(from wire.Addr, m *wire.Flow) {
 	case c == nil:
 	case m.Cancel && c.running():
 		s.interrupt(c, wire.Errorf(wire.CodeStreamBroken, "the caller has gone"))
+	case !c.stream.started && c.running() && s.now >= c.stream.startBy:
+		// The opening or this answer to it may have waited in a frozen process until long after the caller gave up.
+		s.interrupt(c, wire.Errorf(wire.CodeTimeout, "the call's deadline passed before its caller answered the opening"))
 	case !m.Cancel:
 		o := c.stream
 		o.taken, c.expires = max(o.taken, min(m.Taken, o.emitted)), s.now+stream.Patience

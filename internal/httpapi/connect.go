@@ -136,7 +136,7 @@ func parseConnect(r *http.Request, t target) (*wire.Request, string, *wire.Error
 	case err != nil:
 		return nil, "", badRequest("the query is malformed")
 	}
-	req := &wire.Request{Op: wire.Op_CALL, Key: key}
+	req := &wire.Request{Op: wire.Op_CALL, Key: key, TimeoutFrom: int64(arrivalOf(r))}
 	if err := parseHeaders(r.Header, req); err != nil {
 		return nil, "", err
 	}

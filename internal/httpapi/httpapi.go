@@ -72,6 +72,8 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case route == nil:
 		refuse(w, wire.Errorf(codeUnknownRoute,
 			"no such route; actors are at /v1/namespaces/{namespace}/actors/{name}/{key}, with each part percent-encoded"))
+	case r.Method != http.MethodGet && abandoned(r): // a gateway checks its own requests, but an operator's pass none
+		refuse(w, wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it"))
 	default:
 		if t.pass = h.admit(w, r, route, t); t.pass != nil {
 			route.serve(h, w, r, t)

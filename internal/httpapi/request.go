@@ -36,7 +36,7 @@ func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) 
 	if err != nil {
 		return nil, err
 	}
-	req := &wire.Request{Op: op, Key: key, Method: t.method}
+	req := &wire.Request{Op: op, Key: key, Method: t.method, TimeoutFrom: int64(arrivalOf(r))}
 	if err := parseHeaders(r.Header, req); err != nil {
 		return nil, err
 	}

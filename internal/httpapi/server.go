@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/arrival"
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
@@ -30,9 +32,7 @@ func NewServer(h http.Handler) *http.Server {
 		}),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ConnState: func(c net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
-				c.(*conn).handling.Store(false)
-			}
+			c.(*conn).enter(state)
 		},
 		DisableGeneralOptionsHandler: true,
 
@@ -45,8 +45,11 @@ func NewServer(h http.Handler) *http.Server {
 }
 
 // Guard counts a listener's connections: as strangers' at first, and then as those of whoever last used them.
-// It puts them under TLS if there is a config.
+// It puts them under TLS if there is a config, and notes when each request reached this machine.
 func Guard(l net.Listener, config *tls.Config, tenants *limit.Tenants) net.Listener {
+	if tcp, ok := l.(*net.TCPListener); ok {
+		l = arrival.Listen(tcp)
+	}
 	return &guard{Listener: l, config: config, tenants: tenants, lobby: limit.NewLobby()}
 }
 
@@ -63,11 +66,15 @@ func (g *guard) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: raw, tenants: g.tenants, leaveLobby: g.lobby.Enter(raw)}
+	c.socket, _ = raw.(timedSocket)
 	if g.config != nil {
 		c.Conn = tls.Server(raw, g.config)
 	}
 	return c, nil
 }
+
+// timedSocket knows when the bytes that were last read from it reached this machine.
+type timedSocket interface{ Arrived() time.Duration }
 
 // conn lies between net/http and TLS, so the first request's deadline covers the handshake.
 type conn struct {
@@ -75,6 +82,9 @@ type conn struct {
 	tenants    *limit.Tenants
 	leaveLobby func()
 	handling   atomic.Bool // otherwise whatever is written is net/http's own
+
+	socket    timedSocket  // nil if the listener's connections cannot tell
+	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
 
 	mu     sync.Mutex
 	party  atomic.Pointer[limit.Party] // written under mu
@@ -86,6 +96,37 @@ type connKey struct{}
 func connOf(r *http.Request) *conn {
 	c, _ := r.Context().Value(connKey{}).(*conn)
 	return c
+}
+
+func (c *conn) enter(state http.ConnState) {
+	if state == http.StateIdle {
+		c.handling.Store(false)
+		c.firstByte.Store(0)
+	}
+	if socket, ok := c.socket.(*arrival.Conn); ok && state == http.StateHijacked {
+		socket.Unwatch() // a WebSocket's messages have no deadlines
+	}
+}
+
+// arrivalOf returns when a request began to arrive at this machine, or 0 if that is unknown.
+//
+// Its last byte would not do. A body that is larger than the socket's buffer goes on arriving after a frozen node thaws,
+// even if its caller has long since closed the connection.
+func arrivalOf(r *http.Request) time.Duration {
+	c := connOf(r)
+	if c == nil || c.socket == nil {
+		return 0
+	}
+	if first := c.firstByte.Load(); first != 0 {
+		return time.Duration(first)
+	}
+	return c.socket.Arrived() // it was pipelined, and read together with the request before
+}
+
+// abandoned reports whether a request has waited for longer than any may take.
+func abandoned(r *http.Request) bool {
+	arrived := arrivalOf(r)
+	return arrived != 0 && clock.Now()-arrived >= wire.MaxTimeout
 }
 
 // charge counts a request's connection as a party's, or else refuses the request.
@@ -144,6 +185,9 @@ func (c *conn) CloseWrite() error {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if n > 0 && c.socket != nil {
+		c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
+	}
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		writeProblem(plain.Conn, badRequest("this port serves only HTTPS"))
 		err = io.EOF

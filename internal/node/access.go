@@ -116,9 +116,12 @@ func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 		tell(g.Conn, shard, &wire.Reply{Seq: m.Seq, Error: err})
 		return false
 	}
-	if g.pass.Confine(m); g.host {
-		m.Subject = "" // the caller is an actor, and the token only its host's
+	if g.host {
+		// The caller is an actor, and the token only its host's. Its idempotency key stays as it is, because a repeat
+		// may come from another host, and with another body: see innerKey in package host.
+		m.Subject = ""
 	} else {
+		g.pass.Confine(m)
 		m.Chain = nil // with one, a client could have a handler run and any of that handler's own calls fail
 	}
 	return true

@@ -50,7 +50,7 @@ func (n *node) serve(conn *transport.Conn, hello *wire.Hello) {
 			n.serveNode(conn, addr, hello.Bulk)
 		}
 	case wire.Hello_WEB:
-		n.web.add(conn.Stream())
+		n.web.add(webConn{conn.Stream(), conn.GreetedAt()})
 	default:
 		n.serveGuest(conn, hello)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/httpapi"
@@ -57,6 +58,15 @@ func (n *node) serveWeb(ctx context.Context) {
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	_ = server.Serve(httpapi.Guard(n.web, nil, n.tenants)) // it ends only by being closed
 }
+
+// webConn is a connection on which the Go client opens one WebSocket.
+type webConn struct {
+	net.Conn
+	greetedAt time.Duration
+}
+
+// Arrived dates the request from the node's greeting, since the client sends it as soon as it has read that.
+func (c webConn) Arrived() time.Duration { return c.greetedAt }
 
 // webListener is a net.Listener of connections that have been accepted elsewhere.
 type webListener struct {

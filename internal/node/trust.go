@@ -53,6 +53,9 @@ func isThird(dc wire.DC, f *wire.Frame) bool { return dc != f.From.DC() && dc !=
 func (n *node) handOver(next wire.Addr, f wire.Frame) bool {
 	if dc := next.DC(); dc != n.self.DC() && dc != f.To.DC() && needsSeal(f.Body) {
 		sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk()}
+		if deadline := wire.ClockReading(f.Body); deadline != nil {
+			sealed.Deadline = *deadline
+		}
 		var err error
 		if sealed.Chain, sealed.Signature, err = n.credentials.Sign(sealed.Frame); err != nil {
 			return false
@@ -109,6 +112,9 @@ func unseal(c *cluster.Cluster, credentials *pki.Credentials, sealed *wire.Seale
 	node, listed := c.Find(signer.Node)
 	if !listed || c.Node(node).Standing == cluster.Removed || identity(c, node) != signer || isThird(node.DC(), &f) || f.To != outer.To {
 		return outer, fmt.Errorf("%T from %v to %v is sealed by %v, which may not vouch for it", f.Body, f.From, f.To, signer)
+	}
+	if deadline := wire.ClockReading(f.Body); deadline != nil {
+		*deadline = sealed.Deadline // the signed one is on the sender's clock
 	}
 	f.Hops = outer.Hops
 	return f, nil

@@ -23,7 +23,14 @@ type ask struct {
 
 func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	a := &ask{Ask: m, l: l, from: from, expires: l.t.Now + askLife}
+	if m.Deadline != 0 {
+		// The directory drops a query that has expired. So a request whose caller has given up creates, wakes and changes
+		// nothing, whether it waited on its way here or waits behind another change.
+		a.expires = min(a.expires, time.Duration(m.Deadline))
+	}
 	switch waiting := l.dir.Waiting(); {
+	case l.t.Now > a.expires:
+		l.t.Note("dropped a question that was read after its deadline")
 	case waiting != nil:
 		a.tell(directory.Result{Err: wire.Errorf(wire.CodeUnavailable, "%v", waiting)})
 	case m.Op == wire.Op_DECLARE_LOST:

@@ -149,6 +149,11 @@ func parse(encoded []byte) wire.Frame {
 	if err != nil {
 		panic(err)
 	}
+	// A real connection would translate this to the receiver's clock. Dropping it lets late requests run, which is
+	// harsher: no other promise may depend on deadlines.
+	if reading := wire.ClockReading(f.Body); reading != nil {
+		*reading = 0
+	}
 	return f
 }
 

@@ -10,6 +10,9 @@
 // Whatever follows an echo was sent after that ping, so the newest echo bounds
 // its age. A connection that can no longer show that bound closes.
 //
+// The pings also give the offset between the two clocks, with which a request's
+// deadline is translated to the receiver's clock (peerclock.go).
+//
 // A Conn turns frames into bytes and back. Its driver moves the bytes.
 package transport
 
@@ -49,10 +52,11 @@ type Conn struct {
 	guest  guest
 
 	// These belong to the driver.
-	receive func(wire.Frame)
-	in      decoder
-	spare   []byte
-	used    usage
+	receive   func(wire.Frame)
+	in        decoder
+	spare     []byte
+	used      usage
+	peerClock peerClock
 
 	// Readings of the clock.
 	heard  atomic.Int64 // ours, at the last read
@@ -194,9 +198,16 @@ func (c *Conn) open(sealed []byte) (frames int, _ error) {
 		} else if last, ok := f.Body.(*wire.Welcome); ok && last.Error != "" {
 			return frames, &Refusal{last.Code, last.Error}
 		} else if !c.closed.Load() {
-			c.receive(f)
+			c.deliver(f)
 		}
 	}
+}
+
+func (c *Conn) deliver(f wire.Frame) {
+	if reading := wire.ClockReading(f.Body); reading != nil {
+		*reading = c.peerClock.translate(*reading)
+	}
+	c.receive(f)
 }
 
 // fill decrypts a little more, if that is still fresh.
@@ -224,6 +235,7 @@ func (c *Conn) notePing(ping *wire.Ping) {
 	} else {
 		c.ahead.Store(ping.SentAt - c.heard.Load())
 		c.pinged.Store(ping.SentAt)
+		c.peerClock.observe(ping.SentAt, time.Duration(c.heard.Load()))
 	}
 }
 

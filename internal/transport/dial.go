@@ -53,6 +53,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello *wire.H
 }
 
 func (c *Conn) sayHello(hello *wire.Hello) (*wire.Welcome, error) {
+	hello.SentAt = int64(clock.Now())
 	if err := c.writeGreeting(hello); err != nil {
 		return nil, err
 	}

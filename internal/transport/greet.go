@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/wire"
@@ -45,6 +46,9 @@ func (c *Conn) greet(ctx context.Context, dialled bool, exchange func() (*wire.H
 // Stream is all that may be used of a connection whose role is WEB. Whoever takes it must close it.
 func (c *Conn) Stream() net.Conn { return c.tls }
 
+// GreetedAt is when a connection whose role is WEB sent its greeting. Whatever it reads arrived after that.
+func (c *Conn) GreetedAt() time.Duration { return time.Duration(c.echoed.Load()) }
+
 // TLS describes the handshake.
 func (c *Conn) TLS() tls.ConnectionState { return c.tls.ConnectionState() }
 
@@ -55,7 +59,10 @@ func (c *Conn) writeGreeting(m wire.Message) error {
 	return err
 }
 
-func readGreeting[M wire.Message](c *Conn) (m M, err error) {
+// greeting is a Hello or a Welcome.
+type greeting interface{ GetSentAt() int64 }
+
+func readGreeting[M greeting](c *Conn) (m M, err error) {
 	f, err := c.in.read(c.tls, maxGreeting)
 	if err != nil {
 		return m, err
@@ -65,6 +72,7 @@ func readGreeting[M wire.Message](c *Conn) (m M, err error) {
 	if !ok {
 		return m, fmt.Errorf("%w: it began with %T", errProtocol, f.Body)
 	}
+	c.peerClock.observe(m.GetSentAt(), time.Duration(c.heard.Load()))
 	return m, nil
 }
 

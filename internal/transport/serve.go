@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
@@ -76,7 +77,7 @@ func (c *Conn) answerHello(admit func(*wire.Hello, tls.ConnectionState) (*wire.W
 		return nil, c.refuse(err)
 	}
 	welcome = welcome.CloneVT() // one may serve many diallers at once
-	welcome.Protocol = protocol
+	welcome.Protocol, welcome.SentAt = protocol, int64(clock.Now())
 	return hello, c.writeGreeting(welcome)
 }
 

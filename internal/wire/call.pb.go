@@ -113,14 +113,19 @@ type Request struct {
 	// Pins the request to one actor. A pinned request never creates.
 	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	// The datacenter to create in or move to.
-	Home           string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
-	Method         string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
-	Body           []byte `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
+	Home   string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
+	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
+	Body   []byte `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
+	// The node that takes a client's request replaces this with a key of the client's subject, followed for a call by a
+	// zero byte and a fingerprint of the method and body. So an inquest must repeat the method and body of its call.
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The caller chose the idempotency key and may repeat it much later, so its receipt is kept longer.
 	KeepReceipt bool   `protobuf:"varint,9,opt,name=keep_receipt,json=keepReceipt,proto3" json:"keep_receipt,omitempty"`
 	NoCreate    bool   `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
 	TimeoutMs   uint32 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The time from which timeout_ms counts, on the clock of the sender's pings. The receiving connection translates it
+	// to the receiver's clock. If it is 0, the timeout counts from when the request is read.
+	TimeoutFrom int64 `protobuf:"varint,17,opt,name=timeout_from,json=timeoutFrom,proto3" json:"timeout_from,omitempty"`
 	// The sender may give up on this gateway and try another. If the key had another actor
 	// a moment ago, the gateway answers "confirm_actor" with the ID, and the sender repeats the call pinned.
 	// A move gets that answer, with the binding, unless it names the binding's version.
@@ -250,6 +255,13 @@ func (x *Request) GetNoCreate() bool {
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetTimeoutFrom() int64 {
+	if x != nil {
+		return x.TimeoutFrom
 	}
 	return 0
 }
@@ -618,8 +630,10 @@ type Ask struct {
 	KeepToken bool `protobuf:"varint,11,opt,name=keep_token,json=keepToken,proto3" json:"keep_token,omitempty"`
 	// Of the call that an inquest is about.
 	IdempotencyKey string `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The deadline of the request that it serves, translated like Request.timeout_from. The leader starts nothing after it.
+	Deadline      int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
@@ -734,6 +748,13 @@ func (x *Ask) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *Ask) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
 }
 
 type Answer struct {
@@ -861,7 +882,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xa8\x04\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xcb\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -875,7 +896,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tno_create\x18\n" +
 	" \x01(\bR\bnoCreate\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1d\n" +
+	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12!\n" +
+	"\ftimeout_from\x18\x11 \x01(\x03R\vtimeoutFrom\x12\x1d\n" +
 	"\n" +
 	"fails_over\x18\f \x01(\bR\tfailsOver\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x1e\n" +
@@ -915,7 +937,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
-	"\x04full\x18\x83\x01 \x01(\bR\x04full\"\xc0\x02\n" +
+	"\x04full\x18\x83\x01 \x01(\bR\x04full\"\xdc\x02\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -930,7 +952,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	" \x01(\x06R\x05token\x12\x1d\n" +
 	"\n" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
-	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\"\xae\x02\n" +
+	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
+	"\bdeadline\x18\r \x01(\x03R\bdeadline\"\xae\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

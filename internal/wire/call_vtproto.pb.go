@@ -35,6 +35,7 @@ func (m *Request) CloneVT() *Request {
 	r.KeepReceipt = m.KeepReceipt
 	r.NoCreate = m.NoCreate
 	r.TimeoutMs = m.TimeoutMs
+	r.TimeoutFrom = m.TimeoutFrom
 	r.FailsOver = m.FailsOver
 	r.Version = m.Version
 	r.Generation = m.Generation
@@ -153,6 +154,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.Token = m.Token
 	r.KeepToken = m.KeepToken
 	r.IdempotencyKey = m.IdempotencyKey
+	r.Deadline = m.Deadline
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +265,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.TimeoutFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.DoubtedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedMs))
@@ -662,6 +671,11 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deadline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deadline))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.IdempotencyKey) > 0 {
 		i -= len(m.IdempotencyKey)
 		copy(dAtA[i:], m.IdempotencyKey)
@@ -925,6 +939,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.DoubtedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedMs))
 	}
+	if m.TimeoutFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutFrom))
+	}
 	if m.Stream {
 		n += 3
 	}
@@ -1092,6 +1109,9 @@ func (m *Ask) SizeVT() (n int) {
 	l = len(m.IdempotencyKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Deadline != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deadline))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1552,6 +1572,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutFrom", wireType)
+			}
+			m.TimeoutFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutFrom |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2695,6 +2734,25 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
+			}
+			m.Deadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Deadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

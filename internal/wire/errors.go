@@ -15,6 +15,7 @@ const (
 	CodeUnauthenticated  = "unauthenticated" // there is no token, or it is bad, expired or withdrawn
 	CodeForbidden        = "forbidden"       // the token does not allow it, or the web page is foreign
 	CodeConflict         = "conflict"        // somebody else has made or changed the namespace
+	CodeKeyReused        = "idempotency_key_reused"
 )
 
 // The call reached its actor and failed there. It saved nothing.

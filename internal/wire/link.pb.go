@@ -94,7 +94,9 @@ type Hello struct {
 	// Nodes only: the dialler wants no link, only to swap rosters. It may be new to the other, or removed and not know it.
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Clients and hosts: see docs/security.md. Without one, only open namespaces can be used.
-	Token         string `protobuf:"bytes,70,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,70,opt,name=token,proto3" json:"token,omitempty"`
+	// As in Ping, so that the deadlines in the first frames can be translated.
+	SentAt        int64 `protobuf:"varint,6,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Hello) GetToken() string {
 	return ""
 }
 
+func (x *Hello) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
 // Welcome answers Hello. With an error, the connection then closes. One may also come later, to say why a node is closing it.
 type Welcome struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -200,7 +209,9 @@ type Welcome struct {
 	// With an error that is about a token: one of the codes in internal/wire/errors.go.
 	Code string `protobuf:"bytes,70,opt,name=code,proto3" json:"code,omitempty"`
 	// The newest protocol that both speak. Neither sends anything of a later one.
-	Protocol      uint32 `protobuf:"varint,80,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol uint32 `protobuf:"varint,80,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// In answer to Hello: see Hello.sent_at.
+	SentAt        int64 `protobuf:"varint,6,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +298,13 @@ func (x *Welcome) GetCode() string {
 func (x *Welcome) GetProtocol() uint32 {
 	if x != nil {
 		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Welcome) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
 	}
 	return 0
 }
@@ -442,9 +460,11 @@ type Sealed struct {
 	// The whole frame but for its length.
 	Frame []byte `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
 	// The certificates of the node that let it out, its own first, and that node's signature.
-	Chain         [][]byte `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`
-	Signature     []byte   `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	Bulk          bool     `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Chain     [][]byte `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`
+	Signature []byte   `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Bulk      bool     `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// The deadline of an Ask inside. It is outside the signature, since each hop translates it to its own clock.
+	Deadline      int64 `protobuf:"varint,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +527,13 @@ func (x *Sealed) GetBulk() bool {
 	return false
 }
 
+func (x *Sealed) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 // Replication is opaque to all but the stores of one datacenter.
 type Replication struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -564,7 +591,7 @@ var File_berth_v1_link_proto protoreflect.FileDescriptor
 
 const file_berth_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xbf\x02\n" +
+	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xd8\x02\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12'\n" +
 	"\x0foldest_protocol\x18P \x01(\rR\x0eoldestProtocol\x12(\n" +
@@ -573,14 +600,15 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x14\n" +
-	"\x05token\x18F \x01(\tR\x05token\"E\n" +
+	"\x05token\x18F \x01(\tR\x05token\x12\x17\n" +
+	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"E\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x01\x12\b\n" +
 	"\x04HOST\x10\x02\x12\b\n" +
 	"\x04NODE\x10\x03\x12\a\n" +
-	"\x03WEB\x10\x1e\"\xdb\x01\n" +
+	"\x03WEB\x10\x1e\"\xf4\x01\n" +
 	"\aWelcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\x06R\x04addr\x12\x1e\n" +
@@ -591,7 +619,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x12\n" +
 	"\x04code\x18F \x01(\tR\x04code\x12\x1a\n" +
-	"\bprotocol\x18P \x01(\rR\bprotocol\"G\n" +
+	"\bprotocol\x18P \x01(\rR\bprotocol\x12\x17\n" +
+	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"G\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
@@ -601,12 +630,13 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x05leads\x18\x02 \x03(\x04R\x05leads\x12\x14\n" +
 	"\x05holds\x18Z \x01(\fR\x05holds\x12\x10\n" +
 	"\x03fit\x18[ \x01(\bR\x03fit\x12\x16\n" +
-	"\x06roster\x18\\ \x01(\aR\x06roster\"f\n" +
+	"\x06roster\x18\\ \x01(\aR\x06roster\"\x82\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
-	"\x04bulk\x18\x04 \x01(\bR\x04bulk\"5\n" +
+	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1a\n" +
+	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\"5\n" +
 	"\vReplication\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04bulk\x18\x02 \x01(\bR\x04bulkB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"

@@ -10,6 +10,7 @@ export type ErrorCode =
   | "not_found"
   | "unauthenticated"
   | "forbidden"
+  | "idempotency_key_reused"
   // The call reached its actor and failed there.
   | "actor_error"
   | "actor_panic"

@@ -1,11 +1,12 @@
 import { create } from "@bufbuild/protobuf";
+import { toMilliseconds } from "../wire/frame.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import type { Bytes } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
 import { Queue } from "./queue.js";
-import { type SavedSlot, slotKey } from "./slots.js";
+import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 
 const MAX_ATTEMPTS = 16;
 const MAX_CHAIN = 16;
@@ -13,6 +14,15 @@ const MAX_CHAIN = 16;
 const MAX_HELD_BYTES = 8 << 20;
 
 export const TIMED_OUT = new Failure("timeout", "the call ran out of time on the actor's host");
+const KEY_REUSED = new Failure(
+  "idempotency_key_reused",
+  "this idempotency key was already used for a different request to this actor",
+);
+/**
+ * Only a receipt can say which of two different calls owns a key, so the gateway must try again once the other has ended.
+ * A final refusal could turn away the true repeat of a saved call, because an impostor was queued first.
+ */
+const KEY_IN_USE = new Failure("unavailable", "a different call with this idempotency key is under way");
 
 /** An actor's unanswered calls. Each passes from queued to its turn, or to recalling, and then to held. */
 export class Calls {
@@ -49,8 +59,13 @@ export class Calls {
 
   /** Queues a call, or joins it to an earlier attempt, or refuses it. */
   admit(attempt: Attempt, request: Request): void {
-    const call = new Call(request, attempt.arrived + Math.min(request.timeoutMs || MAX_TIMEOUT, MAX_TIMEOUT));
-    const earlier = this.#byKey.get(call.idempotencyKey);
+    const from = Math.min(attempt.arrived, toMilliseconds(request.timeoutFrom) || attempt.arrived);
+    const call = new Call(request, from + Math.min(request.timeoutMs || MAX_TIMEOUT, MAX_TIMEOUT));
+    const earlier = this.#byKey.get(withoutFingerprint(call.idempotencyKey));
+    if (earlier && earlier.idempotencyKey !== call.idempotencyKey) {
+      this.#answer(attempt, KEY_IN_USE, false);
+      return;
+    }
     const cycle = request.chain.length > MAX_CHAIN || request.chain.includes(this.#actor.id);
     const refusal = cycle
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
@@ -84,10 +99,12 @@ export class Calls {
     this.#recalling.retain((call) => {
       // An answer that is late, or from a deposed leader, may show the slot's last use, even with this key in it.
       if (call.receipt?.number !== slot.number || call.receipt.savedAt !== slot.savedAt) return true;
-      const receipt = slot.receipts.find(({ idempotencyKey }) => idempotencyKey === call.idempotencyKey);
+      const key = withoutFingerprint(call.idempotencyKey);
+      const receipt = slot.receipts.find(({ idempotencyKey }) => withoutFingerprint(idempotencyKey) === key);
       if (!receipt) return true;
       this.#recalls?.slots.delete(slot.number);
-      this.hold(call, receipt.reply);
+      call.wrote = receipt.idempotencyKey === call.idempotencyKey;
+      this.hold(call, call.wrote ? receipt.reply : KEY_REUSED);
       return false;
     });
   }
@@ -179,7 +196,7 @@ export class Calls {
   }
 
   #enqueue(call: Call): void {
-    if (call.idempotencyKey) this.#byKey.set(call.idempotencyKey, call);
+    if (call.idempotencyKey) this.#byKey.set(withoutFingerprint(call.idempotencyKey), call);
     this.#admitted.count(call, 1);
     this.#actor.shard.admitted.count(call, 1);
     this.queued.push(call);
@@ -207,7 +224,7 @@ export class Calls {
   }
 
   #forget(call: Call): void {
-    this.#byKey.delete(call.idempotencyKey);
+    this.#byKey.delete(withoutFingerprint(call.idempotencyKey));
     this.#admitted.count(call, -1);
     this.#actor.shard.admitted.count(call, -1);
     this.#heldBytes -= call.reply.length;

@@ -1,4 +1,5 @@
 import { create } from "@bufbuild/protobuf";
+import { toNanoseconds } from "../wire/frame.js";
 import { Op, type Reply, ReplySchema, type Request } from "../wire/messages.js";
 import { MAX_TIMEOUT } from "./host.js";
 import type { Shard } from "./shard.js";
@@ -70,6 +71,7 @@ export class Outgoing {
       this.#fail(pending, "timeout", "no answer came in time");
     } else if ((pending.sentIn !== term || now >= pending.againAt) && pending.turn.maySpeak) {
       pending.request.timeoutMs = Math.max(Math.floor(pending.deadline - now - MARGIN), 1);
+      pending.request.timeoutFrom = toNanoseconds(now);
       this.#shard.send(leader, pending.request);
       pending.sends++;
       pending.sentIn = term;

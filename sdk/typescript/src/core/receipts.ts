@@ -5,7 +5,7 @@ import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
 import type { Entry } from "../wire/messages.js";
 import type { Bytes } from "./bytes.js";
 import { Queue } from "./queue.js";
-import { decodeAge, decodeSlot, type Receipt, type ReceiptClass, type SavedSlot } from "./slots.js";
+import { decodeAge, decodeSlot, type Receipt, type ReceiptClass, type SavedSlot, withoutFingerprint } from "./slots.js";
 
 const LIFE = [30_000, 600_000] as const;
 /** Expired slots are left to be overwritten, up to this many. */
@@ -59,7 +59,7 @@ export class Receipts {
   }
 
   find(idempotencyKey: Bytes, now: number): Slot | undefined {
-    const slot = this.#byKey.get(idempotencyKey);
+    const slot = this.#byKey.get(withoutFingerprint(idempotencyKey));
     return slot && now < slot.expires ? slot : undefined;
   }
 
@@ -97,7 +97,8 @@ export class Receipts {
 
   #enter({ number, receiptClass, savedAt, receipts }: SavedSlot): void {
     const expires = this.#born + toMilliseconds(savedAt) + LIFE[receiptClass];
-    const slot = { number, savedAt, expires, keys: receipts.map((receipt) => receipt.idempotencyKey) };
+    const keys = receipts.map((receipt) => withoutFingerprint(receipt.idempotencyKey));
+    const slot = { number, savedAt, expires, keys };
     this.#live[receiptClass].push(slot);
     this.#nextNumber = Math.max(this.#nextNumber, number + 1);
     this.#allowance.left -= slot.keys.length;

@@ -13,6 +13,12 @@ const PUT = 1;
 /** Whether a receipt lasts 30 s or, for a call with keep_receipt, 10 minutes. */
 export type ReceiptClass = 0 | 1;
 
+/** A zero byte and a fingerprint of the call may follow a key. This is the part that every call under the key shares. */
+export function withoutFingerprint(idempotencyKey: Bytes): Bytes {
+  const end = idempotencyKey.indexOf("\0");
+  return end < 0 ? idempotencyKey : (idempotencyKey.slice(0, end) as Bytes);
+}
+
 export interface Receipt {
   readonly idempotencyKey: Bytes;
   readonly reply: Uint8Array;

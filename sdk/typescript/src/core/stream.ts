@@ -22,6 +22,8 @@ export class Stream {
   readonly #call: Call;
   readonly #idleLimit: number;
   #start: (() => void) | undefined;
+  /** The call's deadline, from when the stream opened. */
+  #startBy = Number.POSITIVE_INFINITY;
   #reader: Attempt | undefined;
   #state: "pending" | "open" | "ended" = "pending";
   #unsent: Uint8Array[] = [];
@@ -83,7 +85,9 @@ export class Stream {
   onFlow({ taken, cancel }: Flow): void {
     const { actor } = this.#turn;
     this.#taken = Math.max(this.#taken, Number(taken));
-    if (cancel) {
+    // The opening or this answer to it may have waited in a frozen process until long after the caller gave up.
+    const late = !this.started && this.#now() >= this.#startBy;
+    if (cancel || late) {
       this.#cancelled = true;
       actor.expire();
       return;
@@ -147,6 +151,7 @@ export class Stream {
     actor.shard.streams.set(`${reader.node}/${reader.seq}`, this);
     this.#reader = reader;
     this.#state = "open";
+    this.#startBy = this.#call.expires;
     this.#call.attempts = [reader];
     this.#call.expires = this.#now() + READER_SILENCE;
   }

@@ -17,6 +17,7 @@ import {
 } from "../wire/frame.js";
 import { Hello_Role, HelloSchema, type Ping, PingSchema, type Welcome } from "../wire/messages.js";
 import { now } from "./clock.js";
+import { PeerClock } from "./peer-clock.js";
 
 const SERVER_NAME = "node.berth.internal";
 const GREET_TIMEOUT = 2500;
@@ -39,6 +40,7 @@ export class Connection {
   readonly #listener: Listener;
   readonly #decoder = new Decoder();
   readonly #encoder = new Encoder();
+  readonly #nodeClock = new PeerClock();
   #phase: "greeting" | "open" | "closed" = "greeting";
   #flushDue = false;
   #timer: NodeJS.Timeout;
@@ -66,7 +68,8 @@ export class Connection {
     });
     this.#socket.on("data", (chunk) => this.#read(chunk));
     const speaks = { protocol: PROTOCOL, oldestProtocol: OLDEST_PROTOCOL };
-    this.#encoder.add(0, create(HelloSchema, { ...speaks, role: Hello_Role.HOST, addr, token }));
+    const sentAt = toNanoseconds(now());
+    this.#encoder.add(0, create(HelloSchema, { ...speaks, role: Hello_Role.HOST, addr, token, sentAt }));
     this.#socket.write(this.#encoder.take());
   }
 
@@ -126,8 +129,14 @@ export class Connection {
       const dismissed = frame.message.$typeName === "berth.v1.Welcome" && frame.message.error;
       if (this.#phase === "greeting" || dismissed) this.#greet(frame.message);
       else if (frame.message.$typeName === "berth.v1.Ping") this.#notePing(frame.message);
-      else this.#listener.received(frame);
+      else this.#deliver(frame);
     }
+  }
+
+  #deliver(frame: Frame): void {
+    const { message } = frame;
+    if (message.$typeName === "berth.v1.Request") message.timeoutFrom = this.#nodeClock.translate(message.timeoutFrom);
+    this.#listener.received(frame);
   }
 
   #greet(message: Message): void {
@@ -138,13 +147,18 @@ export class Connection {
     } else {
       clearTimeout(this.#timer);
       this.#phase = "open";
+      this.#nodeClock.observe(message.sentAt, now());
       this.#listener.welcomed(message);
     }
   }
 
   #notePing(ping: Ping): void {
-    if (ping.echo) this.#echoed = Math.min(toMilliseconds(ping.sentAt), now());
-    else this.#pinged = ping.sentAt;
+    if (ping.echo) {
+      this.#echoed = Math.min(toMilliseconds(ping.sentAt), now());
+    } else {
+      this.#pinged = ping.sentAt;
+      this.#nodeClock.observe(ping.sentAt, now());
+    }
   }
 }
 

@@ -1,4 +1,4 @@
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { Alarm, Message, SocketClose } from "../context.js";
@@ -30,7 +30,11 @@ export interface TestBackup {
 /** An actor of a TestCluster, by key. It is called as a client would call it, and fails in the same way. */
 export class TestActor<D extends ActorDefinition> {
   readonly call: Calls<D, TestCallOptions> = callStubs((method, body, options) =>
-    this.#call({ method, body, idempotencyKey: options?.idempotencyKey ?? randomUUID() }),
+    this.#call({
+      method,
+      body,
+      idempotencyKey: this.#scopedKey(options?.idempotencyKey ?? randomUUID(), method, body),
+    }),
   );
   readonly stream: Streams<D, never> = streamStubs((method, body) => this.#stream(method, body));
   /** The same actor, for a caller whose token has this `sub`. Handlers and sockets' hooks read it as `c.subject`. */
@@ -144,6 +148,12 @@ export class TestActor<D extends ActorDefinition> {
     const { generation } = this.#home.wake(record);
     this.#home.order(record, wire.Order_Kind.STOP, destroying);
     while (record.awake && record.generation === generation) await setTimeout(1);
+  }
+
+  /** As a node does, it scopes an idempotency key to the subject, and adds a fingerprint of the call. */
+  #scopedKey(idempotencyKey: string, method: string, body: Uint8Array): string {
+    const fingerprint = createHash("sha256").update(`${method}/`).update(body).digest("base64url");
+    return `${JSON.stringify([this.#subject, idempotencyKey])}\0${fingerprint}`;
   }
 
   async #call(request: { method: string; body: Uint8Array; idempotencyKey?: string }): Promise<Uint8Array> {

@@ -1,0 +1,163 @@
+package arrival
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"berth.dev/berth/internal/clock"
+)
+
+// Listen returns a listener whose connections are *Conn. Only one goroutine may accept from it.
+func Listen(l *net.TCPListener) net.Listener {
+	return &listener{TCPListener: l, stalls: process(), emptyAt: clock.Now()}
+}
+
+type listener struct {
+	*net.TCPListener
+	stalls  *detector
+	emptyAt time.Duration // when the accept backlog was last seen empty
+}
+
+// Accept gives a connection the time at which the backlog was last empty, since its first bytes may have waited there.
+func (l *listener) Accept() (net.Conn, error) {
+	backlog, err := l.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	for {
+		before := clock.Now()
+		if isEmpty(backlog) {
+			l.emptyAt = before
+		}
+		// Without this deadline an idle listener would not look again after a stall, and would charge the stall to
+		// the next connection, however much later that came.
+		if err := l.SetDeadline(time.Now().Add(MinStall)); err != nil {
+			return nil, err
+		}
+		conn, err := l.AcceptTCP()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		return newConn(conn, l.stalls, l.emptyAt)
+	}
+}
+
+// Conn is a TCP connection that knows when the bytes of its last Read arrived.
+type Conn struct {
+	net.Conn
+	raw     syscall.RawConn
+	stalls  *detector
+	emptyAt atomic.Int64 // when the socket was last seen empty
+	arrived atomic.Int64
+}
+
+// open holds every *Conn that is still watched.
+var open sync.Map
+
+func newConn(tcp *net.TCPConn, stalls *detector, emptyAt time.Duration) (net.Conn, error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, tcp.Close())
+	}
+	c := &Conn{Conn: tcp, raw: raw, stalls: stalls}
+	c.emptyAt.Store(int64(emptyAt))
+	open.Store(c, nil)
+	return c, nil
+}
+
+// Arrived returns the earliest time at which the bytes of the last Read may have reached this machine.
+func (c *Conn) Arrived() time.Duration { return time.Duration(c.arrived.Load()) }
+
+// Read makes the system call itself, because it must load emptyAt just before that call. A value loaded before the wait
+// would be out of date, and one loaded afterwards could come from a check that found the socket empty thanks to this read.
+func (c *Conn) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	var (
+		n       int
+		readErr error
+	)
+	err := c.raw.Read(func(fd uintptr) (done bool) {
+		emptyAt, before := time.Duration(c.emptyAt.Load()), clock.Now()
+		n, readErr = read(int(fd), p)
+		if n > 0 {
+			c.arrived.Store(int64(c.stalls.earliest(emptyAt, clock.Now())))
+		}
+		if n < len(p) {
+			c.emptyAt.Store(int64(before))
+		}
+		return !errors.Is(readErr, syscall.EAGAIN)
+	})
+	switch {
+	case err != nil:
+		return 0, c.readError(errors.Unwrap(err)) // a deadline, or a close
+	case readErr != nil:
+		return 0, c.readError(os.NewSyscallError("read", readErr))
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+func read(fd int, p []byte) (int, error) {
+	for {
+		n, err := syscall.Read(fd, p)
+		if !errors.Is(err, syscall.EINTR) {
+			return n, err
+		}
+	}
+}
+
+// readError has the form that package net gives a failed read, which net/http looks for.
+func (c *Conn) readError(cause error) error {
+	return &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: cause}
+}
+
+// CloseWrite shuts down the sending side.
+func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// Unwatch stops the checks of a connection whose arrival times no longer matter.
+func (c *Conn) Unwatch() { open.Delete(c) }
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.Unwatch()
+	return c.Conn.Close()
+}
+
+// checkOpenSockets follows a stall. It finds the connections on which nothing arrived meanwhile, so that their next
+// request is not charged for it.
+func checkOpenSockets() {
+	for key := range open.Range {
+		c, before := key.(*Conn), clock.Now()
+		if isEmpty(c.raw) {
+			c.emptyAt.Store(int64(before))
+		}
+	}
+}
+
+// isEmpty reports whether a socket certainly has nothing to read or accept.
+func isEmpty(socket syscall.RawConn) (empty bool) {
+	_ = socket.Control(func(fd uintptr) { // it fails only for a socket that has been closed
+		for {
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			if !errors.Is(err, syscall.EINTR) {
+				empty = ready == 0 && err == nil
+				return
+			}
+		}
+	})
+	return empty
+}
