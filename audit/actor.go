@@ -43,6 +43,7 @@ func (w *witness) spec(name string) actor.Spec[state] {
 	spec := actor.Spec[state]{Name: name, Methods: actor.Methods[state]{}, SleepAfter: 400 * time.Millisecond}
 	for _, method := range []string{add, get, fail} {
 		spec.Methods[method] = actor.JSON(func(ctx *actor.Context, s *state, in input) (string, error) {
+			method, in := vary(ctx, method, in)
 			h := w.begin(ctx, s, name, execution{Method: method, Op: in.Op, acts: acts{From: in.From, Cause: in.Cause}})
 			if method == get && h.owing() {
 				return h.Run + owing, h.finish(in)

@@ -80,6 +80,8 @@ type op struct {
 
 	Start, End moment
 	answer
+
+	repeated *op // the op that Repeats names, for as long as the load runs
 }
 
 type answer struct {

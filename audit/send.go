@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/propagation"
+
 	"berth.dev/berth/client"
 )
 
@@ -69,6 +71,9 @@ func (r *recorder) enter(request op) *op {
 	r.mu.Lock()
 	r.Ops = append(r.Ops, o)
 	o.N = len(r.Ops)
+	if o.Repeats != 0 {
+		o.repeated = r.Ops[o.Repeats-1]
+	}
 	r.mu.Unlock()
 	o.Start = r.now()
 	return o
@@ -89,7 +94,10 @@ func (r *recorder) send(request op) *op {
 	return o
 }
 
+func (o *op) method() string { return o.original().Kind }
+
 func (o *op) body() []byte {
+	o = o.original()
 	return mustJSON(input{Op: o.N, Work: o.Work, Fail: o.Kind == fail, Deeds: o.Deeds})
 }
 
@@ -111,9 +119,9 @@ func (r *recorder) overGo(o *op) answer {
 	defer cancel()
 	request := client.Request{Op: goOps[o.Kind], Home: o.To, NoCreate: o.NoCreate, IdempotencyKey: o.idempotencyKey()}
 	if o.call() {
-		request.Method, request.Body = o.Kind, o.body()
+		request.Method, request.Body = o.method(), o.body()
 	}
-	return goAnswer(r.ref(o).Do(ctx, request))
+	return goAnswer(r.ref(o).Do(o.traced(ctx), request))
 }
 
 func (r *recorder) ref(o *op) client.Ref {
@@ -185,7 +193,7 @@ func (r *recorder) httpRequest(o *op) (*http.Request, error) {
 	case move, reschedule:
 		tail = "/" + o.Kind
 	default:
-		tail, body = fmt.Sprintf("/call/%s?create=%t", o.Kind, !o.NoCreate), o.body()
+		tail, body = fmt.Sprintf("/call/%s?create=%t", o.method(), !o.NoCreate), o.body()
 		if o.To != "" {
 			tail += "&home=" + o.To
 		}
@@ -197,6 +205,7 @@ func (r *recorder) httpRequest(o *op) (*http.Request, error) {
 	if o.Pin != "" {
 		request.Header.Set("Berth-Actor-Id", o.Pin)
 	}
+	propagation.TraceContext{}.Inject(o.traced(context.Background()), propagation.HeaderCarrier(request.Header))
 	if o.Keyed {
 		// Under its canonical name, net/http would take this as leave to repeat the request unrecorded.
 		request.Header[strings.ToLower("Idempotency-Key")] = []string{o.idempotencyKey()}

@@ -207,7 +207,7 @@ func (r *recorder) stream(o *op) answer {
 	if o.NoCreate {
 		options = append(options, client.NoCreate())
 	}
-	parts := r.ref(o).Stream(ctx, o.Kind, o.body(), options...)
+	parts := r.ref(o).Stream(o.traced(ctx), o.method(), o.body(), options...)
 	s.Opened = r.now()
 	for part := range parts.Parts() {
 		if !take(part) {

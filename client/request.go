@@ -61,6 +61,7 @@ func NoCreate() Option { return func(r *Request) { r.NoCreate = true } }
 
 // IdempotencyKey lets the caller repeat a request later, even from another
 // process, and get the first answer. The client's own retries do not need it.
+// The key belongs to the token's subject, and a different request under it fails with [ErrKeyReused].
 func IdempotencyKey(key string) Option { return func(r *Request) { r.IdempotencyKey = key } }
 
 // Start begins a request without waiting for it, and calls done exactly once with its outcome.

@@ -584,7 +584,9 @@ components:
     timeout:
       name: Berth-Timeout-Ms
       in: header
-      description: How long the node may try, which also bounds a handler's deadline. Any request about an actor takes it.
+      description: |
+        How long the node may try, which also bounds a handler's deadline. Any request about an actor takes it.
+        It counts from when the request's first byte reached the node's machine, and the request never starts after it.
       schema: {type: integer, minimum: 1, default: 9500, description: More counts as 9500.}
     traceparent:
       name: traceparent
@@ -597,7 +599,8 @@ components:
       description: |
         Repeating a request to the same actor under the same key does not do it twice. The key's next actor has
         not heard of it, so pin the repeat as well. An actor remembers a call for 10 minutes of awake time, and its
-        last 256 moves and reschedules. One that loses its state forgets all but the moves.
+        last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
+        token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}
 
   headers:
@@ -651,6 +654,7 @@ components:
         | 405 | `method_not_allowed` | no | See the `Allow` header. |
         | 409 | `stale_actor` | yes | That actor has been destroyed. Resolve the key again; do not repeat the pin. |
         | 409 | `conflict` | no | Somebody else has made or changed the namespace. |
+        | 409 | `idempotency_key_reused` | no | The `Idempotency-Key` was already used for a different request to this actor. |
         | 409 | `still_heard` | no | The datacenter is not lost: someone still hears it. |
         | 409 | `parts_lost` | no | A call that was to stream had already succeeded. Repeat it without streaming for its result. |
         | 410 | `state_lost` | no | The actor's home lost its state. |

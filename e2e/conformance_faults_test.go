@@ -161,7 +161,8 @@ func tellRepeat(s *story) {
 	s.expect(<-joined, "1")
 	s.expect(<-joined, "1")
 	again := func() {
-		for i := range 40 {
+		s.expect(s.ask("POST", "k/call/hold", strconv.Quote(s.first.name), "key-0"), "1")
+		for i := 1; i < 40; i++ {
 			s.expect(s.ask("POST", "k/call/add", "", fmt.Sprint("key-", i)), strconv.Itoa(i+1))
 		}
 	}

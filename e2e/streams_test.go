@@ -118,13 +118,15 @@ func (a agents) url(key string) string {
 
 func (a agents) events() {
 	ref := a.create("events", usEast)
-	got := fetch("POST", a.url("events"), `{"Parts": 2}`, "Accept", "text/event-stream", "Idempotency-Key", "once")
+	body, err := json.Marshal(question{Parts: 2}) // a repeat must have the same bytes
+	a.must(err)
+	got := fetch("POST", a.url("events"), string(body), "Accept", "text/event-stream", "Idempotency-Key", "once")
 	const want = "data: {\"N\":0}\n\ndata: {\"N\":1}\n\nevent: result\ndata: 1\n\n"
 	if strings.ReplaceAll(got.Body, ":\n\n", "") != want || got.Home != usEast {
 		a.Fatalf("got %+v", got)
 	}
 	a.finishes(a.ask(a.ctx, ref, question{Parts: 2}, client.IdempotencyKey("once")), 0, client.ErrPartsLost)
-	if got := fetch("POST", a.url("events"), `{"Parts": 2}`, "Idempotency-Key", "once"); got.Body != "1" {
+	if got := fetch("POST", a.url("events"), string(body), "Idempotency-Key", "once"); got.Body != "1" {
 		a.Fatalf("a repeat that does not stream got %+v", got)
 	}
 	a.finishes(a.ask(a.ctx, ref, question{Parts: 200, Padding: 10_000}), 200, nil) // eight windows

@@ -16,6 +16,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"berth.dev/berth/internal/attempt"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -161,11 +162,44 @@ func TestANarrowedTokenHasIdempotencyKeysOfItsOwn(t *testing.T) {
 	}
 	const hook = "0123456789abcdefghjk/$destroy"
 	alice, backend := keyOf("alice", browser, time.Hour, hook), keyOf("", Scope{Role: RoleClient, Namespace: "acme"}, time.Hour, hook)
-	if backend != hook || alice == hook || alice == keyOf("bob", browser, time.Hour, hook) || alice == keyOf("bob", browser, time.Hour, alice) {
+	if backend == hook || alice == hook || alice == backend || alice == keyOf("bob", browser, time.Hour, hook) || alice == keyOf("bob", browser, time.Hour, alice) {
 		t.Errorf("keys collide: alice has %q, and the backend %q", alice, backend)
 	}
 	if next := keyOf("alice", browser, 2*time.Hour, hook); next != alice {
 		t.Errorf("a repeat under the next token has %q, not %q", next, alice)
+	}
+}
+
+func TestEverySubjectHasIdempotencyKeysOfItsOwn(t *testing.T) {
+	o, wide := newOffice(t), Scope{Role: RoleClient, Namespace: "acme"}
+	keyOf := func(subject string, scope Scope, op wire.Op, method, body string) string {
+		m := &wire.Request{Op: op, Method: method, Body: []byte(body), IdempotencyKey: "order-7"}
+		o.pass(o.sign(o.customer, subject, scope, time.Hour)).Confine(m)
+		return m.IdempotencyKey
+	}
+	first := keyOf("alice", wide, wire.Op_CALL, "pay", "5")
+	for _, other := range []string{
+		keyOf("bob", wide, wire.Op_CALL, "pay", "5"), keyOf("", wide, wire.Op_CALL, "pay", "5"), keyOf("alice", browser, wire.Op_CALL, "pay", "5"),
+	} {
+		if wire.WithoutFingerprint(other) == wire.WithoutFingerprint(first) {
+			t.Errorf("two callers share the key %q", first)
+		}
+	}
+	for _, call := range [][2]string{{"pay", "6"}, {"see", "5"}, {"pay5", ""}} {
+		other := keyOf("alice", wide, wire.Op_CALL, call[0], call[1])
+		if other == first || wire.WithoutFingerprint(other) != wire.WithoutFingerprint(first) {
+			t.Errorf("%v has %q beside %q, want another fingerprint of the same key", call, other, first)
+		}
+	}
+
+	// If an outcome query missed the receipt of its call, the call would run again on the key's next actor.
+	var query wire.Request
+	plan := attempt.New(attempt.Intent{Op: wire.Op_CALL, Method: "pay", Body: []byte("5"), IdempotencyKey: "order-7"}, 0, time.Second, nil)
+	plan.Next(&query, 0)
+	plan.Answered(&wire.Reply{Error: &wire.Error{Code: wire.CodeStaleActor, Maybe: true}}, 0)
+	plan.Next(&query, 0)
+	if got := keyOf("alice", wide, query.Op, query.Method, string(query.Body)); query.Op != wire.Op_INQUEST || got != first {
+		t.Errorf("the %v looks for %q, want %q", query.Op, got, first)
 	}
 }
 

@@ -166,7 +166,6 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	deadline := m.Deadline(now, defaultTimeout)
 	home, err := g.validate(m)
 	if err == nil && now >= deadline {
-		g.Note("refused a request that was read after its deadline")
 		err = wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it")
 	}
 	if err == nil {

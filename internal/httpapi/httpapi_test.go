@@ -107,6 +107,9 @@ func TestRequests(t *testing.T) {
 	} {
 		b := &backend{reply: &wire.Reply{}}
 		b.do(t, strings.Replace(c.line, " ", " "+actors, 1), c.body, c.headers...)
+		if c.want.IdempotencyKey != "" {
+			new(auth.Pass).Confine(c.want)
+		}
 		if c.want.Key = key; !proto.Equal(b.got, c.want) {
 			t.Errorf("%s: got %v, want %v", c.line, b.got, c.want)
 		}

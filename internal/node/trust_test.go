@@ -63,3 +63,19 @@ func TestNoDatacenterVotesAsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestASealedQuestionTakesTheTranslatedDeadline(t *testing.T) {
+	world := &cluster.Cluster{Shards: 1}
+	for _, name := range []string{"a", "b", "c"} {
+		world.Datacenters = append(world.Datacenters, cluster.Datacenter{Name: name, Nodes: []cluster.Node{{Name: name + "1"}}})
+	}
+	sender := pkitest.New(t).Credentials("a", "a1")
+	f := wire.Frame{From: wire.NodeAddr(0, 0), To: wire.LeaderAddr(1), Body: &wire.Ask{Deadline: 1000}}
+	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Deadline: 7}
+	sealed.Chain, sealed.Signature, _ = sender.Sign(sealed.Frame)
+	f.Body = sealed
+	f, err := believe(world, sender, 1, 2, f)
+	if ask, _ := f.Body.(*wire.Ask); err != nil || ask.GetDeadline() != 7 {
+		t.Errorf("got %v, %v", f.Body, err)
+	}
+}

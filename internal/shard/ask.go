@@ -29,8 +29,7 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 		a.expires = min(a.expires, time.Duration(m.Deadline))
 	}
 	switch waiting := l.dir.Waiting(); {
-	case l.t.Now > a.expires:
-		l.t.Note("dropped a question that was read after its deadline")
+	case l.t.Now > a.expires: // its gateway has failed the request, and needs no answer
 	case waiting != nil:
 		a.tell(directory.Result{Err: wire.Errorf(wire.CodeUnavailable, "%v", waiting)})
 	case m.Op == wire.Op_DECLARE_LOST:

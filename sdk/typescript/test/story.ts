@@ -70,7 +70,10 @@ export class Story {
     return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries }));
   }
 
-  call(method: string, more: { idempotencyKey?: string; stream?: boolean } = {}) {
+  call(
+    method: string,
+    more: Partial<Pick<wire.Request, "idempotencyKey" | "stream" | "timeoutMs" | "timeoutFrom">> = {},
+  ) {
     const request = {
       ...this.#named,
       op: wire.Op.CALL,

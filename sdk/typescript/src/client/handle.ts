@@ -24,7 +24,10 @@ export interface RequestOptions {
 }
 
 export interface ChangeOptions extends RequestOptions {
-  /** Only for repeating a request yourself, as after a restart. The client's own retries need none. */
+  /**
+   * Only for repeating a request yourself, as after a restart. The client's own retries need none.
+   * It belongs to the token's subject, and a different request under it fails with `idempotency_key_reused`.
+   */
   readonly idempotencyKey?: string;
 }
 

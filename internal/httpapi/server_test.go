@@ -1,0 +1,101 @@
+package httpapi
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/pki/pkitest"
+	"berth.dev/berth/internal/wire"
+)
+
+// datedListener accepts connections whose bytes arrive at whatever time the test says.
+type datedListener struct {
+	net.Listener
+	arrived atomic.Int64
+}
+
+type datedConn struct {
+	net.Conn
+	listener *datedListener
+}
+
+func (l *datedListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return datedConn{c, l}, err
+}
+
+func (c datedConn) Arrived() time.Duration { return time.Duration(c.listener.arrived.Load()) }
+
+// submissions is a backend that hands each request to the test.
+type submissions struct {
+	backend
+	requests chan *wire.Request
+}
+
+func (s *submissions) Submit(req *wire.Request, done func(*wire.Reply)) {
+	s.requests <- req
+	done(new(wire.Reply))
+}
+
+func TestATimeoutCountsFromTheFirstByteOfItsRequest(t *testing.T) {
+	ca := pkitest.New(t)
+	for name, config := range map[string]*tls.Config{"http": nil, "https": ca.Node("dc", "node")} {
+		t.Run(name, func(t *testing.T) {
+			tcp, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			l, b := &datedListener{Listener: tcp}, &submissions{requests: make(chan *wire.Request, 1)}
+			server := NewServer(Handler(b, nil))
+			defer server.Close()
+			go func() {
+				_ = server.Serve(Guard(l, config, limit.NewTenants(8, func(string) *wire.Limits { return nil })))
+			}()
+			conn, err := net.Dial("tcp", tcp.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			if config != nil {
+				conn = tls.Client(conn, ca.Client())
+			}
+			responses := bufio.NewReader(conn)
+			send := func(arrived time.Duration, text string) (status int) {
+				l.arrived.Store(int64(arrived))
+				_, _ = io.WriteString(conn, text) // a failure shows in the read
+				response, err := http.ReadResponse(responses, nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer response.Body.Close()
+				return response.StatusCode
+			}
+			head := func(path, headers string) string {
+				return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\n%s\r\n", path, headers)
+			}
+
+			// The second request shares the connection of the first. Their times lie ahead, so that neither is ever too old.
+			for _, first := range []time.Duration{clock.Now() + time.Hour, clock.Now() + 2*time.Hour} {
+				send(first, head(actors+"k/call/add", "Content-Length: 4\r\nExpect: 100-continue\r\n"))
+				if status := send(first+time.Second, "body"); status != http.StatusOK {
+					t.Fatalf("got %d", status)
+				}
+				if got := time.Duration((<-b.requests).TimeoutFrom); got != first {
+					t.Errorf("the timeout counts from %v, want %v", got, first)
+				}
+			}
+			if status := send(clock.Now()-wire.MaxTimeout, head(DeclareLostPath, "")); status != http.StatusGatewayTimeout {
+				t.Errorf("an operator's abandoned request got %d", status)
+			}
+		})
+	}
+}
