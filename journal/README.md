@@ -12,6 +12,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
 - The store: [its log](store-log.md), and [old and empty disks](store-rejoin.md)
 - [Connections](transport.md)
+- [A request must not start after its deadline](deadlines.md)
+- [An idempotency key names one request of one subject](idempotency-keys.md)
 
 **What an actor can do, and how it is seen**
 

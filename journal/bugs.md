@@ -325,6 +325,13 @@ That hurt only a client that uses several, with an operator's token or none. Now
 **An honest TypeScript host could make a `Save` that no node takes.** It counted only keys and values towards a call's 2 MiB, so 360,000 short keys passed. By the limits, a home ignores a `Save` of over about 210,000 of them,
 which leaves the actor stuck, and a node closes the connection at about 350,000, at every repeat. We did not run that on real nodes. The host now counts 16 bytes more for each key, as the Go host does, and the call fails as `too_large`.
 
+## Found by freezing a node, and by sharing a key
+
+**An abandoned request ran long after its deadline.** Each hop counted the timeout from when it read the request, so a node that thawed brought back keys that had been destroyed, and applied writes that had been retried elsewhere.
+Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed first. See [deadlines](deadlines.md).
+
+**One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`
