@@ -340,6 +340,12 @@ It was found by reading while fixing the first. `TestRestoresThatStartTogetherFi
 
 **Generations could pass 2^53.** Each move added a billion for every incarnation that the new home had ever had, and nothing kept an incarnation within its billion.
 The three tests in `internal/shard/generation_test.go` failed first. [The design](generations.md).
+## Found by freezing a node, and by sharing a key
+
+**An abandoned request ran long after its deadline.** Each hop counted the timeout from when it read the request, so a node that thawed brought back keys that had been destroyed, and applied writes that had been retried elsewhere.
+Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed first. See [deadlines](deadlines.md).
+
+**One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
 
 ## Found by reading the command line
 
