@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
@@ -68,6 +69,38 @@ func TestANodeIsIntroducedOnlyOnceNoDatacenterCanMissIt(t *testing.T) {
 		}
 		if got := unawareOf(wire.NodeAddr(0, 3), 5, neighbours); !slices.Equal(got, c.unaware) {
 			t.Errorf("%s: unaware are %v, want %v", name, got, c.unaware)
+		}
+	}
+}
+
+func TestReachNeedsAMajorityAndTheSameRoster(t *testing.T) {
+	const ours, newer = 1, 2
+	datacenter := cluster.Datacenter{Nodes: make([]cluster.Node, 1)}
+	c := &cluster.Cluster{Shards: 1, Datacenters: slices.Repeat([]cluster.Datacenter{datacenter}, 5)}
+	for name, test := range map[string]struct {
+		rosters []uint32 // of a neighbour in the second datacenter and onward
+		want    bool
+	}{
+		"cut off":                 {nil, false},
+		"one other datacenter":    {[]uint32{ours}, false},
+		"a majority":              {[]uint32{ours, ours}, true},
+		"one knows of more nodes": {[]uint32{ours, ours, newer}, false},
+	} {
+		n := &node{self: wire.NodeAddr(0, 0)}
+		n.roster.checksum.Store(ours)
+		m, links := mesh.New(c, n.self, 0), map[wire.Addr]*link{}
+		for i, roster := range test.rosters {
+			other := wire.NodeAddr(wire.DC(i+1), 0)
+			status := &wire.Status{Hears: []uint32{uint32(n.self)}, Leads: []uint64{0}, Roster: roster}
+			links[other] = newLink()
+			links[other].status.Store(status)
+			m.Heard(0, other, status)
+		}
+		m.Settle(0)
+		n.linkTable.Store(&links)
+		n.view.Store(m.View())
+		if got := n.inReach(); got != test.want {
+			t.Errorf("%s: in reach is %v", name, got)
 		}
 	}
 }

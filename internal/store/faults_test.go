@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/store/raftlog"
 )
 
 var fullDisk = vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 40}
@@ -41,6 +43,9 @@ func (s *sim) loseOneDiskAtATime() {
 			copies[i] = s.copyDisk(i)
 		}
 	})
+	if s.marks["lost"] > 0 {
+		s.t.Fatal("a loss was reported")
+	}
 }
 
 // TestCrashesLoseNothing keeps every disk, and lets takeovers leave a node out.
@@ -89,7 +94,7 @@ func TestOldDisksAreNeverServedAsCurrent(t *testing.T) {
 func (s *sim) rollBackAtWill() {
 	type diskCopy struct {
 		fs   *vfs.MemFS
-		ends []uint64 // by shard
+		ends []raftlog.Position // by shard
 	}
 	for _, l := range s.ledgers {
 		l.mayLose = true
@@ -111,7 +116,7 @@ func (s *sim) rollBackAtWill() {
 		case m.node != nil:
 			kept := diskCopy{fs: s.copyDisk(i)}
 			for _, r := range m.node.replicas {
-				kept.ends = append(kept.ends, r.log.End().Index)
+				kept.ends = append(kept.ends, r.log.End())
 			}
 			copies[i] = append(copies[i], kept)
 		}
@@ -120,13 +125,13 @@ func (s *sim) rollBackAtWill() {
 
 // everyVoucherHasSeenMore keeps a rollback out of the one window that the store cannot see into: two disks
 // that go back together, to a moment after the last commit that a third replica heard of, while that still has its lease.
-func (s *sim) everyVoucherHasSeenMore(except int, ends []uint64) bool {
+func (s *sim) everyVoucherHasSeenMore(except int, ends []raftlog.Position) bool {
 	for _, m := range s.machines {
 		if m.node == nil || m.index == except {
 			continue
 		}
 		for shard, r := range m.node.replicas {
-			if r.vouches() && len(r.peers) > 1 && r.witnessed <= ends[shard] {
+			if r.vouches() && len(r.peers) > 1 && !ends[shard].Before(r.witnessed) {
 				return false
 			}
 		}

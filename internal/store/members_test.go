@@ -81,6 +81,13 @@ func TestOneDiskAtATimeWhileReplicasMove(t *testing.T) {
 }
 
 func TestCrashesLoseNothingWhileReplicasMove(t *testing.T) {
+	overSeeds(t, 4, []string{"changed a shard's members", "heard of newer members", "installed a snapshot"}, func(s *sim) {
+		s.moving = true
+		s.crashAtWill()
+	})
+}
+
+func TestCrashesLoseNothingWhileReplicasAreDropped(t *testing.T) {
 	overSeeds(t, 4, movingMarks, func(s *sim) {
 		s.moving, s.resting = true, true
 		s.crashAtWill()
@@ -157,13 +164,18 @@ func reunite(s *sim, old ...int) {
 	s.converge()
 }
 
-func (s *sim) keepApart(old ...int) {
+// separate starts every machine, and cuts some off from the rest.
+func (s *sim) separate(some ...int) {
 	for i := range s.machines {
 		for j := range s.machines {
-			s.cut[[2]int{i, j}] = slices.Contains(old, i) != slices.Contains(old, j)
+			s.cut[[2]int{i, j}] = slices.Contains(some, i) != slices.Contains(some, j)
 		}
 		s.start(i)
 	}
+}
+
+func (s *sim) keepApart(old ...int) {
+	s.separate(old...)
 	s.run(100)
 	for _, i := range old {
 		if s.machines[i].node.replicas[0].leading() {
@@ -179,6 +191,18 @@ func TestOldMembersAreNoMajority(t *testing.T) {
 	s.crash(b)
 	s.replaceDisk(a, old[a])
 	reunite(s, a, b, c)
+}
+
+// d's disk may be old, and d a voter. A rolling restart must not go on to the next node before d knows.
+func TestOutsiderIsNotReadyOnItsDisksWord(t *testing.T) {
+	s, _ := withSpares(t, 4)
+	s.crash(d)
+	s.isolate(d)
+	s.start(d)
+	if s.run(20); s.ready(d) {
+		t.Fatal("d is ready, though nobody has told it who the members are")
+	}
+	s.converge()
 }
 
 // Of a, b and d, only d could remember that they are the members no more. It is wiped first, and for a while hears nobody.

@@ -96,7 +96,7 @@ func (p *packet) addQuestion(q question) {
 
 func (p *packet) addAnswer(a answer) {
 	p.add(a.nonce, uint64(a.askedAt),
-		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed,
+		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed.Term, a.witnessed.Index,
 		flag(a.joined), flag(a.vouches), flag(a.founding), flag(a.willing),
 		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
 }
@@ -209,7 +209,7 @@ func (d *decoder) question(members raftlog.Members) question {
 func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
 	return answer{
 		from: from, members: members, nonce: d.uint(), askedAt: d.duration(),
-		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.uint(),
+		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.position(),
 		joined: d.flag(), vouches: d.flag(), founding: d.flag(), willing: d.flag(),
 		idleFor: d.duration(), pledge: pledge{epoch: d.uint(), token: d.uint()},
 	}

@@ -46,7 +46,7 @@ type answer struct {
 
 	term             uint64
 	end, floor, base raftlog.Position
-	witnessed        uint64
+	witnessed        raftlog.Position
 	joined           bool
 	vouches          bool
 	founding         bool

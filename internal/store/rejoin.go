@@ -34,7 +34,7 @@ const leaseLength = 3 * time.Second
 // rejoining is what a replica knows because its process has been running.
 type rejoining struct {
 	joined     bool
-	witnessed  uint64 // the highest commit index that it has heard of in this epoch
+	witnessed  raftlog.Position // the last commit that it has heard of in this epoch
 	leaseUntil time.Duration
 	informed   bool // a voter that vouches has told it who the members are
 }
@@ -68,7 +68,7 @@ func (r *replica) renewLease(a answer) {
 		if a.members != r.hard.Members {
 			return
 		}
-		r.witnessed = max(r.witnessed, a.witnessed)
+		r.witnessed = later(r.witnessed, a.witnessed)
 	} else if idleSince := r.node.Now() - a.idleFor + a.idleFor/20; idleSince > r.leaseUntil {
 		return // there is a gap that neither process remembers
 	}
@@ -104,7 +104,7 @@ func (r *replica) tryToJoin() {
 	switch {
 	case len(lacking) > 0:
 	case allFounding(answers):
-		r.witnessed = 1 // so that two empty disks never pass for current
+		r.witnessed = raftlog.Position{Index: 1} // so that two empty disks never pass for current
 		r.join(answers)
 	case vouchedFor(answers):
 		r.join(answers)
@@ -119,27 +119,28 @@ func allFounding(answers []answer) bool {
 //
 // If two have restarted, they may have made commits that the running one never saw. Their disks are believed
 // for those, but not if both lack a commit that it did see: then they may both be old.
+// Terms are compared first, since an old log may be long with entries that were never committed.
 func vouchedFor(answers []answer) bool {
 	var (
 		vouched               bool
 		restarted             int
-		witnessed, bestOnDisk uint64
+		witnessed, bestOnDisk raftlog.Position
 	)
 	for _, a := range answers {
 		vouched = vouched || a.vouches
-		witnessed = max(witnessed, a.witnessed)
+		witnessed = later(witnessed, a.witnessed)
 		// A learner counts if it may have been promoted to one of three. As one of four, it makes no quorum with one other.
 		if !a.joined && (a.members.Votes(a.from) || a.members.Absent != 0) {
-			restarted, bestOnDisk = restarted+1, max(bestOnDisk, a.end.Index)
+			restarted, bestOnDisk = restarted+1, later(bestOnDisk, a.end)
 		}
 	}
-	return vouched && (restarted < 2 || bestOnDisk >= witnessed)
+	return vouched && (restarted < 2 || !bestOnDisk.Before(witnessed))
 }
 
 func (r *replica) join(answers []answer) {
 	term := r.hard.Members.At.Term
 	for _, a := range answers {
-		term, r.witnessed = max(term, a.term), max(r.witnessed, a.witnessed)
+		term, r.witnessed = max(term, a.term), later(r.witnessed, a.witnessed)
 		// A learner cannot be elected, so its log could be a floor that nobody reaches. But one that was a voter may have commits.
 		if a.members.Votes(a.from) || a.from == a.members.Absent {
 			r.hard.Floor = later(r.hard.Floor, later(a.end, a.floor))

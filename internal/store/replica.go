@@ -227,11 +227,11 @@ func (r *replica) advance() {
 		if rd.SoftState != nil {
 			r.leader = wire.Addr(rd.Lead)
 		}
-		if r.leader != 0 {
-			r.witnessed = max(r.witnessed, r.commit)
-		}
 		r.checkTerm()
 		r.dispatch(rd.Messages)
+		if r.leader != 0 {
+			r.witnessed = later(r.witnessed, r.committed())
+		}
 		r.noticeElection(before, wasLeading)
 		r.claimTerm()
 		r.endSwap()

@@ -39,6 +39,9 @@ type sim struct {
 	moving  bool // and move replicas
 	resting bool // but now and then not, for long enough that former members drop their data
 	reach   reach
+
+	syncSteps int // steps that each write of the log takes, at least
+	watch     func()
 }
 
 // reach is when the other datacenters are in reach.
@@ -65,6 +68,7 @@ type machine struct {
 	stall [laneCount]int // no task runs before this step
 	err   atomic.Pointer[error]
 
+	fast   bool // its clock gains 5%
 	frozen bool // its packets wait for it
 	dark   bool // while it is down it does not even refuse connections
 
@@ -119,7 +123,7 @@ func (s *sim) config(m *machine) Config {
 	fs := m.fs
 	return Config{
 		Dir: "data", ClusterID: "test", Self: addr(m.index), Nodes: s.nodes, Replicas: s.replicas, CacheBytes: 1 << 20, Log: slog.New(s.marks),
-		Now: s.clock,
+		Now: func() time.Duration { return s.clock(m) },
 		FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 			m.tearing.Lock()
 			defer m.tearing.Unlock()
@@ -148,15 +152,26 @@ func (s *sim) start(i int) {
 	m.err.Store(nil)
 	n, err := openNode(s.config(m), tinyLimits, environment{
 		rand:  s.rand,
-		start: func(l lane, t task) { m.tasks[l] = append(m.tasks[l], t) },
+		start: func(l lane, t task) { s.queue(m, l, t) },
 		fail:  func(err error) { m.err.CompareAndSwap(nil, &err) },
 	})
 	must(s.t, err)
 	m.node, m.frozen, m.dark = n, false, false
 }
 
-func (s *sim) clock() time.Duration {
-	return time.Hour + time.Duration(s.now)*tickInterval/stepsPerTick
+func (s *sim) queue(m *machine, l lane, t task) {
+	m.tasks[l] = append(m.tasks[l], t)
+	if l == logLane {
+		m.stall[l] = max(m.stall[l], s.now+s.syncSteps)
+	}
+}
+
+func (s *sim) clock(m *machine) time.Duration {
+	elapsed := time.Duration(s.now) * tickInterval / stepsPerTick
+	if m.fast {
+		elapsed += elapsed / 20
+	}
+	return time.Hour + elapsed
 }
 
 // crash cuts a machine's power, which loses all that it has not synced.
@@ -251,6 +266,9 @@ func (s *sim) step() {
 			s.turn(m)
 		}
 	}
+	if s.watch != nil {
+		s.watch()
+	}
 }
 
 func (s *sim) turn(m *machine) {
@@ -282,7 +300,7 @@ func (s *sim) lookAround(m *machine) {
 	for _, other := range s.machines {
 		whole = whole && other.node != nil && !other.frozen
 		if other.node == nil && !other.dark && !s.cut[[2]int{m.index, other.index}] && !s.cut[[2]int{other.index, m.index}] {
-			m.node.refused(addr(other.index), s.clock())
+			m.node.refused(addr(other.index), s.clock(m))
 		}
 	}
 	m.node.inReach = s.reach == always || s.reach == whenWhole && whole

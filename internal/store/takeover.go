@@ -29,6 +29,8 @@ import (
 const (
 	// stuckTicks is how long the same nodes must have been there, with no way forward, before a takeover. Joining goes first.
 	stuckTicks = 10
+	// joinTicks is the same while the members are joining an epoch that has just begun, which takes several syncs in a row.
+	joinTicks = 100
 	// pledgeTicks is how long a pledge outlasts the last request for it.
 	pledgeTicks = 10
 	// vouchTicks is how long an operator's word holds.
@@ -98,7 +100,7 @@ func (r *replica) tickTakeover() {
 	if r.obstacle(present, missing) != "" {
 		r.allowed = 0
 	}
-	if r.allowed < stuckTicks || best(present).from != r.node.Self {
+	if r.allowed < patience(present, missing) || best(present).from != r.node.Self {
 		r.attempt = nil
 		return
 	}
@@ -107,6 +109,16 @@ func (r *replica) tickTakeover() {
 		r.attempt = &attempt{epoch: r.epochAfter(highest), tokens: map[wire.Addr]uint64{}}
 	}
 	r.advanceAttempt()
+}
+
+// patience returns the ticks for which a takeover must have been allowed. On slow disks, each would otherwise undo the last.
+func patience(present []answer, missing []wire.Addr) int {
+	for _, a := range present {
+		if a.vouches && epochOf(a.end.Term) < a.epoch() && !slices.ContainsFunc(missing, a.members.Has) {
+			return joinTicks
+		}
+	}
+	return stuckTicks
 }
 
 func (a answer) epoch() uint64 { return epochOf(a.members.At.Term) }

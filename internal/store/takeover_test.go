@@ -57,6 +57,7 @@ func TestOneHistoryIsLeftAfterAWrongVouch(t *testing.T) {
 	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
 	clear(s.cut)
 	s.until("the loss is reported", func() bool { return l.losses > 0 })
+	l.mayLose = false
 	s.converge()
 }
 
@@ -191,4 +192,42 @@ func TestPledgeFromBeforeARestartDoesNotCount(t *testing.T) {
 		t.Fatal("a began an epoch on the word of a process that had gone")
 	}
 	s.converge()
+}
+
+// Joining a new epoch takes several syncs in a row. Another takeover in the meantime would undo the first, again and again.
+func TestTakeoverIsNotRepeatedWhileSlowDisksJoin(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 8)
+	s.converge()
+	s.powerOff(a, b, c)
+	s.reach, s.syncSteps = always, 4*stepsPerTick
+	s.startAll(a, b, c)
+	s.until("all are ready", s.allReady)
+	for _, r := range s.machines[a].node.replicas {
+		if takeovers := r.epoch() >> randomBits; takeovers != 1 {
+			t.Errorf("shard %d was taken over %d times", r.shard, takeovers)
+		}
+	}
+}
+
+// a, b and c have an old list of nodes, which was found complete just before they heard each other. The shard has moved to d and e.
+func TestReachFromBeforeTheAnswersIsNotEnough(t *testing.T) {
+	s, l := withSpares(t, 5)
+	leaveBehind(s, l)
+	s.replaceDisk(a, nil)
+	s.replaceDisk(b, nil)
+	s.nodes, s.reach = s.nodes[:3], always
+	for _, i := range []int{a, b, c} {
+		s.isolate(i)
+		s.start(i)
+	}
+	s.run(5 * stuckTicks)
+	s.separate(a, b, c)
+	s.run(stuckTicks - 1)
+	s.reach = whenWhole
+	s.keepApart(a, b, c)
+	s.tellOfNodes(5)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("one member's disk was lost, yet a term was Suspect")
+	}
 }

@@ -280,3 +280,45 @@ func TestSuspendedVoterIsHeardUntilBothOthersHaveItsCommits(t *testing.T) {
 	s.reach = whenWhole
 	s.converge()
 }
+
+// a's old disk has a longer log than c has heard of, but only with entries that were never committed.
+func TestLongLogOfAnEarlierTermDoesNotPassForCurrent(t *testing.T) {
+	s, l := cutOff(t)
+	s.isolate(a)
+	for range 50 {
+		l.propose(l.terms[0], false)
+	}
+	s.run(2)
+	oldA, oldB := s.copyDisk(a), s.copyDisk(b)
+	s.until("b or c leads", func() bool { return l.leader() > a })
+	l.write(5)
+	s.converge()
+	s.until("a leads", func() bool { return l.leader() == a })
+	s.isolate(c)
+	l.write(2)
+	s.replaceDisk(a, oldA)
+	s.replaceDisk(b, oldB)
+	clear(s.cut)
+	s.startAll(a, b)
+	s.wantNoLeader(l, a, b, c)
+	l.mayLose, s.reach = true, always
+	s.converge()
+}
+
+// As in TestMissingDiskThatReturnsWithMoreIsReported, but a has been running all along, and was the leader.
+func TestRunningNodeThatWasLeftOutWithMoreIsReported(t *testing.T) {
+	s, l := settled(t)
+	old := s.copyDisk(b)
+	s.isolate(c)
+	l.write(5)
+	clear(s.cut)
+	s.isolate(a)
+	s.replaceDisk(b, old)
+	s.start(b)
+	l.mayLose, s.reach = true, always
+	s.until("the others go on", func() bool { return l.suspects > 0 })
+	l.write(1)
+	if s.converge(); l.losses != 1 || len(l.lines) != 3 {
+		t.Fatalf("%d reports of a loss and %d lines", l.losses, len(l.lines))
+	}
+}
