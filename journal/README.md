@@ -11,6 +11,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [A retry must not reach the key's next actor](retries-and-the-next-actor.md)
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
 - The store: [its log](store-log.md), and [old and empty disks](store-rejoin.md)
+- [One rule for old disks](vouching.md), which replaced that
 - [Connections](transport.md)
 - [A request must not start after its deadline](deadlines.md)
 - [An idempotency key names one request of one subject](idempotency-keys.md)

@@ -379,3 +379,7 @@ In Go, a late send that broke a limit could also turn the held reply of a call t
 
 **`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
 With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
+
+## Found in the rule for old disks
+
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.
