@@ -383,3 +383,7 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 ## Found in the rule for old disks
 
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.
+
+**Two old disks passed for current if one had a long log.** A review found it. A running voter compared its last commit with their logs by index alone, so entries of an earlier term that were never committed counted, and commits were lost with no Suspect term. Terms are now compared first.
+
+**On slow disks, takeovers undid each other.** Joining a new epoch takes several syncs in a row, and the next takeover began after 1 s. In the store's simulation with syncs of 0.48 s, 8 shards were taken over 78 times in 45 s, and some still had no leader. An epoch that has just begun now gets 10 s, unless one of its members is missing.
