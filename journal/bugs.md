@@ -387,3 +387,7 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **Two old disks passed for current if one had a long log.** A review found it. A running voter compared its last commit with their logs by index alone, so entries of an earlier term that were never committed counted, and commits were lost with no Suspect term. Terms are now compared first.
 
 **On slow disks, takeovers undid each other.** Joining a new epoch takes several syncs in a row, and the next takeover began after 1 s. In the store's simulation with syncs of 0.48 s, 8 shards were taken over 78 times in 45 s, and some still had no leader. An epoch that has just begun now gets 10 s, unless one of its members is missing.
+
+**Behind a firewall that rejects, an ended epoch could return with no old disk.** The isolated voter kept its lease. If the other two restarted before the heal, they followed it and dropped what they had committed. A node now never follows the epoch that its own began from.
+
+**After a wrong vouch, two histories with no member in common never met.** Each asked only its own members. Every poll now includes one other node, in turn.

@@ -48,7 +48,8 @@ We kept 3, and looked for all the evidence that tells the runs apart. The second
 - B was back within 3 s.
 
 What is left is a datacenter of exactly three nodes, cut off, with **two machines** dark for over 3 s. That waits for the heal or for an operator.
-The first item assumes that nothing but a stopped process refuses connections. A firewall that rejects, instead of dropping, breaks that. It then also takes the whole second run, old disk included, to go wrong.
+The first item assumes that nothing but a stopped process refuses connections. A firewall that rejects, instead of dropping, breaks that. A node whose epoch began from A's log does not follow A, and A withdraws when it hears of one (`TestEpochThatWasTakenOverDoesNotReturn`),
+so it then also takes the whole second run, old disk included, to go wrong.
 
 **Two restarts beside a running replica** are similar. P5 promises to serve then, since not every replica restarted. But the two may have made commits that the third had yet to hear of.
 Their disks are believed for those, unless both lack a commit that the third did see. So two disks that go back together, to a moment within the third's lag, are not noticed by the store.

@@ -28,11 +28,18 @@ func (r *replica) epochAfter(epoch uint64) uint64 {
 // suspect reports whether the store's caller has yet to record that this epoch began, or that entries were lost.
 func (r *replica) suspect() bool { return epochOf(r.applied.Written) != r.epoch() || r.applied.Lost }
 
-// followEpoch takes up the epoch that a voter vouches for.
+// succeeds reports whether the sender's epoch began from the log of the given one, which had therefore ended.
+// That outweighs a lease, which a firewall can prolong by rejecting connections.
+func (a answer) succeeds(epoch uint64) bool {
+	return a.epoch() > epoch && epochOf(a.base.Term) == epoch
+}
+
+// followEpoch takes up the epoch that a voter vouches for, or leaves one that has a successor.
 func (r *replica) followEpoch(a answer) {
 	theirs := a.epoch()
 	switch {
 	case r.pledge.epoch != 0 && r.pledge.epoch != theirs:
+	case r.ownAnswer().succeeds(theirs):
 	case r.vouches() && theirs < r.epoch():
 		// Two epochs have vouchers only if an operator was wrong that some nodes were off. The higher one prevails.
 	case r.joined:

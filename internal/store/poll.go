@@ -24,6 +24,7 @@ type polling struct {
 	answers   map[wire.Addr]answer
 	answering []wire.Addr // whose answers wait for the disk
 	pollIn    int
+	polls     int
 }
 
 type question struct {
@@ -64,7 +65,8 @@ func (r *replica) tickPoll() {
 	}
 }
 
-// poll asks the nodes that hold the shard, and while it is stuck all the others too.
+// poll asks the nodes that hold the shard, and while it is stuck all the others too. Otherwise it asks one of those
+// in turn, or else two histories with no member in common, after an operator's mistake, would never find each other.
 func (r *replica) poll() {
 	r.pollIn = pollTicks
 	q := question{nonce: r.nonce, askedAt: r.node.Now(), loss: r.hard.Loss}
@@ -72,8 +74,11 @@ func (r *replica) poll() {
 		q.epoch, q.excluded = r.attempt.epoch, r.missing
 	}
 	nodes := append(r.hard.Members.Places(), r.hard.Members.Learner)
-	if r.stuck > 0 {
-		nodes = append(nodes, r.node.Nodes...)
+	r.polls++
+	if all := r.node.Nodes; r.stuck > 0 {
+		nodes = append(nodes, all...)
+	} else if len(all) > 0 {
+		nodes = append(nodes, all[r.polls%len(all)])
 	}
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
@@ -129,7 +134,7 @@ func (r *replica) answered(a answer) {
 	if a.askedAt <= r.voidUntil {
 		return
 	}
-	if a.vouches && a.epoch() != r.epoch() {
+	if r.joined && a.succeeds(r.epoch()) || a.vouches && a.epoch() != r.epoch() {
 		r.followEpoch(a)
 		return
 	}

@@ -100,6 +100,11 @@ func (r *replica) tryToJoin() {
 	if r.joined || !r.member() || r.pledge.epoch != 0 {
 		return
 	}
+	for _, a := range r.answers {
+		if a.succeeds(r.epoch()) {
+			return // or else voters that withdraw one at a time would keep bringing each other back
+		}
+	}
 	answers, lacking := r.memberAnswers()
 	switch {
 	case len(lacking) > 0:

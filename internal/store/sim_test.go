@@ -41,7 +41,7 @@ type sim struct {
 	reach   reach
 
 	syncSteps int // steps that each write of the log takes, at least
-	watch     func()
+	afterStep func()
 }
 
 // reach is when the other datacenters are in reach.
@@ -266,8 +266,8 @@ func (s *sim) step() {
 			s.turn(m)
 		}
 	}
-	if s.watch != nil {
-		s.watch()
+	if s.afterStep != nil {
+		s.afterStep()
 	}
 }
 

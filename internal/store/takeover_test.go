@@ -231,3 +231,31 @@ func TestReachFromBeforeTheAnswersIsNotEnough(t *testing.T) {
 		t.Fatal("one member's disk was lost, yet a term was Suspect")
 	}
 }
+
+// As in TestOneHistoryIsLeftAfterAWrongVouch, but the two histories have no member in common.
+func TestHistoriesOnDifferentNodesFindEachOther(t *testing.T) {
+	t.Parallel()
+	t.Run("both running", func(t *testing.T) { healTwoHistories(t) })
+	t.Run("the second restarted", func(t *testing.T) { healTwoHistories(t, a, b, c) })
+}
+
+func healTwoHistories(t *testing.T, restarted ...int) {
+	s, l := withSpares(t, 6)
+	old := leaveBehind(s, l)
+	l.swap(a, f)
+	s.run(1)
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, old[i])
+	}
+	s.keepApart(a, b, c)
+	l.mayLose = true
+	for _, i := range []int{a, b, c} {
+		s.machines[i].node.vouch()
+	}
+	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
+	s.powerOff(restarted...)
+	s.heal()
+	s.until("the loss is reported", func() bool { return l.losses > 0 })
+	l.mayLose = false
+	s.converge()
+}

@@ -322,3 +322,18 @@ func TestRunningNodeThatWasLeftOutWithMoreIsReported(t *testing.T) {
 		t.Fatalf("%d reports of a loss and %d lines", l.losses, len(l.lines))
 	}
 }
+
+// A firewall rejects a's connections, so a keeps its lease while b and c go on without it. No disk is old.
+func TestEpochThatWasTakenOverDoesNotReturn(t *testing.T) {
+	s, l := settled(t)
+	returnAsAnotherGoes(s, l, func(i int) {
+		s.isolate(i)
+		s.afterStep = func() { s.machines[i].node.refused(addr(b), s.clock(s.machines[i])) }
+	})
+	s.powerOff(b, c)
+	s.run(2)
+	s.afterStep = nil
+	if s.converge(); l.losses > 0 {
+		t.Fatal("a loss was reported")
+	}
+}
