@@ -82,5 +82,7 @@ Each runs on three nodes, and on more while replicas move. The ledger now also f
 - **The term did not rise when the preferred leader was the absent one.** Raft ignores the message that raises it if its sender is no member. Raft then panicked on a commit index beyond the log.
 - **A node that had left and been added again was promoted before it had joined,** on a late acknowledgement. Two of four voters were then stuck.
 - **Asking for a learner again and again starved the suspension** of the dead voter that the learner was waiting for.
+- **A candidate that learned of its own suspension went on to win,** and then led as a learner (seed 232, with old disks and moving replicas).
+- **Copies of a new cluster's disks, from just after its first start, founded it again** (seeds 695 and 1629). Only a disk that has never joined now counts as a founder's.
 
 To run more seeds: `BERTH_SOAK=1 go test ./internal/store -run 'OldDisks|LossIs|OneDisk|Crashes|Restarts' -timeout 0`.

@@ -100,8 +100,10 @@ func (r *replica) adopt(next raftlog.Members) {
 		}
 	}
 	r.hard.Members, r.touched, r.node.regrouped = next, true, true
-	if r.seatPeers(); !r.votes() {
+	r.seatPeers()
+	if !r.votes() {
 		r.depose()
+		r.stepDown() // Raft would let a candidate go on to win
 	}
 	if r.joined && !r.member() {
 		r.leave()

@@ -50,7 +50,7 @@ func (r *replica) alone() bool { return r.hard.Members.Voters[1] == 0 }
 
 // founding reports whether the replica is as Create left it. The operator has vouched that it never promised anything.
 func (r *replica) founding() bool {
-	return r.node.disk.Founder && r.hard.Members.At == raftlog.Position{} && r.log.End().Index == 0
+	return r.firstStart && r.hard.Members.At == raftlog.Position{} && r.log.End().Index == 0
 }
 
 // indispensable reports whether the shard can commit nothing without either this replica or the given node.

@@ -29,6 +29,8 @@ type replica struct {
 	peers []*peer
 	raft  *raft.RawNode
 	log   *raftlog.Shard
+	// firstStart is true if no earlier process had joined from this disk, which is a founder's.
+	firstStart bool
 
 	// What Raft said in its last Ready. It may have moved on since, if the replica is touched.
 	touched bool
@@ -87,6 +89,7 @@ func openReplica(n *node, shard wire.Shard, nodes []wire.Addr) (*replica, error)
 	if err := r.startRaft(); err != nil {
 		return nil, err
 	}
+	r.firstStart = n.disk.Founder && r.hard.Term == 0
 	r.idleSince, r.nonce, r.answers = n.Now(), n.rand.Uint64(), map[wire.Addr]answer{}
 	if epochOf(r.log.End().Term) > r.epoch() {
 		r.drop() // a crash interrupted the last attempt at that
