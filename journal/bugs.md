@@ -391,3 +391,4 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **Behind a firewall that rejects, an ended epoch could return with no old disk.** The isolated voter kept its lease. If the other two restarted before the heal, they followed it and dropped what they had committed. A node now never follows the epoch that its own began from.
 
 **After a wrong vouch, two histories with no member in common never met.** Each asked only its own members. Every poll now includes one other node, in turn.
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
