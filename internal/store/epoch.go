@@ -45,6 +45,10 @@ func (r *replica) followEpoch(a answer) {
 	case r.joined:
 		r.node.Log.Warn("the shard has gone on without this replica", "shard", r.shard)
 		r.withdraw()
+		// If nobody vouches for their epoch, another takeover follows, and its base will no longer show what was lost.
+		if a.succeeds(r.epoch()) && epochOf(a.end.Term) == theirs && a.base.Before(r.committed()) {
+			r.noteLoss(r.hard.Term)
+		}
 	case r.quiescent():
 		r.enterEpoch(a.members, a.base, a.term)
 		r.poll()
