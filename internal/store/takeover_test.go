@@ -255,7 +255,13 @@ func healTwoHistories(t *testing.T, restarted ...int) {
 	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
 	s.powerOff(restarted...)
 	s.heal()
-	s.until("the loss is reported", func() bool { return l.losses > 0 })
+	s.until("the history that is left reports the loss", func() bool {
+		if l.leader() < 0 {
+			return false
+		}
+		r := s.machines[l.leader()].node.replicas[0]
+		return r.epoch() != 0 && r.applied.Lost
+	})
 	l.mayLose = false
 	s.converge()
 }

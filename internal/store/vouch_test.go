@@ -218,6 +218,7 @@ func TestVoterThatWasOutOfTouchDoesNotVouch(t *testing.T) {
 			s.flying, s.machines[a].frozen = nil, false
 			s.run(5)
 			s.start(b)
+			s.writing = true // a's term may go on with no election
 			s.wantNoLeader(l, a, b)
 			s.reach = whenWhole
 			s.converge()
