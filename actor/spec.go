@@ -162,8 +162,10 @@ func withState[S any](method Method[S], zero []byte) handler {
 	if reflect.TypeFor[S]().Size() == 0 {
 		return func(ctx *Context, body []byte) ([]byte, error) { return method(ctx, new(S), body) }
 	}
+	mapFields := mapFieldsOf(reflect.TypeFor[S](), nil)
 	return func(ctx *Context, body []byte) ([]byte, error) {
-		state := new(S)
+		watch := watchState[S](ctx, mapFields)
+		state := &watch.state
 		before, saved := ctx.get(stateKey)
 		if !saved {
 			before = zero
@@ -181,6 +183,7 @@ func withState[S any](method Method[S], zero []byte) handler {
 		if !bytes.Equal(before, after) {
 			ctx.put(stateKey, after)
 		}
+		watch.start()
 		return reply, nil
 	}
 }

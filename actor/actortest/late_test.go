@@ -102,3 +102,51 @@ func captureLog(t *testing.T) *strings.Builder {
 	t.Cleanup(func() { log.SetOutput(old) })
 	return &logged
 }
+
+func TestALateChangeToTheTypedStateIsReported(t *testing.T) {
+	type inner struct{ Seen map[string]bool }
+	type state struct {
+		Count int
+		List  []int
+		Inner inner
+	}
+	for name, change := range map[string]func(*state){
+		"a field":    func(s *state) { s.Count++ },
+		"an append":  func(s *state) { s.List = append(s.List, 1) },
+		"a new key":  func(s *state) { s.Inner.Seen["late"] = true },
+		"only reads": nil,
+	} {
+		for _, then := range []string{"call", "sleep"} {
+			t.Run(name+"/"+then, func(t *testing.T) {
+				logged := captureLog(t)
+				var kept *state
+				h := actortest.NewHost(actor.Spec[state]{Name: "keeper", Methods: actor.Methods[state]{
+					"keep": func(_ *actor.Context, s *state, _ []byte) ([]byte, error) {
+						s.Count, s.Inner.Seen, kept = s.Count+1, map[string]bool{}, s
+						return nil, nil
+					},
+				}})
+				t.Cleanup(h.Close)
+				a := h.Actor("keeper", "k")
+				keep := func() {
+					if _, err := a.Call("keep", nil); err != nil {
+						t.Fatal(err)
+					}
+				}
+				keep()
+				keep()
+				if change != nil {
+					change(kept)
+				}
+				if then == "call" {
+					keep()
+				} else {
+					a.Sleep()
+				}
+				if text := logged.String(); strings.Contains(text, "ERROR a change to the state was lost") != (change != nil) {
+					t.Errorf("the host logged %q", text)
+				}
+			})
+		}
+	}
+}

@@ -26,6 +26,8 @@ const (
 	maxQuestions = 12
 	// stdio, as a file's name, is the standard output or input.
 	stdio = "-"
+	// incompleteSuffix is added to the name of a backup that lacks actors, if it would otherwise replace a file.
+	incompleteSuffix = ".incomplete"
 )
 
 // Contents describes a backup.
@@ -44,8 +46,8 @@ func (c Contents) String() string {
 	return fmt.Sprintf("%d actors (%.1f MB) of %s, as of %s", c.Actors, float64(c.Bytes)/1e6, printable(c.Datacenter), c.Taken.Format(time.RFC3339))
 }
 
-// Backup writes that of the node's datacenter. A file of that name is replaced only by one that is finished and durable.
-// If some actors cannot be read, the file has all the others, and Backup names the failures and returns an error.
+// Backup writes that of the node's datacenter. A file of that name is replaced only by one that is complete and durable.
+// If some actors cannot be read, Backup writes all the others, names the failures and returns an error.
 func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond float64, options backup.Options) error {
 	var contents Contents
 	began := time.Now()
@@ -59,13 +61,13 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		s.Out = s.Notes
 		err = take(file)
 	} else {
-		err = replaceFile(path, take)
+		path, err = writeFile(path, take, func() bool { return contents.Failed == 0 })
 	}
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	if contents.Failed > 0 {
-		err = fmt.Errorf("%d actors could not be backed up, and the file has all the others", contents.Failed)
+		err = fmt.Errorf("%d actors could not be backed up, and %q has all the others", contents.Failed, path)
 	}
 	return errors.Join(err, s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds()))
 }
@@ -164,23 +166,29 @@ func (o *outages) record(datacenter string, shard uint32, err error) (down bool)
 	return false
 }
 
-func replaceFile(path string, write func(io.Writer) error) error {
+// writeFile writes a file durably, and returns its name. One that is not complete replaces no file at the given path,
+// since that may have the only copy of the actors that it lacks.
+func writeFile(path string, write func(io.Writer) error, complete func() bool) (string, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer os.Remove(file.Name())
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return err
+		return "", err
+	}
+	_, err = os.Lstat(path)
+	if !complete() && !errors.Is(err, os.ErrNotExist) {
+		path += incompleteSuffix
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
-		return err
+		return "", err
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return err
+		return "", err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return path, errors.Join(dir.Sync(), dir.Close())
 }
 
 // Verify reads a backup to its end, and names each actor that a restore would fail to take from it. It needs no cluster.

@@ -139,4 +139,15 @@ func TestABackupNamesEachFailureAndHasTheRest(t *testing.T) {
 	if !strings.Contains(out.String(), "has 3 actors") {
 		t.Fatal(out.String())
 	}
+
+	// The earlier file may be the only one that has the actors which this backup lacks.
+	if err := os.WriteFile(path, []byte("earlier"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err := s.Backup(t.Context(), path, 1e3, backup.Options{})
+	wantNamed(t, err, notes, "abroad", "restless")
+	if kept, _ := os.ReadFile(path); string(kept) != "earlier" || !strings.Contains(err.Error(), path+".incomplete") {
+		t.Fatalf("an incomplete backup replaced the earlier file, or did not say where it is: %v", err)
+	}
+	wantNamed(t, s.Verify(path+".incomplete"), notes, "abroad", "restless")
 }

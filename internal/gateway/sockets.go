@@ -23,3 +23,16 @@ func (g *Gateway) newSockets() *sockets.Sockets {
 		Send:   func(dc wire.DC, m *wire.Follow) { g.transmit(wire.LeaderAddr(dc), m) },
 	})
 }
+
+// errorOf returns a request's error. If a socket's message fails in its hook, the call that carried it succeeds in saving
+// that failure, and has the error as its body.
+func errorOf(m *wire.Request, reply *wire.Reply) *wire.Error {
+	if reply.Error != nil || m.Method != wire.SocketMethod || len(reply.Body) == 0 {
+		return reply.Error
+	}
+	event, failure := new(wire.SocketEvent), new(wire.Error)
+	if event.UnmarshalVT(m.Body) != nil || event.Kind != wire.SocketEvent_MESSAGE || failure.UnmarshalVT(reply.Body) != nil {
+		return nil
+	}
+	return failure
+}

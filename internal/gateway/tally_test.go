@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -51,5 +52,31 @@ func BenchmarkTally(b *testing.B) {
 	for b.Loop() {
 		reply.HeldUs = (reply.HeldUs + 7919) % 200_000
 		tallies.count(m, reply)
+	}
+}
+
+// The call that carries a failed message succeeds, since the host saves the failure. It is still the actor's error.
+func TestAFailedMessageIsCountedAsAnError(t *testing.T) {
+	s, panicked := newStage(t), wire.Marshal(wire.Errorf(wire.CodeActorPanic, "oops"))
+	finish := func(method string, kind wire.SocketEvent_Kind, reply []byte) {
+		m := &wire.Request{Op: wire.Op_CALL, Method: method, Body: wire.Marshal(&wire.SocketEvent{Kind: kind})}
+		s.g.account(m, nil, &wire.Reply{Body: reply})
+	}
+	finish(wire.SocketMethod, wire.SocketEvent_MESSAGE, panicked)
+	finish(wire.SocketMethod, wire.SocketEvent_MESSAGE, nil)
+	finish(wire.SocketMethod, wire.SocketEvent_CONNECT, panicked)
+	finish("add", wire.SocketEvent_MESSAGE, panicked)
+	s.g.account(call(), nil, &wire.Reply{Error: wire.KeyReused()})
+
+	var sum Vitals
+	s.g.AddVitals(&sum)
+	got := map[string]uint64{}
+	for i, count := range sum.Errors {
+		if count > 0 {
+			got[Codes[i]] = count
+		}
+	}
+	if want := map[string]uint64{wire.CodeActorPanic: 1, wire.CodeKeyReused: 1}; !maps.Equal(got, want) {
+		t.Errorf("the errors counted are %v, want %v", got, want)
 	}
 }

@@ -31,6 +31,7 @@ type actor struct {
 	receipts   *receipts
 	sockets    *sockets
 	work       *work
+	watch      Watch  // on what its last handler may still change
 	saved      uint64 // the last Save acknowledged
 
 	lastUsed   time.Duration
@@ -222,6 +223,7 @@ func (s *Shard) evict(a *actor) {
 	}
 	s.dropReceipts(a, never)
 	s.dropLocals(a)
+	a.setWatch(nil)
 	delete(s.alarms, a)
 	a.phase, a.state, a.receipts, a.sockets = over, nil, nil, nil
 	s.awake--

@@ -18,6 +18,26 @@ func (c *Call) Running() bool { return c.running() }
 // Returned reports whether the call's handler has returned. One that was given up on may be neither running nor returned.
 func (c *Call) Returned() bool { return !c.running() && !c.runaway }
 
+// Watch looks for a late change that no method of a Call can see, because it is made straight to a handler's memory.
+type Watch interface {
+	// Check is called once: when the actor is given its next Watch, or its generation ends. It must not call the Shard.
+	Check()
+}
+
+// SetWatch replaces the actor's Watch, unless the handler's turn is over.
+func (c *Call) SetWatch(w Watch) {
+	if c.running() {
+		c.actor.setWatch(w)
+	}
+}
+
+func (a *actor) setWatch(w Watch) {
+	if a.watch != nil {
+		a.watch.Check()
+	}
+	a.watch = w
+}
+
 // LoseSend closes the connection that a late send was meant for.
 func (s *Shard) LoseSend(now time.Duration, c *Call, id string) {
 	if c.actor.sockets == nil {

@@ -52,18 +52,24 @@ func isThird(dc wire.DC, f *wire.Frame) bool { return dc != f.From.DC() && dc !=
 // handOver sends a frame to a neighbour. One that leaves this datacenter for any but its receiver's is sealed.
 func (n *node) handOver(next wire.Addr, f wire.Frame) bool {
 	if dc := next.DC(); dc != n.self.DC() && dc != f.To.DC() && needsSeal(f.Body) {
-		sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk()}
-		if deadline := wire.ClockReading(f.Body); deadline != nil {
-			sealed.Deadline = *deadline
-		}
-		var err error
-		if sealed.Chain, sealed.Signature, err = n.credentials.Sign(sealed.Frame); err != nil {
+		sealed, err := seal(n.credentials, f)
+		if err != nil {
 			return false
 		}
 		n.metrics.note("sealed a frame")
 		f.Body = sealed
 	}
 	return n.links()[next].send(f)
+}
+
+// seal signs a frame. Its deadline is repeated outside the signature, where each connection on its way can translate it.
+func seal(credentials *pki.Credentials, f wire.Frame) (_ *wire.Sealed, err error) {
+	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Bulk: f.Bulk()}
+	if deadline := wire.ClockReading(f.Body); deadline != nil {
+		sealed.Deadline = *deadline
+	}
+	sealed.Chain, sealed.Signature, err = credentials.Sign(sealed.Frame)
+	return sealed, err
 }
 
 // takeOver passes on a frame that a neighbour has handed over, if it is to be believed.

@@ -71,11 +71,14 @@ func TestASealedQuestionTakesTheTranslatedDeadline(t *testing.T) {
 	}
 	sender := pkitest.New(t).Credentials("a", "a1")
 	f := wire.Frame{From: wire.NodeAddr(0, 0), To: wire.LeaderAddr(1), Body: &wire.Ask{Deadline: 1000}}
-	sealed := &wire.Sealed{Frame: f.Append(nil)[wire.LengthSize:], Deadline: 7}
-	sealed.Chain, sealed.Signature, _ = sender.Sign(sealed.Frame)
+	sealed, err := seal(sender, f)
+	if err != nil {
+		t.Fatal(err)
+	}
 	f.Body = sealed
-	f, err := believe(world, sender, 1, 2, f)
+	*wire.ClockReading(sealed) -= 993 // as the connections on its way would, between clocks that differ by this
+	f, err = believe(world, sender, 1, 2, f)
 	if ask, _ := f.Body.(*wire.Ask); err != nil || ask.GetDeadline() != 7 {
-		t.Errorf("got %v, %v", f.Body, err)
+		t.Errorf("the question arrives with the wrong deadline: %v, %v", f.Body, err)
 	}
 }

@@ -62,13 +62,14 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 		}
 	}
 	return func(header *wire.BackupHeader, bundles []*wire.Bundle) {
+		omitted := map[string]bool{}
 		for _, bundle := range bundles {
 			for _, a := range bundle.Actors {
 				w.inspectBackedUp(header, a, acknowledged[a.Id])
 				delete(acknowledged, a.Id)
 			}
 			for _, o := range bundle.Omitted {
-				delete(acknowledged, w.latest[o.Key].Id)
+				omitted[o.Key] = true
 			}
 		}
 		for i, b := range began {
@@ -76,10 +77,14 @@ func (w *world) expectBackup(dc *datacenter) func(*wire.BackupHeader, []*wire.Bu
 			if !b.Live() || b.Home != dc.index || acknowledged[b.Id] == 0 || w.latest[k.name].Id != b.Id {
 				continue
 			}
+			stayed := b.Version == w.latest[k.name].Version
+			if omitted[k.name] && !stayed { // the file says that it lacks the actor, which only a move can excuse
+				continue
+			}
 			b := w.latest[k.name]
 			home := w.datacenters[b.Home]
 			g := home.groups[k.shard]
-			known := b.Live() && g.intact() && g.data.binding(k.name).GetVersion() == b.Version
+			known := b.Live() && g.intact() && (stayed || g.data.binding(k.name).GetVersion() == b.Version)
 			if known && !b.StateLost && b.HomeLife >= g.data.progress().IntactSince && home.serves(k) {
 				w.failf("incomplete backup: that of %s lacks %s", dc.name, b.Id)
 			}

@@ -157,7 +157,7 @@ func (w *world) visitorOf(connection string) *visitor {
 func (w *world) noteFailure(connection string, value []byte) {
 	var entry wire.Connection
 	if v := w.visitorOf(connection); v != nil && entry.UnmarshalVT(value) == nil && entry.Failure != "" {
-		v.failureSaved = true
+		v.failedAt = uint32(entry.Received) + 1
 	}
 }
 

@@ -29,8 +29,8 @@ type visitor struct {
 	connection    string
 	last          *deed
 	said, handled uint32
-	failureSaved  bool // its actor has committed the failure of one of its messages
-	toldOfFailure bool // it was closed with 1011
+	failedAt      uint32 // the number of the message whose failure its actor has committed, if any
+	toldOfFailure bool   // it was closed with 1011
 }
 
 func (v *visitor) open() bool { return v.actor != "" && !v.closed && v.node.state != dead }
@@ -107,7 +107,9 @@ func (v *visitor) Deliver(post *wire.Post) bool {
 
 // Handled implements sockets.Client.
 func (v *visitor) Handled(int) {
-	if v.handled++; !v.did(heard, v.handled) && !v.did(dismissed, 0) && !v.failureSaved {
+	v.handled++
+	afterFailure := v.failedAt != 0 && v.handled >= v.failedAt // the socket is closing with 1011, and these are dropped
+	if !v.did(heard, v.handled) && !v.did(dismissed, 0) && !afterFailure {
 		v.node.w.failf("lost message: number %d of %s counts as handled", v.handled, v.name)
 	}
 }

@@ -177,6 +177,20 @@ test("a stream whose handler may have started is not tried again", async () => {
   }
 });
 
+test("a stream whose node cannot be found or reached is tried again", async () => {
+  for (const cause of [
+    { code: "ENOTFOUND", syscall: "getaddrinfo" },
+    { code: "EHOSTUNREACH", syscall: "connect" },
+    { code: "UND_ERR_CONNECT_TIMEOUT" },
+  ]) {
+    const { handle, asked } = scripted(found("a"), new TypeError("fetch failed", { cause }), streamed());
+    await drain(handle.stream.words(""));
+    equal(asked.length, 3);
+  }
+  const dropped = new TypeError("fetch failed", { cause: { code: "EHOSTUNREACH", syscall: "read" } });
+  await rejects(drain(scripted(found("a"), dropped).handle.stream.words("")), { code: "stream_broken" });
+});
+
 test("a stream that surely did not open is tried again", async () => {
   const refused = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
   const { handle, asked } = scripted(found("a"), refused, problem("timeout", "maybe"), problem("no_host"), streamed());

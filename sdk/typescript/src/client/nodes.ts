@@ -204,8 +204,16 @@ export function problem(text: string, otherwise: string, status = 500, streams =
   return new BerthError(code, `${otherwise}, and not from a node`, { executed: "maybe", streamOpened: streams });
 }
 
+/** Reports whether a request failed before it had a connection, so that no node can have seen it. */
+function neverConnected(error: unknown): boolean {
+  const { code, syscall } = (error as { cause?: { code?: string; syscall?: string } } | undefined)?.cause ?? {};
+  // A code such as EHOSTUNREACH can also end a connection that was open, so those are told by the call that failed.
+  if (syscall === "connect" || syscall === "getaddrinfo") return true;
+  return code === "ECONNREFUSED" || code === "UND_ERR_CONNECT_TIMEOUT";
+}
+
 function unanswered(url: string, { method, signal, streams }: Attempt, cause: unknown, timedOut: boolean): BerthError {
-  const refused = (cause as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
+  const refused = neverConnected(cause);
   const executed = method === "GET" || refused ? "no" : "maybe";
   if (signal?.aborted) return new BerthError("aborted", "the caller gave up", { executed, cause: signal.reason });
   // A node sends nothing until the first part, so the handler may have started long ago.

@@ -1,3 +1,5 @@
+import { asHost } from "./origin.js";
+
 const TURN = 10;
 
 /**
@@ -17,7 +19,7 @@ export class Pacer {
   get spent(): boolean {
     if (this.#turnEnds !== undefined) return this.#now() >= this.#turnEnds;
     this.#turnEnds = this.#now() + TURN;
-    setImmediate(() => this.#nextTurn());
+    asHost(() => setImmediate(() => this.#nextTurn()));
     return false;
   }
 

@@ -13,6 +13,7 @@ import {
   STALE_ROUTE,
   tooLarge,
 } from "./host.js";
+import { asHandler } from "./origin.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
 import { type Task, Turn } from "./turn.js";
@@ -180,7 +181,7 @@ export class Runner {
   }
 
   #start(kind: Kind, turn: Turn): void {
-    void kind.run(turn).then((outcome) => {
+    void asHandler(turn, () => kind.run(turn)).then((outcome) => {
       turn.returned = true;
       if (turn.over) {
         this.#runaways--;

@@ -6,6 +6,7 @@ import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
 import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome } from "./host.js";
+import { asHost } from "./origin.js";
 import type { Storage } from "./storage.js";
 import { type Entries, scan } from "./table.js";
 import type { Task, Turn } from "./turn.js";
@@ -167,7 +168,7 @@ function closeLate(actor: Actor, recipients: { to?: string; except?: string[] })
   if (actor.phase !== "serving" && actor.phase !== "stopping") return; // the generation can save nothing more
   const close = create(wire.PostSchema, { ...recipients, code: CLOSE_LOST, reason: LATE_REASON });
   // This is the user's code, which may be running in the middle of the host's.
-  if (actor.storage.commitLateClose(close)) queueMicrotask(() => actor.advance());
+  if (actor.storage.commitLateClose(close)) asHost(() => queueMicrotask(() => actor.advance()));
 }
 
 // The rest is for handlers, from which a connection that is closing is hidden.

@@ -4,6 +4,7 @@ import type { NamedAlarm } from "./alarms.js";
 import type { Bytes } from "./bytes.js";
 import type { Call } from "./call.js";
 import { type Failure, type Hook, tooLarge } from "./host.js";
+import { asHandler } from "./origin.js";
 import { Draft } from "./table.js";
 
 /** Bounds the keys, values and posts that one turn writes. */
@@ -48,6 +49,8 @@ export class Turn {
   returned = false;
   /** How many writes and sends have come since. */
   lateWrites = 0;
+  /** How many errors have escaped from the timers, promises and callbacks that its handler started. */
+  uncaughtErrors = 0;
 
   #ended: Failure | undefined;
   #controller: AbortController | undefined;
@@ -115,7 +118,7 @@ export class Turn {
   end(why: Failure): void {
     this.#ended = why;
     // The signal's listeners are the user's code, which must not run in the middle of the host's.
-    if (this.#controller) queueMicrotask(() => this.#abort());
+    if (this.#controller) queueMicrotask(() => asHandler(this, () => this.#abort()));
   }
 
   #abort(): void {

@@ -3,6 +3,7 @@
 
 import { connect, type SecureContext, type TLSSocket } from "node:tls";
 import { create } from "@bufbuild/protobuf";
+import { asHost } from "../core/origin.js";
 import {
   Decoder,
   Encoder,
@@ -79,7 +80,7 @@ export class Connection {
     this.#encoder.add(shard, message);
     if (this.#flushDue) return;
     this.#flushDue = true;
-    setImmediate(() => this.#flush());
+    asHost(() => setImmediate(() => this.#flush()));
   }
 
   /** Ends the connection if the node has been silent for too long. */

@@ -8,8 +8,8 @@ export function isLate(turn: Turn, program: Program, operation: string): boolean
 }
 
 /**
- * A late write is a bug in the program, which no caller will hear of. Throwing from a timer would end the process, and
- * all its actors with it. So this logs a turn's 1st, 2nd, 4th, 8th and so on, which a loop cannot turn into a flood.
+ * A late write is a bug in the program, which no caller will hear of. An exception could be caught and dropped,
+ * so this logs a turn's 1st, 2nd, 4th, 8th and so on, which a loop cannot turn into a flood.
  */
 export function logLate(turn: Turn, { log }: Program, operation: string): void {
   const count = ++turn.lateWrites;

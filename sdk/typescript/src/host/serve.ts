@@ -12,6 +12,7 @@ import { now } from "./clock.js";
 import { compile } from "./kind.js";
 import { Links } from "./links.js";
 import { type ServeOptions, type Settings, settle } from "./options.js";
+import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
 /** A lease with this much left can wait for a lazy answer, and then still outlast an election. */
@@ -27,6 +28,7 @@ const HEAP_PER_RECEIPT = 2 * 256;
 export async function serve(actors: readonly ActorDefinition[], options: ServeOptions = {}): Promise<void> {
   const settings = settle(options);
   const server = new Server(settings, compile(actors, settings.log));
+  containHandlerErrors(settings.log);
   await ended(options.signal);
   await server.leave();
 }

@@ -1,0 +1,15 @@
+// Tells whose code raised an error that nothing caught: one of an actor's handlers, or else the host or the program.
+
+import { AsyncLocalStorage } from "node:async_hooks";
+import type { Turn } from "./turn.js";
+
+const origins = new AsyncLocalStorage<Turn | undefined>();
+
+/** Runs a handler's code. Every timer, promise and callback that this starts belongs to its turn too. */
+export const asHandler = <T>(turn: Turn, run: () => T): T => origins.run(turn, run);
+
+/** Runs host code that a handler may have scheduled. A bug there must end the process, and not be blamed on an actor. */
+export const asHost = <T>(run: () => T): T => origins.run(undefined, run);
+
+/** Returns the turn whose handler started the code that is running, if any did. */
+export const currentOrigin = (): Turn | undefined => origins.getStore();
