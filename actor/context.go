@@ -34,6 +34,7 @@ const stateKey = ""
 //
 // Nothing that is written or sent through it after that takes effect. If the handler had returned, the host
 // logs an error, and closes each socket that so lost a message. To act later, set an alarm.
+// Do not keep the pointer to the typed state either: a late change there is lost too, and only some are logged.
 type Context struct {
 	shard *shard
 	call  *host.Call

@@ -20,6 +20,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [WebSockets and broadcast](connections.md), and [the whiteboard](whiteboard.md)
 - [Streamed replies](streams.md)
 - [Failed messages, late sends and silent nodes](socket-failures.md)
+- [Errors and changes that come after a handler has returned](late-errors.md)
 - [Calls between actors, hooks and locals](calls-between-actors.md)
 - [Alarms](alarms.md)
 - [The TypeScript SDK](typescript.md), and [guides that a test follows](guides.md)

@@ -379,3 +379,17 @@ In Go, a late send that broke a limit could also turn the held reply of a call t
 
 **`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
 With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
+
+## Found in a review of deadlines, sockets and backups
+
+**One TypeScript actor could end its whole host,** by changing its frozen state in a timer, or with any exception or rejected promise that it left behind. [These are now logged](late-errors.md): `uncaught.test.ts`.
+
+**In Go, a late change to the typed state was lost with no error.** [Most are now logged](late-errors.md): `TestALateChangeToTheTypedStateIsReported`.
+
+**A backup that lacked actors replaced the file that had them.** It now goes beside that file: `TestABackupNamesEachFailureAndHasTheRest`.
+
+**A socket's failed message was no longer counted as an error,** since the call that saves the failure succeeds. A reused idempotency key was counted as `other`. `TestAFailedMessageIsCountedAsAnError`.
+
+**The TypeScript client gave up on a stream whose node it could not find or reach,** and said `"maybe"`, though nothing had been sent. Only a refused connection counted as unsent.
+
+**Two checks of the simulator had become looser than they needed to be.** A backup could omit any actor, and a saved failure excused messages before the one that failed.

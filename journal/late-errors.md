@@ -1,0 +1,36 @@
+# Errors and changes that come after a handler has returned
+
+## The problems
+
+A review of the work on [late writes](socket-failures.md) found two gaps.
+
+In TypeScript the state is frozen when its handler returns, so a timer that changes it throws. Nothing caught that, and Node ended the process with all its actors.
+Any other exception or rejected promise that a handler left behind did the same.
+
+In Go, a change through a state pointer that was kept was lost with no error.
+
+## TypeScript
+
+| Option | Why not |
+|---|---|
+| Log every uncaught error, and carry on | A bug in the host itself would leave it running with half-changed leases or receipts. |
+| Tell the two apart by the stack | A bundler puts the host and the program in one file, and a rejection need not be an `Error`. |
+| Stop freezing the state | Other exceptions in timers would still end the host. |
+
+Each handler now runs in an `AsyncLocalStorage` context. An uncaught error in such a context is logged with the actor's key, and any other still ends the process.
+The host leaves the context for the callbacks that it schedules itself. In `npm run bench`, on a busy machine, the host's CPU time for a write was 142 to 144 µs before and 137 to 145 µs after,
+and for a read 73 to 76 µs before and 63 to 69 µs after. So the cost is below the noise of those runs.
+
+Node 20 has left the context by the time it reports an exception in a `queueMicrotask` callback. That still ends the process, as does one in a timer that the program started outside any handler.
+
+## Go
+
+| Option | Why not |
+|---|---|
+| Encode the last state again, and compare | It finds every change, but adds an encoding to each call. If the late writer is changing a map just then, the runtime ends the host. |
+| Zero the state when its handler returns | A goroutine that only reads it would get wrong values, and one that writes to a nil map would end the host. |
+| Compare in a finalizer | It never runs for a pointer that is kept for good, and otherwise up to two minutes late. |
+
+We measured none of these. An awake actor now keeps its last handler's state, with a checksum of that value's own bytes and of the lengths of its maps.
+It is compared when the next handler starts, or the generation ends. This reads no memory that a late writer could free or resize. It misses a change to an element, and one that comes after the next handler has started.
+The price is one decoded state in memory for each awake actor that has a typed state.
