@@ -393,3 +393,6 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **The TypeScript client gave up on a stream whose node it could not find or reach,** and said `"maybe"`, though nothing had been sent. Only a refused connection counted as unsent.
 
 **Two checks of the simulator had become looser than they needed to be.** A backup could omit any actor, and a saved failure excused messages before the one that failed.
+## Found in the rule for old disks
+
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
