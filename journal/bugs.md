@@ -392,6 +392,8 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 
 **The TypeScript client gave up on a stream whose node it could not find or reach,** and said `"maybe"`, though nothing had been sent. Only a refused connection counted as unsent.
 
+**An empty line after the body of a POST started the next request's timeout,** so that request failed with `timeout` if the connection had been idle. `TestAnEmptyLineBetweenRequestsStartsNoTimeout`.
+
 **Two checks of the simulator had become looser than they needed to be.** A backup could omit any actor, and a saved failure excused messages before the one that failed.
 ## Found in the rule for old disks
 

@@ -35,8 +35,8 @@ A library that keeps its socket, or batches sends on a timer, lost messages whil
 A handler that is past its deadline and still running is not logged: its call has failed, and somebody has been told. A generation that has ended cannot save a close, so its sends are only logged.
 
 A change to the typed state needs no call into the SDK. In TypeScript a late use of `c.state` is logged, and the state is frozen on return, so that a reference that was kept throws.
-That is the one case in which a timer can end a host. A `Proxy` could log there, but it breaks `structuredClone` and comparisons of identity.
-Go has neither means: reading the state again to compare would race with the goroutine that writes it.
+The host [logs that exception, and carries on](late-errors.md). A `Proxy` could log there, but it breaks `structuredClone` and comparisons of identity.
+Go has neither means, and [compares a checksum later](late-errors.md#go).
 
 ## What JSON cannot keep
 

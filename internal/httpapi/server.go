@@ -185,7 +185,8 @@ func (c *conn) CloseWrite() error {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 0 && c.socket != nil {
+	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.
+	if c.socket != nil && len(bytes.TrimLeft(p[:n], "\r\n")) > 0 {
 		c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
 	}
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {

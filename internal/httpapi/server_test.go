@@ -99,3 +99,21 @@ func TestATimeoutCountsFromTheFirstByteOfItsRequest(t *testing.T) {
 		})
 	}
 }
+
+// Some clients send an empty line after the body of a POST. Their next request may come minutes later.
+func TestAnEmptyLineBetweenRequestsStartsNoTimeout(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	l := new(datedListener)
+	c := &conn{Conn: far, socket: datedConn{listener: l}}
+	for i, text := range []string{"\r\n", "\r\nPOST", " /"} {
+		l.arrived.Store(int64(i + 1))
+		go func() { _, _ = io.WriteString(near, text) }() // a failure shows in the read
+		if _, err := c.Read(make([]byte, 64)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := c.firstByte.Load(); got != 2 {
+		t.Errorf("the timeout counts from read %d, want 2", got)
+	}
+}
