@@ -66,13 +66,17 @@ func (c *Context) Host() string { return c.shard.server.cfg.Name }
 // HostVersion is that host's Config.Version.
 func (c *Context) HostVersion() uint64 { return c.shard.server.cfg.Version }
 
-// BackupTime tells OnStateLost that the state is not empty, but was restored from a backup that began at that time.
-// All that was saved before then is there, and any of what was saved later may be missing. Elsewhere ok is false.
-func (c *Context) BackupTime() (_ time.Time, ok bool) {
+// StateAsOf tells OnStateLost that the state is not empty, but an older one: the home's disks went back in time, or a backup
+// was restored. Every write that was acknowledged before the time is there, and any later one may be missing.
+// Elsewhere, and if all of the state is gone, ok is false.
+func (c *Context) StateAsOf() (_ time.Time, ok bool) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	return c.call.BackupTime()
+	return c.call.StateAsOf()
 }
+
+// BackupTime is the earlier name of [Context.StateAsOf], and returns the same.
+func (c *Context) BackupTime() (_ time.Time, ok bool) { return c.StateAsOf() }
 
 // SleepAfter sets how long this actor may be idle before it sleeps, in place of its kind's
 // setting. It takes effect if the call succeeds, and lasts until the actor sleeps or restarts.

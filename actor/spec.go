@@ -50,8 +50,8 @@ type Spec[S any] struct {
 	// Its failure is logged, and does not stop the destroy. If the destroy itself fails, the actor lives on
 	// with what the hook saved, and the hook runs again at the next. It is skipped if no host of the kind is alive.
 	OnDestroy func(ctx *Context, state *S) error
-	// OnStateLost runs before the next call of an actor whose home lost every copy of its state.
-	// The state is empty, or an older one if an operator has restored a backup: see [Context.BackupTime].
+	// OnStateLost runs once, before the next call or alarm of an actor whose home has lost its state, or may have lost the
+	// last writes to it. The state is empty, or an older one without its connections: see [Context.StateAsOf].
 	// The hook may mend it, or do nothing to go on from there. If it is nil or fails, the call fails with state_lost.
 	OnStateLost func(ctx *Context, state *S) error
 

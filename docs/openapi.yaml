@@ -732,6 +732,7 @@ components:
         host: {type: string, description: The name of the process that runs it. Only while it is awake.}
         generation: {type: integer, description: "While it is asleep, its next will be higher. It is 0 if the actor is new."}
         state_lost: {type: boolean, description: "Its home lost its state, and no hook has restored it yet."}
+        state_as_of: {type: string, format: date-time, description: "The state is an older one, from a backup or a disk that went back, and complete only up to this time. Its hook for lost state has yet to be told."}
         state: {$ref: "#/components/schemas/Value", description: "The typed state. Only on the first page, and only if it has been saved."}
         entries:
           description: What handlers have put under keys of their own, in the byte order of those.

@@ -154,9 +154,16 @@ func (a *Actor) Backup() Backup {
 	return b
 }
 
+// RollBack is a crash after which the home's disks have gone back to the moment of a backup. The actor keeps
+// what it had saved by then, less its connections. Its next call or alarm runs OnStateLost, which can ask for [actor.Context.StateAsOf].
+func (a *Actor) RollBack(to Backup) {
+	a.LoseState()
+	a.Restore(to)
+}
+
 // Restore does as `berth restore` does, and reports whether that was anything: it gives a backup
 // only to the actor of which it was taken, after [Actor.LoseState], and if that has saved nothing since.
-// The next call or alarm runs OnStateLost, which can ask for [actor.Context.BackupTime].
+// The next call or alarm runs OnStateLost, which can ask for [actor.Context.StateAsOf].
 func (a *Actor) Restore(b Backup) bool {
 	if b.id != a.id || !a.lost || len(a.entries) > 0 || len(b.entries) == 0 {
 		return false

@@ -98,7 +98,7 @@ func ExampleActor_LoseState() {
 func ExampleActor_Restore() {
 	told := accounts
 	told.OnStateLost = func(ctx *actor.Context, _ *account) error {
-		taken, ok := ctx.BackupTime()
+		taken, ok := ctx.StateAsOf()
 		fmt.Println("back to", taken.UTC().Format(time.Stamp), ok)
 		return nil
 	}

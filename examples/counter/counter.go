@@ -17,8 +17,14 @@ func Kind() actor.Kind {
 	return actor.Spec[state]{
 		Name:        "counter",
 		Methods:     actor.Methods[state]{"add": add, "get": get},
-		OnStateLost: func(*actor.Context, *state) error { return nil }, // start afresh
+		OnStateLost: startAfresh,
 	}
+}
+
+// startAfresh counts from zero again, even if an older count is left. A count that went back a little could be taken for the true one.
+func startAfresh(_ *actor.Context, s *state) error {
+	s.Count = 0
+	return nil
 }
 
 func add(_ *actor.Context, s *state, _ []byte) ([]byte, error) {

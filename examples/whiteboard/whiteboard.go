@@ -42,8 +42,15 @@ func Kind() actor.Kind {
 		OnConnect:   join,
 		OnMessage:   hear,
 		OnClose:     leave,
-		OnStateLost: func(*actor.Context, *board) error { return nil }, // start afresh
+		OnStateLost: keepWhatIsLeft,
 	}
+}
+
+// keepWhatIsLeft goes on with the marks that a loss has left, if any. Pages may have seen later ones, so the log gets a new
+// edition, which makes them read it from the start. All sockets have been closed, with no close hook.
+func keepWhatIsLeft(_ *actor.Context, b *board) error {
+	b.Edition, b.People = "", 0
+	return nil
 }
 
 func join(ctx *actor.Context, b *board, conn actor.Conn, r actor.ConnectRequest) error {

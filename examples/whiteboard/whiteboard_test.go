@@ -104,6 +104,19 @@ func TestAPageThatHasAnotherLogGetsAllOfThisOne(t *testing.T) {
 	}
 }
 
+func TestABoardKeepsItsOlderMarksWhenDisksGoBack(t *testing.T) {
+	a := newBoard(t)
+	ann := visit(t, a, "", 0)
+	ann.draw("ann", 1)
+	old, disks := actortest.State[board](a).Edition, a.Backup()
+	ann.draw("ann", 2)
+	a.RollBack(disks)
+	visit(t, a, old, 2).sees("0:ann1")
+	if people := actortest.State[board](a).People; people != 1 {
+		t.Errorf("%d people are on the board, which has one socket", people)
+	}
+}
+
 func TestAFullBoardRefusesMarksAndIsReadInPages(t *testing.T) {
 	a := newBoard(t)
 	ann, marks := visit(t, a, "", 0), 0

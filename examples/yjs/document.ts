@@ -53,7 +53,7 @@ export const document = actor({
 
   onClose: awareness.leave,
 
-  // Start afresh. Clients reconnect, and send back what they have.
+  // Go on with what is left, which may be nothing. Clients reconnect, and send back what they have.
   onStateLost() {},
 });
 

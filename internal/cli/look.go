@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/wire"
@@ -122,6 +123,9 @@ func (s *Session) printInspection(a *httpapi.Inspection, first bool) error {
 		t.add("Status", "asleep")
 	}
 	t.add("Generation", a.Generation)
+	if !a.StateAsOf.IsZero() {
+		t.add("Older state", "complete up to "+a.StateAsOf.Format(time.RFC3339)+"; the actor has yet to be told")
+	}
 	switch {
 	case a.StateLost:
 		t.add("State", "lost")

@@ -74,7 +74,7 @@ func (s *Session) Restore(ctx context.Context, path string, pace Pace) error {
 %8d restored
 %8d had been restored before
 %8d had not lost their state
-%8d had lost it, but have saved newer state since
+%8d had lost some or all of it, but have newer state than the backup
 %8d have been destroyed
 %8d failed`, contents, time.Since(began).Seconds(), o.Restored, o.RestoredBefore, o.Intact, o.Newer, o.Destroyed, o.Failed))
 }

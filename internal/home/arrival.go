@@ -1,6 +1,8 @@
 package home
 
 import (
+	"slices"
+
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -33,13 +35,27 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 			h.eraseState(earlier.Id, earlier.Generation)
 		}
 		h.arrivals[b.Key] = &wire.Arrival{Id: b.Id, Generation: m.Generation}
-		h.t.Put(lead.Arrivals, b.Key, h.arrivals[b.Key])
 	}
+	notePage(h.arrivals[b.Key], m)
+	h.t.Put(lead.Arrivals, b.Key, h.arrivals[b.Key])
+	h.stampProgress()
 	h.writeEntries(b.Id, m.Generation, m.Entries)
 	h.t.Beat()
 	h.t.Send(wire.LeaderAddr(from), &wire.Copied{
 		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: h.t.Progress.Seats[h.t.DC()].Beat,
 	})
+}
+
+// notePage records that a page has come. No more can be missing than the old home has unanswered.
+func notePage(arrival *wire.Arrival, m *wire.Copy) {
+	for page := arrival.HighestPage + 1; page < m.Page; page++ {
+		arrival.MissingPages = append(arrival.MissingPages, page)
+	}
+	arrival.MissingPages = slices.DeleteFunc(arrival.MissingPages, func(page uint64) bool { return page == m.Page })
+	arrival.HighestPage = max(arrival.HighestPage, m.Page)
+	if slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return len(e.Key) == 0 }) { // the history
+		arrival.HasLastPage = true
+	}
 }
 
 // settleArrival keeps a copy if the key's next version names it, and otherwise erases it.
@@ -52,6 +68,16 @@ func (h *Home) settleArrival(b *wire.Binding) {
 	h.t.Delete(lead.Arrivals, b.Key)
 	if !h.dir.Owns(b) || b.Id != arrival.Id || b.Generation != arrival.Generation {
 		h.eraseState(arrival.Id, arrival.Generation)
+		return
+	}
+	if !arrival.HasLastPage || len(arrival.MissingPages) > 0 {
+		// A move is proposed only once every page is durable here, so the disks have gone back to the middle of the copy.
+		// Some of the pages are no state that the actor ever had.
+		h.t.Note("erased a copy that had lost pages")
+		prefix := statePrefix(b.Id, b.Generation)
+		h.eraseState(b.Id, b.Generation)
+		h.erasing[prefix] = true
+		h.t.Then(func() { delete(h.erasing, prefix) })
 		return
 	}
 	h.outboxes.Arrive(b)

@@ -58,8 +58,9 @@ func (h *Home) dropIdleReadings() {
 func (h *Home) read(number uint64, owned func(func(*wire.Binding) bool) []byte) *reading {
 	bundle, size := &wire.Bundle{Shard: uint32(h.t.Shard)}, 0
 	next := owned(func(b *wire.Binding) bool {
+		loss := h.storedUnmarkedLoss(b)
 		if entries := h.readWhole(b); entries != nil {
-			state := &wire.ActorState{Key: b.Key, Id: b.Id, Entries: entries}
+			state := &wire.ActorState{Key: b.Key, Id: b.Id, Entries: withMark(entries, loss)}
 			state.HostVersion, state.Awake = h.writerOf(b)
 			bundle.Actors, size = append(bundle.Actors, state), size+state.SizeVT()
 		}

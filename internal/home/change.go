@@ -120,6 +120,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
 	}
+	if h.halfReplaced(c.Binding) {
+		return errHeld()
+	}
 	if err := h.dir.NeedMethod(c.Target, c.Binding.Key, ""); err != nil {
 		return err
 	}

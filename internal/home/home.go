@@ -13,13 +13,11 @@
 //     copy, and history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
+//   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
 //   - inspect.go, backup.go and restore.go are for operators.
 package home
 
 import (
-	"maps"
-	"slices"
-
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/outbox"
@@ -45,7 +43,9 @@ type Home struct {
 	ringer   ringer
 	outboxes *outbox.Outboxes
 
-	clearing bool // every actor's state has been erased, but the store has yet to show that
+	losses  *wire.Losses    // replaced and never changed, since other threads read it
+	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
+
 	backedUp bool // in this term
 	readings []*reading
 }
@@ -73,12 +73,14 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		t: t, dir: dir, alone: len(t.Cluster.Replicas(t.DC(), t.Shard)) == 1,
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
-		remains: map[string]*remains{}, outboxes: outbox.Open(t, dir),
+		remains: map[string]*remains{}, erasing: map[string]bool{},
 	}
+	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	if dir.Serving() {
 		h.loadSessions()
 	}
+	h.loadLosses()
 	h.loadArrivals()
 	h.loadRemains()
 	h.loadAlarms()
@@ -125,9 +127,10 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 	a, last := h.placement(b)
 	asleep := a == nil
 	if asleep {
+		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
-			return Route{}, wire.Errorf(wire.CodeHeld, "the actor lost its state, and waits for an operator to restore it")
+			return Route{}, errHeld()
 		}
 		s, err := h.place(b.Key, last, avoid)
 		if err != nil {
@@ -137,7 +140,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		h.erasePartial(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s}
 		h.awake[b.Key] = a
-		h.t.Put(lead.Placements, b.Key, &wire.Placement{Generation: a.generation, Session: s.number, HostVersion: s.version})
+		h.putPlacement(b.Key, &wire.Placement{Generation: a.generation, Session: s.number, HostVersion: s.version})
 		h.t.Hurry()
 		blank := last.generation == 0 // no generation has had the chance to save anything
 		h.t.Then(func() { h.sendState(a, nil, blank) })
@@ -166,6 +169,12 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 		h.awake[b.Key] = a
 	}
 	return a, past{generation: a.generation, hostVersion: a.session.version}
+}
+
+// putPlacement must follow markIfOlder, since the placement records that the actor's state needs no mark.
+func (h *Home) putPlacement(key string, p *wire.Placement) {
+	p.LastLoss = lastLoss(h.losses)
+	h.t.Put(lead.Placements, key, p)
 }
 
 // current returns the actor that a host speaks of, if that generation is the host's to run.
@@ -201,7 +210,7 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	if a.session.draining {
 		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
 	}
-	h.t.Put(lead.Placements, m.Key, asleep)
+	h.putPlacement(m.Key, asleep)
 	h.order(wire.Order_EVICT, a)
 	h.t.Then(func() { h.retireRoute(a.binding) })
 	if c := h.changes[m.Key]; c != nil && c.stage == stopping {
@@ -247,28 +256,14 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	}
 }
 
-// OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all
-// sessions end. State that may be out of date is erased, to be reported lost and never served.
+// OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.
 func (h *Home) OnRejoined(lostData bool) {
 	h.t.Clear(lead.Sessions)
 	h.t.Progress.Sessions = 0
 	if lostData {
-		for _, key := range slices.Sorted(maps.Keys(h.remains)) {
-			h.eraseRemains(key)
-		}
-		h.t.Clear(lead.States)
-		h.t.Clear(lead.Alarms)
-		h.t.Clear(lead.Arrivals)
-		clear(h.arrivals)
-		h.outboxes.Clear()
-		h.t.Progress.IntactSince = h.t.Life(h.t.DC())
-		h.clearing = true
-		h.t.Then(func() { h.clearing = false })
+		h.recordLoss()
+	} else {
+		h.recordGap()
 	}
 	h.t.SaveProgress()
-}
-
-// stateLost reports whether an actor has ever lost its state.
-func (h *Home) stateLost(b *wire.Binding) bool {
-	return b.StateLost || b.HomeLife < h.t.Progress.IntactSince
 }

@@ -21,6 +21,10 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 	if m.StateLost {
 		return m
 	}
+	m.StateAsOf = h.olderTime(b)
+	if loss := unmarkedLoss(h.losses, b, &p); loss != nil {
+		m.StateAsOf = markFor(loss, m.StateAsOf)
+	}
 	room := wire.PageBytes
 	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation)+string(wire.UserPrefix), from, func(key, value []byte) bool {
 		if len(key) > 0 { // the typed state is not one of the entries that were asked for
@@ -45,5 +49,5 @@ func (h *Home) blank(b *wire.Binding) bool {
 		blank = isPartial(key, value)
 		return false
 	})
-	return blank || h.clearing
+	return blank || h.erasing[statePrefix(b.Id, b.Generation)]
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/directory"
-	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
 )
@@ -41,9 +40,10 @@ type copier struct {
 func (h *Home) startCopy(c *change, generation uint64) {
 	h.enter(c, copying)
 	h.endCopy(c)
+	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
 	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target)}
-	h.t.Put(lead.Placements, c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion})
+	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion})
 	h.t.Then(func() {
 		if h.changes[c.Binding.Key] == c {
 			h.sendPage(c) // out of turn: most actors have only the one

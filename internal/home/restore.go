@@ -8,11 +8,13 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// A restore gives state only to an actor that has lost its own, and has saved nothing since. It is a change:
-// the actor is stopped and its callers are held, and only once all that it saved is durable is it found blank.
+// A restore gives state only to an actor that has lost its own, and has saved nothing since. Either it has none, or a loss of
+// data has left it state that is older than the backup. A restore is a change: the actor is stopped and its callers are held,
+// and only once all that it saved is durable is it found to be restorable.
 //
 // Pages are written in place, under a note that calls them partial until the last. Partial state counts as none,
 // and whoever next needs the actor erases it. So a restore that fails, too, is rolled back by forgetting it.
+// The exception is one that has erased older state. That actor is held until a restore has finished.
 
 // Restore offers a home one page of the state of one of its live actors.
 type Restore struct {
@@ -24,17 +26,32 @@ type Restore struct {
 	Done func(wire.Verdict_Kind)
 }
 
+// asOf returns the time up to which the offered state is complete. That is before the backup's time if the
+// state was already marked as older. Only the first page can say so.
+func (r *Restore) asOf() uint64 {
+	for _, e := range r.Entries {
+		if string(e.Key) == wire.OlderKey && len(e.Value) == timeLength {
+			return min(r.Taken, lead.ParseNumber(e.Value))
+		}
+	}
+	return r.Taken
+}
+
 // incoming is a restore's part of a change.
 type incoming struct {
 	waiting *Restore // the page that has yet to be answered
 	pages   uint32   // how many have been written
 	due     []*wire.Entry
+
+	asOf      uint64 // the time up to which the backup's state is complete
+	replacing bool   // see wire.Restoration
 }
 
 const startAgain = wire.Verdict_KIND_UNSPECIFIED
 
 // Restore takes a page for an actor whose next version is not in flight.
 func (h *Home) Restore(r Restore) {
+	h.markIfOlder(r.Binding)
 	c := h.changes[r.Key]
 	switch {
 	case c != nil && (c.restore == nil || c.Token != r.Token):
@@ -47,8 +64,8 @@ func (h *Home) Restore(r Restore) {
 	case !h.stateLost(r.Binding):
 		h.t.Note("did not restore over intact state")
 		r.Done(wire.Verdict_INTACT)
-	case !h.blank(r.Binding):
-		r.Done(h.whyNotBlank(r.Binding, r.Token))
+	case !h.restorable(r.Binding, r.asOf()):
+		r.Done(h.whyNotRestorable(r.Binding, r.Token))
 	case r.Page > 0 || len(h.changes) >= maxChanges/2: // the other half is for callers
 		r.Done(startAgain)
 	default:
@@ -57,7 +74,7 @@ func (h *Home) Restore(r Restore) {
 }
 
 func (h *Home) startRestore(r Restore) {
-	in := &incoming{waiting: &r}
+	in := &incoming{waiting: &r, asOf: r.asOf()}
 	c := &change{restore: in, Change: Change{
 		Binding: r.Binding, Token: r.Token,
 		Failed: func(*wire.Error) { in.answer(startAgain) }, Retry: func() { in.answer(startAgain) },
@@ -74,10 +91,15 @@ func (in *incoming) answer(verdict wire.Verdict_Kind) {
 	}
 }
 
-func (h *Home) whyNotBlank(b *wire.Binding, token uint64) wire.Verdict_Kind {
-	var note wire.Restoration
+// restorable reports whether state that is complete up to a time may replace all that an actor has.
+func (h *Home) restorable(b *wire.Binding, asOf uint64) bool {
+	return h.blank(b) || h.leftByLoss(b) && asOf > h.restoration(b).WrittenUntil
+}
+
+func (h *Home) whyNotRestorable(b *wire.Binding, token uint64) wire.Verdict_Kind {
+	note := h.restoration(b)
 	switch {
-	case !h.t.Get(lead.States, restorationKey(b), &note):
+	case note.Token == 0:
 		h.t.Note("did not restore over newer state")
 		return wire.Verdict_NEWER
 	case note.Token != token:
@@ -100,11 +122,10 @@ func (h *Home) afterWrites(c *change, fn func()) {
 // startFilling follows the stop, before which the actor may yet have started afresh.
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
-		if !h.blank(c.Binding) {
-			h.finish(c, func() { c.restore.answer(h.whyNotBlank(c.Binding, c.Token)) })
+		if !h.restorable(c.Binding, c.restore.asOf) {
+			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token)) })
 			return
 		}
-		h.erasePartial(c.Binding)
 		h.enter(c, filling)
 		h.fill(c)
 	})
@@ -119,11 +140,16 @@ func (h *Home) fill(c *change) {
 	case r.Page > in.pages:
 		in.answer(startAgain)
 		return
-	case r.Page == 0: // if the backup has this entry too, its state is older still
-		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(r.Taken)))
+	case r.Page == 0:
+		in.replacing = !h.blank(b) || h.halfReplaced(b)
+		if in.replacing {
+			h.t.Note("restored over older state")
+		}
+		h.eraseForRestore(b)
+		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(in.asOf)))
 	}
 	in.pages++
-	h.t.Put(lead.States, restorationKey(b), &wire.Restoration{Token: r.Token, Partial: !r.Last})
+	h.t.Put(lead.States, restorationKey(b), &wire.Restoration{Token: r.Token, Partial: !r.Last, Replacing: in.replacing && !r.Last})
 	h.writeEntries(b.Id, b.Generation, r.Entries)
 	if i := slices.IndexFunc(r.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }); i >= 0 {
 		in.due = r.Entries[i : i+1]
@@ -136,13 +162,20 @@ func (h *Home) fill(c *change) {
 	h.t.Note("restored an actor")
 	h.saveAlarm(b, in.due)
 	if _, last := h.placement(b); last.hostVersion < r.HostVersion {
-		h.t.Put(lead.Placements, b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion})
+		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion})
 	}
 	h.afterWrites(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
 }
 
 func restorationKey(b *wire.Binding) string {
 	return statePrefix(b.Id, b.Generation) + wire.RestorationKey
+}
+
+// restoration returns an actor's note, which is empty if it has none.
+func (h *Home) restoration(b *wire.Binding) *wire.Restoration {
+	note := new(wire.Restoration)
+	h.t.Get(lead.States, restorationKey(b), note)
+	return note
 }
 
 // isPartial reports whether an entry of an actor's state says that the rest count for nothing.
@@ -156,15 +189,32 @@ func isPartial(key, value []byte) bool {
 
 // erasePartial must come before anything reads an actor's state to run it or to move it.
 func (h *Home) erasePartial(b *wire.Binding) {
-	var note wire.Restoration
-	if h.stateLost(b) && h.t.Get(lead.States, restorationKey(b), &note) && note.Partial {
+	if h.stateLost(b) && h.restoration(b).Partial {
 		h.t.Note("erased a partial restore")
-		h.t.Erase(lead.States, restorationKey(b), statePrefix(b.Id, b.Generation+1))
-		h.t.Delete(lead.States, restorationKey(b))
+		h.eraseForRestore(b)
 	}
 }
 
-// heldForRestore reports whether an operator wants an actor not to start afresh.
+// eraseForRestore erases all that a restore can write.
+func (h *Home) eraseForRestore(b *wire.Binding) {
+	h.unlistAlarm(b)
+	h.t.Erase(lead.States, restorationKey(b), statePrefix(b.Id, b.Generation+1))
+	h.t.Delete(lead.States, restorationKey(b))
+}
+
+// halfReplaced reports whether a restore has erased an actor's older state, and has not finished.
+func (h *Home) halfReplaced(b *wire.Binding) bool {
+	return h.stateLost(b) && h.restoration(b).Replacing
+}
+
+// heldForRestore reports whether an actor must not go on before a restore has reached it.
 func (h *Home) heldForRestore(b *wire.Binding) bool {
-	return h.dir.Holding() && h.stateLost(b) && h.blank(b)
+	if h.halfReplaced(b) {
+		return true
+	}
+	return h.dir.Holding() && h.stateLost(b) && (h.blank(b) || h.leftByLoss(b))
+}
+
+func errHeld() *wire.Error {
+	return wire.Errorf(wire.CodeHeld, "the actor lost its state, and waits for an operator to restore it")
 }

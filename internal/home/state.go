@@ -60,6 +60,8 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		if h.alone { // with no other replica to vouch for the disk, hosts must
 			h.t.Beat()
 		}
+		h.stampProgress()
+		h.t.SaveProgress()
 	}
 	// With one replica no reply rides. The host releases it, and so has heard the beat before any caller hears of the write.
 	saved := &wire.Saved{

@@ -37,7 +37,7 @@ type actor struct {
 	sleepAfter time.Duration
 	timer      timer.Timer
 	due        time.Duration // of the timer
-	backupTime uint64        // while lost: that of the backup from which it has its state, if any
+	stateAsOf  uint64        // while lost: the time up to which its state is complete, if it has any
 
 	phase    phase
 	runaways uint8

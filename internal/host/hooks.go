@@ -53,7 +53,7 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	switch {
 	case err == nil && hook == HookRestore:
 		a.lost, w.backlog.age = false, true // with that one entry it never looks lost again
-		w.backlog.told, a.backupTime = a.backupTime != 0, 0
+		w.backlog.told, a.stateAsOf = a.stateAsOf != 0, 0
 	case err == nil && hook == HookWake:
 		a.woken = true
 	case w.farewell == destroyOwed && w.parting:

@@ -31,7 +31,7 @@ type backlog struct {
 	receiptBytes int
 	alarmBytes   int
 	age          bool // the age must be saved
-	told         bool // the hook for lost state has heard of a backup
+	told         bool // the hook for lost state has heard that the state is older
 }
 
 func (b *backlog) size() int { return b.writes.size + b.sockets.size() + b.alarmBytes + b.receiptBytes }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/json"
 	"net/http"
+	"time"
 	"unicode/utf8"
 
 	"berth.dev/berth/internal/wire"
@@ -10,15 +11,16 @@ import (
 
 // Inspection is an actor as its home knows it, with a page of its state.
 type Inspection struct {
-	ID         string  `json:"id"`
-	Home       string  `json:"home"`
-	Awake      bool    `json:"awake"`
-	Host       string  `json:"host,omitempty"`
-	Generation uint64  `json:"generation"`
-	StateLost  bool    `json:"state_lost,omitempty"`
-	State      *Value  `json:"state,omitempty"`
-	Entries    []Entry `json:"entries"`
-	Cursor     string  `json:"cursor,omitempty"`
+	ID         string    `json:"id"`
+	Home       string    `json:"home"`
+	Awake      bool      `json:"awake"`
+	Host       string    `json:"host,omitempty"`
+	Generation uint64    `json:"generation"`
+	StateLost  bool      `json:"state_lost,omitempty"`
+	StateAsOf  time.Time `json:"state_as_of,omitzero"`
+	State      *Value    `json:"state,omitempty"`
+	Entries    []Entry   `json:"entries"`
+	Cursor     string    `json:"cursor,omitempty"`
 }
 
 // Entry is what a handler has put under a key.
@@ -61,6 +63,9 @@ func (h *handler) serveInspect(w http.ResponseWriter, r *http.Request, t target)
 	page := Inspection{
 		ID: found.Id, Home: found.Home, Awake: found.Awake, Host: found.Host, Generation: found.Generation,
 		StateLost: found.StateLost, Entries: []Entry{}, Cursor: makeCursor(found.Id, found.Next),
+	}
+	if found.StateAsOf != 0 {
+		page.StateAsOf = time.UnixMilli(int64(found.StateAsOf)).UTC()
 	}
 	for _, e := range found.Entries {
 		switch {

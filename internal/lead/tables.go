@@ -27,6 +27,7 @@ const (
 	Sessions   Table = 's' // number → Session: a live host
 	Ages       Table = 't' // one duration: see Term.Age
 	Votes      Table = 'v' // key → Vote: its version in flight
+	Losses     Table = 'x' // one Losses: when this shard has lost data
 )
 
 // Number makes a key that sorts as n does.

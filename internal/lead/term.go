@@ -56,7 +56,7 @@ type Config struct {
 	Random   func() uint64
 	// Secret is up to 24 bytes that no host can guess. A shard that has none yet keeps these.
 	Secret []byte
-	// Wall reads the wall clock, which may be wrong or step. Only alarms look at it.
+	// Wall reads the wall clock, which may be wrong or step. Alarms follow it, and losses of data are dated by it.
 	Wall func() time.Time
 	// Aside runs slow work on another thread, one piece at a time, or drops it. Of a Term the work may use only Scan, Stored and SendFromAside.
 	Aside func(work func())

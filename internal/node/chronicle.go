@@ -21,15 +21,13 @@ var notable = map[string]struct {
 	message string
 }{
 	hostLapsed:                         {slog.LevelWarn, "a host's lease lapsed: its actors will wake elsewhere"},
-	dataLost:                           {slog.LevelError, "the shard lost data: its actors here have lost their state"},
+	dataLost:                           {slog.LevelError, "the shard lost data: its actors here keep what is left of their state, and will be told"},
 	"rejoined":                         {slog.LevelInfo, "the shard has surveyed the other datacenters, and serves again"},
 	"surveyed in place of a lost feed": {slog.LevelInfo, "the shard is too far behind another datacenter, and copies its bindings"},
 }
 
 func (l *leader) note(event string) {
-	if l.node.metrics.note(event); event == dataLost {
-		l.node.omens.noteDataLost()
-	}
+	l.node.metrics.note(event)
 	if line, ok := notable[event]; ok {
 		l.node.log.Log(context.Background(), line.level, line.message, "shard", l.shard)
 	}

@@ -64,6 +64,7 @@ type leader struct {
 	term    atomic.Uint64 // 0 unless this node leads
 	lost    atomic.Uint32 // see shard.Leader.Lost
 	holding atomic.Bool   // and Holding
+	losses  atomic.Pointer[wire.Losses]
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
 	vitalsAt time.Duration
@@ -186,6 +187,7 @@ func (l *leader) publishWaiting() {
 		}
 		l.lost.Store(l.core.Lost())
 		l.holding.Store(l.core.Holding())
+		l.losses.Store(l.core.Losses())
 	}
 	l.waiting.Store(waiting)
 }

@@ -23,7 +23,6 @@ const (
 // omens remembers, for the status, what has lately gone wrong.
 type omens struct {
 	mu       sync.Mutex
-	dataLost int64 // in Unix milliseconds
 	vanished []vanishing
 	samples  []gateway.Vitals // one a second, oldest first
 }
@@ -31,12 +30,6 @@ type omens struct {
 type vanishing struct {
 	host string
 	at   time.Time
-}
-
-func (o *omens) noteDataLost() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.dataLost = time.Now().UnixMilli()
 }
 
 func (o *omens) sample(v gateway.Vitals) {
@@ -79,7 +72,7 @@ func (n *node) reportOmens() *wire.Omens {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r := &wire.Omens{
-		NowUnixMs: time.Now().UnixMilli(), DiskFreeBytes: free, DataLostUnixMs: o.dataLost,
+		NowUnixMs: time.Now().UnixMilli(), DiskFreeBytes: free,
 		CertificateExpiresUnixMs: n.credentials.Expires().UnixMilli(),
 	}
 	for _, v := range o.vanished {

@@ -110,6 +110,10 @@ func (o *Outboxes) follow(c *channel, m *wire.Follow) {
 		o.t.Then(func() { o.send(c, &wire.Push{Party: m.Party, Answer: true, Binding: b, Gone: b == nil}) })
 		return
 	}
+	if o.outdated(b) {
+		o.send(c, &wire.Push{Party: m.Party, Answer: true, Gone: true})
+		return
+	}
 	x := o.box(b)
 	i, followed := x.find(m.Party)
 	if followed && x.followers[i].channel.number > c.number {
@@ -182,7 +186,7 @@ func (f *follower) take(taken, posts []*wire.Post) []*wire.Post {
 	return taken
 }
 
-// publish pushes posts that have just committed. A live follower is of their epoch, since Clear ends all the others.
+// publish pushes posts that have just committed. A live follower is of their epoch, since Clear and Erase end all the others.
 func (o *Outboxes) publish(x *box, m *wire.Outbox) {
 	for _, f := range x.followers {
 		if f.live && f.channel.full() {

@@ -43,6 +43,8 @@ type Outboxes struct {
 	dir      *directory.Directory
 	boxes    map[string]*box // by key
 	channels map[channelID]*channel
+	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
+	outdated func(*wire.Binding) bool
 }
 
 // box is one actor's outbox.
@@ -65,8 +67,8 @@ type box struct {
 }
 
 // Open takes up the work of the shard's last leader.
-func Open(t *lead.Term, dir *directory.Directory) *Outboxes {
-	o := &Outboxes{t: t, dir: dir, boxes: map[string]*box{}, channels: map[channelID]*channel{}}
+func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) bool) *Outboxes {
+	o := &Outboxes{t: t, dir: dir, outdated: outdated, boxes: map[string]*box{}, channels: map[channelID]*channel{}}
 	t.Scan(lead.Audiences, "", nil, func(key, value []byte) bool {
 		stored := new(wire.Audience)
 		lead.Decode(value, stored)
@@ -258,7 +260,18 @@ func (o *Outboxes) Depart(next *wire.Binding) {
 	}
 }
 
-// Clear follows the loss of every actor's state.
+// Erase ends an actor's outbox, whose last posts may have been lost. The next has another epoch, so that no follower
+// takes a new post for one that it has had under the same number.
+func (o *Outboxes) Erase(b *wire.Binding) {
+	if x := o.boxes[b.Key]; x != nil {
+		o.end(x, nil)
+	}
+	prefix := b.Id + lead.Number(b.Generation)
+	o.t.Erase(lead.States, prefix+string(rune(wire.PostsPrefix)), prefix+string(rune(wire.PostsPrefix+1)))
+	o.t.Write(kv.Delete, lead.States, prefix, []byte{wire.OutboxKey}, nil)
+}
+
+// Clear ends every actor's sockets, after a loss of data.
 func (o *Outboxes) Clear() {
 	for _, key := range slices.Sorted(maps.Keys(o.boxes)) {
 		o.end(o.boxes[key], nil)

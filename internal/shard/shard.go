@@ -117,6 +117,7 @@ func (l *Leader) Settle(now time.Duration) time.Duration {
 		cfg := l.t.Config
 		cfg.Cluster, cfg.Suspect = l.t.Roster, true
 		*l = *Lead(cfg, now)
+		l.home.BackdateLoss()
 	}
 	if l.dir.Outdated() {
 		l.t.Flush()

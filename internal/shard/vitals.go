@@ -1,6 +1,9 @@
 package shard
 
-import "berth.dev/berth/internal/directory"
+import (
+	"berth.dev/berth/internal/directory"
+	"berth.dev/berth/internal/wire"
+)
 
 // Vitals is what a leader can tell an operator.
 type Vitals struct {
@@ -24,3 +27,6 @@ func (l *Leader) Lost() uint32 { return l.dir.Lost() }
 
 // Holding reports whether actors that have lost their state wait for a restore.
 func (l *Leader) Holding() bool { return l.dir.Holding() }
+
+// Losses lists the times that the shard has found that it had lost data. The list is never changed, so any thread may keep it.
+func (l *Leader) Losses() *wire.Losses { return l.home.Losses() }

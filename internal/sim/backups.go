@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/check"
 	hosting "berth.dev/berth/internal/host"
@@ -13,7 +14,8 @@ import (
 // What is required of backups and restores, besides all the other promises:
 //
 //   - A backup has each actor that stayed in its datacenter, from one moment, with all that was acknowledged before.
-//   - A restore writes only for the key's live actor, in its home, while no host has it and it has no state.
+//   - A restore writes only for the key's live actor, in its home, while no host has it, and it has no state
+//     or only what a loss left it, of which it has not been told.
 //   - No handler sees that state before the hook for lost state has, together with its backup's time; nor does an older host than wrote it.
 //   - Under a hold, no actor without its state is given to a host.
 //   - Once a restore has finished, each of its actors that lives has state.
@@ -41,7 +43,7 @@ func (d *disk) partial(prefix string) bool {
 	return note.Partial
 }
 
-// older reports whether state has been restored, and no hook has yet heard of that.
+// older reports whether state has been restored or marked as older, and no hook has yet heard of that.
 func (d *disk) older(prefix string) bool {
 	_, found := d.find(string(lead.States) + prefix + wire.OlderKey)
 	return found
@@ -99,9 +101,21 @@ func (w *world) inspectBackedUp(header *wire.BackupHeader, a *wire.ActorState, a
 
 func (w *world) inspectOperatorsWrite(g *group, op kv.Op, key, value []byte) {
 	switch name := string(key[1:]); {
+	case op == kv.DeleteRange && lead.Table(key[0]) == lead.States && name[wire.IDLength+len(lead.Number(0)):] == wire.RestorationKey:
+		w.inspectErasure(g, name[:len(name)-len(wire.RestorationKey)])
 	case op != kv.Put:
+	case lead.Table(key[0]) == lead.Losses:
+		var all wire.Losses
+		lead.Decode(value, &all)
+		for _, loss := range all.Losses {
+			w.operator.lossTimes[int64(max(1, loss.CompleteUntil))] = true
+		}
 	case lead.Table(key[0]) == lead.States && name[wire.IDLength+len(lead.Number(0)):] == wire.RestorationKey:
-		w.inspectRestoration(g, name[:len(name)-len(wire.RestorationKey)])
+		var note wire.Restoration
+		lead.Decode(value, &note)
+		if note.Token != 0 {
+			w.inspectRestoration(g, name[:len(name)-len(wire.RestorationKey)])
+		}
 	case lead.Table(key[0]) == lead.Placements:
 		var p wire.Placement
 		lead.Decode(value, &p)
@@ -110,6 +124,15 @@ func (w *world) inspectOperatorsWrite(g *group, op kv.Op, key, value []byte) {
 		if p.Session != 0 && lost && g.data.binding("/hold").GetHolds() && g.data.blank(statePrefix(b)) {
 			w.failf("not held: %s wakes %s without its state", g.dc.name, b.Id)
 		}
+	}
+}
+
+// inspectErasure comes before a restore erases what an actor has.
+func (w *world) inspectErasure(g *group, prefix string) {
+	var note wire.Restoration
+	g.data.record(lead.States, prefix+wire.RestorationKey, &note)
+	if !g.data.blank(prefix) && (!g.data.older(prefix) || note.Token != 0) {
+		w.failf("restored over newer state: %s", prefix[:wire.IDLength])
 	}
 }
 
@@ -165,12 +188,9 @@ func (w *world) inspectRestored(file []byte) {
 func (w *world) restore(h *host, c *hosting.Call) {
 	stored, _ := c.Get(counterKey)
 	r := parseResult(stored)
-	if taken, older := c.BackupTime(); older {
-		w.note("sim: a hook was told of a backup")
+	if taken, older := c.StateAsOf(); older {
 		c.Delete(deedKey) // its connections were lost with its state, and no close hook is owed for them
-		if count, ok := w.operator.counts[backedUp{c.Request.Id, taken.UnixMilli()}]; !ok || count != r.count {
-			w.failf("wrong backup: %s counts %d, which no backup of its from that time does", c.Request.Id, r.count)
-		}
+		w.inspectOlderState(c.Request.Id, r, taken)
 		if wrote := w.writerOf(r); wrote > h.config.Version {
 			w.failf("older host: %s is restored to version %d, and was written by %d", c.Request.Id, h.config.Version, wrote)
 		}
@@ -179,6 +199,30 @@ func (w *world) restore(h *host, c *hosting.Call) {
 	}
 	r.lost = true
 	c.Put(counterKey, r.encode())
+}
+
+// inspectOlderState checks the time that a hook is given against the state that it finds.
+func (w *world) inspectOlderState(id string, r result, asOf time.Time) {
+	if w.operator != nil {
+		count, ok := w.operator.counts[backedUp{id, asOf.UnixMilli()}]
+		if ok && count == r.count {
+			w.note("sim: a hook was told of a backup")
+			return
+		}
+		if !w.operator.lossTimes[asOf.UnixMilli()] {
+			w.failf("wrong backup: %s counts %d, which no backup of its from that time does", id, r.count)
+		}
+	}
+	w.note("sim: a hook was told of older state")
+	if r.lost || w.alarms.on { // its count has gone back before, or wall clocks are wrong
+		return
+	}
+	for _, op := range w.ops {
+		acknowledged := op.answeredBy == id && op.Kind == check.Call && op.Code == check.OK && !op.Has(check.Lost)
+		if acknowledged && op.Answered != 0 && op.Answered < asOf.Sub(genesis) && op.Count > r.count {
+			w.failf("wrong time: %s counts %d as of %v, and had answered %d at %v", id, r.count, asOf.Sub(genesis), op.Count, op.Answered)
+		}
+	}
 }
 
 // writerOf returns the version of the host that last raised a count.

@@ -27,10 +27,13 @@ type operator struct {
 
 	counts   map[backedUp]uint32
 	restored map[string]bool // by ID
+	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
+	lossTimes map[int64]bool
 }
 
 func (w *world) hireOperator() {
 	w.operator = &operator{awaiting: map[uint64]func(wire.Message){}, counts: map[backedUp]uint32{}, restored: map[string]bool{}}
+	w.operator.lossTimes = map[int64]bool{}
 	p := &w.plan
 	p.faults = append(p.faults[:min(2, len(p.faults))], named(pick(w, "wipe", "lose"), pick(w, "wipe", "lose", "roll back", "depose"))...)
 	p.length, p.keys, p.bigState, p.hostsWitness = p.length+8*time.Second, p.keys+2, w.oneIn(3), false

@@ -13,9 +13,8 @@ import (
 // Omens are what a node has noticed lately that the state of its shards does not show: refusals, hosts that vanished, a disk that fills.
 
 const (
-	lowDisk      = 1 << 30
-	renewWithin  = 14 * 24 * time.Hour
-	lossShownFor = time.Hour
+	lowDisk     = 1 << 30
+	renewWithin = 14 * 24 * time.Hour
 	// Reports take a second or two to gather, so less than this cannot be told.
 	maxSkew = 10 * time.Second
 )
@@ -60,7 +59,7 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 // diagnoseOmens speaks once of all the nodes that have the same to say.
 func (a *assembly) diagnoseOmens(dc wire.DC) {
 	name := a.dcName(dc)
-	refusing, noHost, lostAgo := map[string][]string{}, map[string]bool{}, lossShownFor
+	refusing, noHost := map[string][]string{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
 		omens := a.reports[node].GetOmens()
 		if omens == nil {
@@ -73,9 +72,6 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 		if omens.NoHost != "" {
 			noHost[omens.NoHost] = true
 		}
-		if omens.DataLostUnixMs != 0 {
-			lostAgo = min(lostAgo, time.Duration(omens.NowUnixMs-omens.DataLostUnixMs)*time.Millisecond)
-		}
 	}
 	for _, cause := range slices.Sorted(maps.Keys(refusing)) {
 		nodes, o := refusing[cause], overloads[cause]
@@ -84,10 +80,6 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 	}
 	for _, detail := range slices.Sorted(maps.Keys(noHost)) {
 		a.report(Error, name, fmt.Sprintf("Calls from %s keep failing: %s.", name, detail), "Start a host of that kind there, or move its actors.")
-	}
-	if lostAgo < lossShownFor {
-		a.report(Warning, name, fmt.Sprintf("%s found %v ago that it had lost data. Actors that are homed there have lost their state.", name, lostAgo.Round(time.Second)),
-			"If you have a backup, restore it now: an actor that has saved since is not restored. The nodes' logs name the shards.")
 	}
 }
 

@@ -26,6 +26,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseMoves(dc)
 			a.diagnoseHosts(dc)
 			a.diagnoseOmens(dc)
+			a.diagnoseLosses(dc)
 		}
 	}
 	a.diagnoseVersions()

@@ -59,6 +59,12 @@ func (s *scene) apply(t *testing.T, line string) {
 			if err := prototext.Unmarshal([]byte(rest), r.Omens); err != nil {
 				t.Fatal(err)
 			}
+		case "loss":
+			loss := new(wire.Loss)
+			if err := prototext.Unmarshal([]byte(rest), loss); err != nil {
+				t.Fatal(err)
+			}
+			r.Leaders[0].Losses = append(r.Leaders[0].Losses, loss)
 		case "leads":
 			r.Leaders = append(r.Leaders, &wire.LeaderReport{Shard: uint32(rest[0] - '0'), Term: 2})
 		case "deposed":

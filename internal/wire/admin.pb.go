@@ -318,7 +318,9 @@ type Inspected struct {
 	// Under the keys that handlers know them by.
 	Entries []*Entry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The "from" of the next page. Empty on the last.
-	Next          []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	// If the state is older, and the actor has yet to be told: the time up to which it is complete, in milliseconds since 1970.
+	StateAsOf     uint64 `protobuf:"varint,40,opt,name=state_as_of,json=stateAsOf,proto3" json:"state_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *Inspected) GetNext() []byte {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *Inspected) GetStateAsOf() uint64 {
+	if x != nil {
+		return x.StateAsOf
+	}
+	return 0
 }
 
 // Poll asks a node for a Report.
@@ -691,7 +700,8 @@ type LeaderReport struct {
 	// A bit for each datacenter that has been declared lost.
 	Lost uint32 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Actors that have lost their state wait for a restore.
-	Holding       bool `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
+	Holding       bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
+	Losses        []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +769,13 @@ func (x *LeaderReport) GetHolding() bool {
 		return x.Holding
 	}
 	return false
+}
+
+func (x *LeaderReport) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 // HostReport is about a host that is connected to the reporter, as of its last heartbeat.
@@ -931,8 +948,6 @@ type Omens struct {
 	NowUnixMs                int64                  `protobuf:"varint,1,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	DiskFreeBytes            uint64                 `protobuf:"varint,2,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	CertificateExpiresUnixMs int64                  `protobuf:"varint,3,opt,name=certificate_expires_unix_ms,json=certificateExpiresUnixMs,proto3" json:"certificate_expires_unix_ms,omitempty"`
-	// When a shard that it led last found that its datacenter's data was lost.
-	DataLostUnixMs int64 `protobuf:"varint,4,opt,name=data_lost_unix_ms,json=dataLostUnixMs,proto3" json:"data_lost_unix_ms,omitempty"`
 	// Hosts whose connections ended in the last few minutes, without their draining first.
 	VanishedHosts []string `protobuf:"bytes,5,rep,name=vanished_hosts,json=vanishedHosts,proto3" json:"vanished_hosts,omitempty"`
 	// The causes for which it keeps refusing requests for overload.
@@ -994,13 +1009,6 @@ func (x *Omens) GetCertificateExpiresUnixMs() int64 {
 	return 0
 }
 
-func (x *Omens) GetDataLostUnixMs() int64 {
-	if x != nil {
-		return x.DataLostUnixMs
-	}
-	return 0
-}
-
 func (x *Omens) GetVanishedHosts() []string {
 	if x != nil {
 		return x.VanishedHosts
@@ -1026,7 +1034,7 @@ var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/roster.proto\"Z\n" +
+	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\"Z\n" +
 	"\x04List\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1046,7 +1054,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\x90\x02\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xb0\x02\n" +
 	"\tInspected\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1061,7 +1069,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"state_lost\x18\b \x01(\bR\tstateLost\x12)\n" +
 	"\aentries\x18\t \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x12\n" +
 	"\x04next\x18\n" +
-	" \x01(\fR\x04next\"\x18\n" +
+	" \x01(\fR\x04next\x12\x1e\n" +
+	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xaa\x04\n" +
 	"\x06Report\x12\x10\n" +
@@ -1086,13 +1095,14 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x80\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xa8\x01\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\rR\x04lost\x12\x18\n" +
-	"\aholding\x18n \x01(\bR\aholding\"\xb7\x01\n" +
+	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
+	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\"\xb7\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1106,15 +1116,14 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x1e\n" +
 	"\vwait_sum_us\x18\x03 \x01(\x04R\twaitSumUs\x12\x14\n" +
-	"\x05waits\x18\x04 \x03(\x04R\x05waits\"\x97\x02\n" +
+	"\x05waits\x18\x04 \x03(\x04R\x05waits\"\xf2\x01\n" +
 	"\x05Omens\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x02 \x01(\x04R\rdiskFreeBytes\x12=\n" +
-	"\x1bcertificate_expires_unix_ms\x18\x03 \x01(\x03R\x18certificateExpiresUnixMs\x12)\n" +
-	"\x11data_lost_unix_ms\x18\x04 \x01(\x03R\x0edataLostUnixMs\x12%\n" +
+	"\x1bcertificate_expires_unix_ms\x18\x03 \x01(\x03R\x18certificateExpiresUnixMs\x12%\n" +
 	"\x0evanished_hosts\x18\x05 \x03(\tR\rvanishedHosts\x12\x1c\n" +
 	"\toverloads\x18\x06 \x03(\tR\toverloads\x12\x17\n" +
-	"\ano_host\x18\a \x01(\tR\x06noHostB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\ano_host\x18\a \x01(\tR\x06noHostJ\x04\b\x04\x10\x05B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once
@@ -1145,7 +1154,8 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Error)(nil),        // 12: berth.v1.Error
 	(*Entry)(nil),        // 13: berth.v1.Entry
 	(*Members)(nil),      // 14: berth.v1.Members
-	(Op)(0),              // 15: berth.v1.Op
+	(*Loss)(nil),         // 15: berth.v1.Loss
+	(Op)(0),              // 16: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	12, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -1158,12 +1168,13 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	10, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
 	14, // 8: berth.v1.Report.members:type_name -> berth.v1.Members
 	11, // 9: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	15, // 10: berth.v1.Tally.op:type_name -> berth.v1.Op
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 10: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	16, // 11: berth.v1.Tally.op:type_name -> berth.v1.Op
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1173,6 +1184,7 @@ func file_berth_v1_admin_proto_init() {
 	}
 	file_berth_v1_call_proto_init()
 	file_berth_v1_host_proto_init()
+	file_berth_v1_record_proto_init()
 	file_berth_v1_roster_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

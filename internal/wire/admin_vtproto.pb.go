@@ -131,6 +131,7 @@ func (m *Inspected) CloneVT() *Inspected {
 	r.Awake = m.Awake
 	r.Host = m.Host
 	r.StateLost = m.StateLost
+	r.StateAsOf = m.StateAsOf
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -260,6 +261,13 @@ func (m *LeaderReport) CloneVT() *LeaderReport {
 	r.Waiting = m.Waiting
 	r.Lost = m.Lost
 	r.Holding = m.Holding
+	if rhs := m.Losses; rhs != nil {
+		tmpContainer := make([]*Loss, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Losses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,7 +338,6 @@ func (m *Omens) CloneVT() *Omens {
 	r.NowUnixMs = m.NowUnixMs
 	r.DiskFreeBytes = m.DiskFreeBytes
 	r.CertificateExpiresUnixMs = m.CertificateExpiresUnixMs
-	r.DataLostUnixMs = m.DataLostUnixMs
 	r.NoHost = m.NoHost
 	if rhs := m.VanishedHosts; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -624,6 +631,13 @@ func (m *Inspected) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StateAsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateAsOf))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
@@ -997,6 +1011,20 @@ func (m *LeaderReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.Losses) > 0 {
+		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Lost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
 		i--
@@ -1232,11 +1260,6 @@ func (m *Omens) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.DataLostUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataLostUnixMs))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.CertificateExpiresUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiresUnixMs))
 		i--
@@ -1400,6 +1423,9 @@ func (m *Inspected) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StateAsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateAsOf))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1525,6 +1551,12 @@ func (m *LeaderReport) SizeVT() (n int) {
 	if m.Lost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lost))
 	}
+	if len(m.Losses) > 0 {
+		for _, e := range m.Losses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Holding {
 		n += 3
 	}
@@ -1607,9 +1639,6 @@ func (m *Omens) SizeVT() (n int) {
 	}
 	if m.CertificateExpiresUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiresUnixMs))
-	}
-	if m.DataLostUnixMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataLostUnixMs))
 	}
 	if len(m.VanishedHosts) > 0 {
 		for _, s := range m.VanishedHosts {
@@ -2601,6 +2630,25 @@ func (m *Inspected) UnmarshalVT(dAtA []byte) error {
 				m.Next = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateAsOf", wireType)
+			}
+			m.StateAsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateAsOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3356,6 +3404,40 @@ func (m *LeaderReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Losses = append(m.Losses, &Loss{})
+			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holding", wireType)
@@ -3867,25 +3949,6 @@ func (m *Omens) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CertificateExpiresUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DataLostUnixMs", wireType)
-			}
-			m.DataLostUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DataLostUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

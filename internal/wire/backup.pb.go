@@ -38,7 +38,7 @@ const (
 	Verdict_RESTORED_BEFORE Verdict_Kind = 4
 	// The actor never lost its state.
 	Verdict_INTACT Verdict_Kind = 5
-	// It did, but has saved something since.
+	// It did, but has saved something since, or what it kept is newer than the backup.
 	Verdict_NEWER     Verdict_Kind = 6
 	Verdict_DESTROYED Verdict_Kind = 7
 )
@@ -820,9 +820,14 @@ func (x *Verdict) GetVersion() uint64 {
 // Restoration is a home's note, among an actor's state, of where that came from.
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Of the restore, or 0 if the state is what a loss of data left.
+	Token uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Pages are missing, so the state counts as none.
-	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	// If a loss left it: as in that Loss. A later backup may replace it, until the actor has been told.
+	WrittenUntil uint64 `protobuf:"varint,40,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	// With partial: the restore has erased such state, so the actor must not start afresh.
+	Replacing     bool `protobuf:"varint,41,opt,name=replacing,proto3" json:"replacing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +872,20 @@ func (x *Restoration) GetToken() uint64 {
 func (x *Restoration) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Restoration) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
+func (x *Restoration) GetReplacing() bool {
+	if x != nil {
+		return x.Replacing
 	}
 	return false
 }
@@ -1083,10 +1102,12 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x06INTACT\x10\x05\x12\t\n" +
 	"\x05NEWER\x10\x06\x12\r\n" +
-	"\tDESTROYED\x10\a\"=\n" +
+	"\tDESTROYED\x10\a\"\x80\x01\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"o\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
+	"\rwritten_until\x18( \x01(\x04R\fwrittenUntil\x12\x1c\n" +
+	"\treplacing\x18) \x01(\bR\treplacing\"o\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +

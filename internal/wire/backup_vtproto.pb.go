@@ -260,6 +260,8 @@ func (m *Restoration) CloneVT() *Restoration {
 	r := new(Restoration)
 	r.Token = m.Token
 	r.Partial = m.Partial
+	r.WrittenUntil = m.WrittenUntil
+	r.Replacing = m.Replacing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -968,6 +970,25 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replacing {
+		i--
+		if m.Replacing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.WrittenUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenUntil))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Partial {
 		i--
 		if m.Partial {
@@ -1383,6 +1404,12 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
+	}
+	if m.WrittenUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenUntil))
+	}
+	if m.Replacing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3149,6 +3176,45 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenUntil", wireType)
+			}
+			m.WrittenUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenUntil |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replacing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replacing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

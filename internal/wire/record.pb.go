@@ -87,7 +87,9 @@ type Placement struct {
 	// The highest of any host that it has been placed on in this home.
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// If a draining host handed it over: the highest that there was to hand it to.
-	HandedTo      uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
+	HandedTo uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
+	// The number of the shard's last Loss when this was written. The actor's state has been marked for that one and all before.
+	LastLoss      uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *Placement) GetHostVersion() uint64 {
 func (x *Placement) GetHandedTo() uint64 {
 	if x != nil {
 		return x.HandedTo
+	}
+	return 0
+}
+
+func (x *Placement) GetLastLoss() uint32 {
+	if x != nil {
+		return x.LastLoss
 	}
 	return 0
 }
@@ -229,9 +238,13 @@ func (x *Session) GetDraining() bool {
 
 // Arrival notes a copy of state for a move that is not yet decided.
 type Arrival struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest page that has come, those before it that have not, and whether it is the copy's last.
+	HighestPage   uint64   `protobuf:"varint,40,opt,name=highest_page,json=highestPage,proto3" json:"highest_page,omitempty"`
+	MissingPages  []uint64 `protobuf:"varint,41,rep,packed,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
+	HasLastPage   bool     `protobuf:"varint,42,opt,name=has_last_page,json=hasLastPage,proto3" json:"has_last_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +293,153 @@ func (x *Arrival) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Arrival) GetHighestPage() uint64 {
+	if x != nil {
+		return x.HighestPage
+	}
+	return 0
+}
+
+func (x *Arrival) GetMissingPages() []uint64 {
+	if x != nil {
+		return x.MissingPages
+	}
+	return nil
+}
+
+func (x *Arrival) GetHasLastPage() bool {
+	if x != nil {
+		return x.HasLastPage
+	}
+	return false
+}
+
+// Losses lists the times that a shard has found that it had lost data, oldest first.
+type Losses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Losses        []*Loss                `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_berth_v1_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Losses) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Loss is one of those. Its times are on the leader's wall clock, in milliseconds since 1970.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The life in which it was found. Actors that came in this life or a later one are not affected.
+	Life    uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	FoundAt uint64 `protobuf:"varint,3,opt,name=found_at,json=foundAt,proto3" json:"found_at,omitempty"`
+	// The state that is left has every write that was acknowledged before this. 0 if the disks were empty.
+	CompleteUntil uint64 `protobuf:"varint,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	// It has no write from after this.
+	WrittenUntil  uint64 `protobuf:"varint,5,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_berth_v1_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Loss) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Loss) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Loss) GetFoundAt() uint64 {
+	if x != nil {
+		return x.FoundAt
+	}
+	return 0
+}
+
+func (x *Loss) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
+func (x *Loss) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
 // Remains notes the state of a key's last destroyed actor, which is yet to be erased.
 type Remains struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +459,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +471,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +484,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Remains) GetId() string {
@@ -379,21 +539,26 @@ type Progress struct {
 	Seats []*Seat `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It may have lost data, and has not finished making up for that.
 	Rejoining bool `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
-	// Actors that came here in an earlier life than this have lost their state.
+	// Actors that came here in an earlier life than this have lost their state, or the last of it.
 	IntactSince uint32 `protobuf:"varint,5,opt,name=intact_since,json=intactSince,proto3" json:"intact_since,omitempty"`
 	// The last session number that it gave out in this life.
 	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// While rejoining: a peer knew a life of this shard that it had forgotten.
 	Refused bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
 	// What its beats are sealed with. No host is told it.
-	Secret        []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	// What a Loss would say if it were found now. They stand still while the shard does not serve.
+	CompleteUntil uint64 `protobuf:"varint,40,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	WrittenUntil  uint64 `protobuf:"varint,41,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	// The value of complete_until at the first rejoin that found no loss, or 0. A witness that was away then may yet show one.
+	FirstGap      uint64 `protobuf:"varint,42,opt,name=first_gap,json=firstGap,proto3" json:"first_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +570,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +583,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -477,6 +642,27 @@ func (x *Progress) GetSecret() []byte {
 	return nil
 }
 
+func (x *Progress) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
+func (x *Progress) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
+func (x *Progress) GetFirstGap() uint64 {
+	if x != nil {
+		return x.FirstGap
+	}
+	return 0
+}
+
 // Seat is what is known of this shard in one datacenter.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -496,7 +682,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +694,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +707,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -569,7 +755,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +767,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +780,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -612,25 +798,37 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\x85\x01\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xa2\x01\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1b\n" +
-	"\thanded_to\x18e \x01(\x04R\bhandedTo\"\x8a\x01\n" +
+	"\thanded_to\x18e \x01(\x04R\bhandedTo\x12\x1b\n" +
+	"\tlast_loss\x18( \x01(\rR\blastLoss\"\x8a\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"9\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\"\xa5\x01\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xa4\x01\n" +
+	"generation\x12!\n" +
+	"\fhighest_page\x18( \x01(\x04R\vhighestPage\x12#\n" +
+	"\rmissing_pages\x18) \x03(\x04R\fmissingPages\x12\"\n" +
+	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\"0\n" +
+	"\x06Losses\x12&\n" +
+	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\"\x99\x01\n" +
+	"\x04Loss\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\rR\x04life\x12\x19\n" +
+	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
+	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
+	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xa4\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +
@@ -640,7 +838,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xe7\x01\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xd0\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -649,7 +847,10 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"t\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\x12%\n" +
+	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\x12#\n" +
+	"\rwritten_until\x18) \x01(\x04R\fwrittenUntil\x12\x1b\n" +
+	"\tfirst_gap\x18* \x01(\x04R\bfirstGap\"t\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -671,26 +872,29 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),    // 0: berth.v1.Record
 	(*Placement)(nil), // 1: berth.v1.Placement
 	(*Session)(nil),   // 2: berth.v1.Session
 	(*Arrival)(nil),   // 3: berth.v1.Arrival
-	(*Remains)(nil),   // 4: berth.v1.Remains
-	(*Progress)(nil),  // 5: berth.v1.Progress
-	(*Seat)(nil),      // 6: berth.v1.Seat
-	(*History)(nil),   // 7: berth.v1.History
-	(*Binding)(nil),   // 8: berth.v1.Binding
+	(*Losses)(nil),    // 4: berth.v1.Losses
+	(*Loss)(nil),      // 5: berth.v1.Loss
+	(*Remains)(nil),   // 6: berth.v1.Remains
+	(*Progress)(nil),  // 7: berth.v1.Progress
+	(*Seat)(nil),      // 8: berth.v1.Seat
+	(*History)(nil),   // 9: berth.v1.History
+	(*Binding)(nil),   // 10: berth.v1.Binding
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	8, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
-	6, // 1: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	5,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
+	8,  // 2: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -705,7 +909,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ const (
 // Hosts read all of these.
 const (
 	AgeKey           = 'a' // how long the actor has been awake, by which its receipts expire; never deleted
-	OlderKey         = "b" // the time of the backup that was restored, until the hook for lost state has been told
+	OlderKey         = "b" // the time up to which older state is complete, until the hook for lost state has been told
 	ConnectionPrefix = 'c' // then a WebSocket's ID: its Connection
 	DueKey           = "d" // when the earliest alarm is due, which is all that a home reads of alarms
 	AlarmPrefix      = 'l' // then a name: its Alarm

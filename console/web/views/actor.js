@@ -93,7 +93,7 @@ export function actorView(cluster) {
       ),
     );
   const { actor, seen, failure } = open;
-  const state = seen && (seen.state_lost ? "state lost" : seen.awake ? "awake" : "asleep");
+  const state = seen && (seen.state_lost || seen.state_as_of ? "state lost" : seen.awake ? "awake" : "asleep");
   const title = h(
     "header",
     h("div", h("p", `${actor.namespace} / ${actor.name}`), h("h2", { title: actor.key }, h("bdi", actor.key))),

@@ -45,7 +45,7 @@ func Kind() actor.Kind {
 		},
 		SleepAfter: 90 * time.Second, // as in the workloads; it holds from a restart until the next call
 		OnStateLost: func(ctx *actor.Context, _ *actor.NoState) error {
-			s := load(ctx) // empty, or from a backup
+			s := load(ctx) // empty, or older
 			s.lost = true
 			s.save()
 			return nil

@@ -29,9 +29,12 @@ export interface Context<S = undefined, A = undefined> {
   /** The name of this host. */
   readonly host: string;
   /**
-   * Tells `onStateLost` that the state is not empty, but was restored from a backup that began at this time, as `now()`
-   * gives one. All that was saved before then is there, and any of what was saved later may be missing.
+   * Tells `onStateLost` that the state is not empty, but an older one: the home's disks went back in time, or a backup
+   * was restored. Every write that was acknowledged before this time, as `now()` gives one, is there. Any later one may
+   * be missing.
    */
+  readonly stateAsOf: number | undefined;
+  /** The earlier name of `stateAsOf`. */
   readonly backupTime: number | undefined;
   /** Aborts when the handler's turn is over: at its deadline, its generation's end, its reader's going, or its return. */
   readonly signal: AbortSignal;

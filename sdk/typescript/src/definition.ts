@@ -45,8 +45,9 @@ export interface ActorSpec<Name extends string, S, A, M> {
   /** Runs for at most 2 s before the actor is destroyed, in place of `onSleep`. Its failure does not stop that. */
   readonly onDestroy?: Hook<S, A>;
   /**
-   * Runs first if the actor's home lost every copy of its state. The state is then empty, or an older one if an
-   * operator has restored a backup: see `Context.backupTime`. The hook may mend it, or do nothing to go on from there.
+   * Runs first, once, if the actor's home has lost its state, or may have lost the last writes to it. The state is then
+   * empty, or an older one without its connections: see `Context.stateAsOf`. The hook may mend it, or do nothing to go
+   * on from there.
    * If there is no such hook, or it fails, calls fail with `state_lost`.
    */
   readonly onStateLost?: Hook<S, A>;

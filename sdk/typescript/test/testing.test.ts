@@ -87,7 +87,7 @@ test("restored state is served only after the hook has been told, once, and its 
     each.loseState();
     equal(each.restore(backup), true);
   }
-  await rejects(b.call.add(), { code: "state_lost", message: /an older one has been restored/ });
+  await rejects(b.call.add(), { code: "state_lost", message: /an older one is kept/ });
   await cluster.advance(6000);
   deepEqual([a.state, b.state], [11, 1]);
   a.crash();

@@ -27,7 +27,7 @@ const MAX_RUNAWAYS = 8;
 const RETURNED = new Failure("", "the handler has returned");
 const LOST = "the actor's home lost its state";
 const GARBLED = "the actor's receipts, alarms or connections were saved in a form that its host cannot read";
-const UNACCEPTED = "; an older one has been restored, but it has no hook for lost state to accept that";
+const UNACCEPTED = "; an older one is kept, but it has no hook for lost state to accept that";
 const NOT_WOKEN = new Failure("actor_error", "the actor's hook for waking failed");
 
 /** Runs an actor's handlers and hooks, one at a time. */
@@ -142,7 +142,7 @@ export class Runner {
       return new Failure("overloaded", "too many handlers run on past their deadlines");
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
-      return new Failure("state_lost", storage.backupTime === undefined ? LOST : LOST + UNACCEPTED);
+      return new Failure("state_lost", storage.stateAsOf === undefined ? LOST : LOST + UNACCEPTED);
     if (ring) return alarmTask(storage.entries, ring, shard.host) ?? NO_REPLY;
     if (request.method === SOCKET_METHOD) return socketTask(storage, request.body);
     return { job: { type: "method", name: request.method, body: request.body } };

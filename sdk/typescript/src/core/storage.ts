@@ -22,7 +22,7 @@ import type { Turn } from "./turn.js";
 
 /** Starts the key of each entry that is a handler's own. By itself it is the key of the typed state. */
 export const USER = "u";
-/** Holds the time of the backup from which the state was restored, until the hook for lost state has been told. */
+/** Holds the time up to which older state is complete, until the hook for lost state has been told. */
 export const OLDER = "b" as Bytes;
 /** No call starts while this much is unsent, which bounds a Save at about 4 MB. */
 const MAX_BACKLOG = 1 << 20;
@@ -51,8 +51,8 @@ export class Storage {
   lost = false;
   /** Some of its state cannot be read, so it runs nothing. */
   garbled = false;
-  /** While it is lost: the time of the backup from which it has its state, if any. */
-  backupTime: number | undefined;
+  /** While it is lost: the time up to which its state is complete, if it has any. */
+  stateAsOf: number | undefined;
   /** While it loads: the page that it lacks, and the entries so far that only the host reads. */
   loading: { from: Bytes; own: Entry[] } | undefined = { from: NO_BYTES, own: [] };
   /** The number of the last Save acknowledged. */
@@ -87,13 +87,13 @@ export class Storage {
       if (garbled(entry)) this.garbled = true;
       else if (key[0] === USER || key[0] === CONNECTION || key[0] === ALARM)
         this.entries.set(key, fromArray(entry.value));
-      else if (key === OLDER) this.backupTime = Number(view(entry.value).readBigUInt64BE());
+      else if (key === OLDER) this.stateAsOf = Number(view(entry.value).readBigUInt64BE());
       else own.push(entry);
     }
     this.loading = page.next.length > 0 ? { from: fromArray(page.next), own } : undefined;
     if (this.loading) return true;
 
-    this.lost = this.backupTime !== undefined || (page.lost && this.entries.size === 0 && own.length === 0);
+    this.lost = this.stateAsOf !== undefined || (page.lost && this.entries.size === 0 && own.length === 0);
     if (own.length > 0) this.receipts = new Receipts(this.#host.receipts, this.#host.now(), own);
     this.numbering.load(own);
     return true;
@@ -119,9 +119,9 @@ export class Storage {
   /** Follows the success of the hook for lost state. With its age saved, the actor never looks lost again. */
   settleLoss(): void {
     this.saveAge();
-    if (this.backupTime !== undefined) this.#backlog?.writes.set(OLDER, null);
+    if (this.stateAsOf !== undefined) this.#backlog?.writes.set(OLDER, null);
     this.lost = false;
-    this.backupTime = undefined;
+    this.stateAsOf = undefined;
   }
 
   /** Has the next Save record the actor's age, and delete every expired slot that it can. */

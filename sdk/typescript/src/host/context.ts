@@ -85,7 +85,11 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   get backupTime(): number | undefined {
-    return this.#turn.actor.storage.backupTime;
+    return this.stateAsOf;
+  }
+
+  get stateAsOf(): number | undefined {
+    return this.#turn.actor.storage.stateAsOf;
   }
 
   get signal(): AbortSignal {

@@ -122,6 +122,15 @@ export class TestActor<D extends ActorDefinition> {
     return true;
   }
 
+  /**
+   * Puts the home's disks back to the moment of a backup. The actor keeps what it had saved by then, less its
+   * connections. The next call or alarm runs `onStateLost`, which can read `stateAsOf`.
+   */
+  rollBack(to: TestBackup): void {
+    this.loseState();
+    this.restore(to);
+  }
+
   async destroy(): Promise<void> {
     const record = this.#record;
     if (!record) return;

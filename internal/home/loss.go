@@ -1,0 +1,213 @@
+package home
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// When a shard finds that it has lost data, it keeps all the state that it has, and only records the loss. An actor's state
+// is marked as older when it is next needed: by a wake, a move or a restore. The mark is the entry that a restore writes,
+// wire.OlderKey. A host that finds it runs the hook for lost state before anything else, and deletes it in the same Save.
+// Being part of the state, the mark survives sleep, moves, backups and changes of leader.
+//
+// Each placement has the number of the shard's last loss, which shows whether the state still needs a mark.
+
+const (
+	// stampEvery bounds how much earlier than necessary a loss is dated.
+	stampEvery = 500 * time.Millisecond
+	// maxLosses is how many a shard lists. Beyond that the oldest two are merged, which only makes some state seem older.
+	maxLosses = 16
+	// timeLength is that of the mark's value.
+	timeLength = 8
+)
+
+func (h *Home) loadLosses() {
+	h.losses = new(wire.Losses)
+	h.t.Get(lead.Losses, "", h.losses)
+	h.t.Every(stampEvery, func() {
+		if h.dir.Waiting() == nil {
+			h.stampProgress()
+			h.t.SaveProgress()
+		}
+	})
+}
+
+// Losses lists the times that the shard has found that it had lost data.
+func (h *Home) Losses() *wire.Losses { return h.losses }
+
+// stampProgress dates the disks. The caller saves Progress. A disk that has this stamp has every write that was
+// acknowledged before it, since batches commit in order.
+func (h *Home) stampProgress() {
+	progress, now := &h.t.Progress, wire.Millis(h.t.Wall())
+	progress.WrittenUntil = now
+	if h.dir.Serving() { // else only an operator has vouched for the disks, and a witness may yet show a loss
+		progress.CompleteUntil = now
+	}
+}
+
+// recordGap follows a rejoin that found no loss.
+func (h *Home) recordGap() {
+	if h.t.Progress.FirstGap == 0 {
+		h.t.Progress.FirstGap = h.t.Progress.CompleteUntil
+	}
+}
+
+// BackdateLoss is for a loss that shows only after the shard has served again, as when a witness was away during the rejoin.
+// The missing writes are then from before that rejoin, however new the disks are. It is not known which rejoin, so take the first.
+func (h *Home) BackdateLoss() {
+	h.t.Progress.CompleteUntil = min(h.t.Progress.CompleteUntil, h.t.Progress.FirstGap)
+	h.t.SaveProgress()
+}
+
+// recordLoss follows a rejoin that found a loss. Its work does not grow with the number of sleeping actors.
+func (h *Home) recordLoss() {
+	progress := &h.t.Progress
+	progress.IntactSince = h.t.Life(h.t.DC())
+	losses := append(slices.Clone(h.losses.Losses), &wire.Loss{
+		Number: lastLoss(h.losses) + 1, Life: progress.IntactSince, FoundAt: wire.Millis(h.t.Wall()),
+		CompleteUntil: progress.CompleteUntil, WrittenUntil: progress.WrittenUntil,
+	})
+	if len(losses) > maxLosses {
+		losses[1] = mergeLosses(losses[0], losses[1])
+		losses = losses[1:]
+	}
+	h.losses = &wire.Losses{Losses: losses}
+	h.t.Put(lead.Losses, "", h.losses)
+
+	// A destroyed actor may have saved a call whose receipt is lost. An outcome query would then say that the call did nothing.
+	for _, key := range slices.Sorted(maps.Keys(h.remains)) {
+		h.eraseRemains(key)
+	}
+	h.outboxes.Clear()
+}
+
+func lastLoss(all *wire.Losses) uint32 {
+	if len(all.Losses) == 0 {
+		return 0
+	}
+	return all.Losses[len(all.Losses)-1].Number
+}
+
+// mergeLosses returns one loss that covers two. The earlier may be nil.
+func mergeLosses(earlier, later *wire.Loss) *wire.Loss {
+	if earlier == nil {
+		return later
+	}
+	merged := later.CloneVT()
+	merged.CompleteUntil = min(earlier.CompleteUntil, later.CompleteUntil)
+	merged.WrittenUntil = max(earlier.WrittenUntil, later.WrittenUntil)
+	return merged
+}
+
+// unmarkedLoss returns, merged into one, the losses for which an actor's state has yet to be marked, or nil.
+func unmarkedLoss(all *wire.Losses, b *wire.Binding, p *wire.Placement) *wire.Loss {
+	var unmarked *wire.Loss
+	for _, loss := range all.Losses {
+		if loss.Life > b.HomeLife && loss.Number > p.LastLoss {
+			unmarked = mergeLosses(unmarked, loss)
+		}
+	}
+	return unmarked
+}
+
+// markFor returns the time with which to mark state after a loss. The state's present mark is 0 if it has none.
+func markFor(loss *wire.Loss, present uint64) uint64 {
+	mark := max(1, loss.CompleteUntil)
+	if present != 0 {
+		return min(mark, present)
+	}
+	return mark
+}
+
+// stateLost reports whether an actor has ever lost its state, or the last writes to it.
+func (h *Home) stateLost(b *wire.Binding) bool {
+	return b.StateLost || b.HomeLife < h.t.Progress.IntactSince
+}
+
+// markIfOlder must come before an actor's state is run, moved or replaced.
+func (h *Home) markIfOlder(b *wire.Binding) {
+	if !h.stateLost(b) {
+		return
+	}
+	var p wire.Placement
+	h.t.Get(lead.Placements, b.Key, &p)
+	loss := unmarkedLoss(h.losses, b, &p)
+	if loss == nil {
+		return
+	}
+	h.putPlacement(b.Key, &p)
+	if h.blank(b) { // a host tells an actor that has nothing without any mark
+		return
+	}
+	h.t.Note("marked state as older")
+	prefix, present := statePrefix(b.Id, b.Generation), h.olderTime(b)
+	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(markFor(loss, present))))
+	if present == 0 { // else nothing has run on the state since its last mark, and its note still holds
+		h.t.Put(lead.States, restorationKey(b), &wire.Restoration{WrittenUntil: loss.WrittenUntil})
+	}
+	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
+	h.t.Erase(lead.States, prefix+string(wire.ConnectionPrefix), prefix+string(wire.ConnectionPrefix+1))
+	h.outboxes.Erase(b)
+}
+
+// olderTime returns the time in the mark of an actor's state, or 0 if it has none.
+func (h *Home) olderTime(b *wire.Binding) uint64 {
+	value, _ := h.t.Read(lead.States, statePrefix(b.Id, b.Generation)+wire.OlderKey)
+	if len(value) != timeLength {
+		return 0
+	}
+	return max(1, lead.ParseNumber(value))
+}
+
+// leftByLoss reports whether an actor's state is what a loss left, and the actor has yet to be told. It follows markIfOlder.
+func (h *Home) leftByLoss(b *wire.Binding) bool {
+	return h.olderTime(b) != 0 && h.restoration(b).Token == 0
+}
+
+// awaitsMark reports whether the store still shows an actor's state as a loss left it.
+func (h *Home) awaitsMark(b *wire.Binding) bool {
+	if !h.stateLost(b) {
+		return false
+	}
+	var p wire.Placement
+	h.t.Stored(lead.Placements, b.Key, &p)
+	return unmarkedLoss(h.losses, b, &p) != nil
+}
+
+// storedUnmarkedLoss is unmarkedLoss for work that runs aside. Call it before reading the state: if that is
+// marked in between, it then has the mark itself.
+func (h *Home) storedUnmarkedLoss(b *wire.Binding) *wire.Loss {
+	var (
+		losses wire.Losses
+		p      wire.Placement
+	)
+	if !h.t.Stored(lead.Losses, "", &losses) {
+		return nil
+	}
+	h.t.Stored(lead.Placements, b.Key, &p)
+	return unmarkedLoss(&losses, b, &p)
+}
+
+// withMark gives the sorted entries of a backup the mark for a loss, unless that is nil.
+// Without it a restore would tell the actor that its state is complete up to the backup's time.
+func withMark(entries []*wire.Entry, loss *wire.Loss) []*wire.Entry {
+	if loss == nil {
+		return entries
+	}
+	key := []byte(wire.OlderKey)
+	i, found := slices.BinarySearchFunc(entries, key, func(e *wire.Entry, key []byte) int { return bytes.Compare(e.Key, key) })
+	if !found {
+		entries = slices.Insert(entries, i, &wire.Entry{Key: key})
+	}
+	var present uint64
+	if len(entries[i].Value) == timeLength {
+		present = lead.ParseNumber(entries[i].Value)
+	}
+	entries[i].Value = []byte(lead.Number(markFor(loss, present)))
+	return entries
+}

@@ -1,0 +1,52 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// lossShownFor is how long a loss of data is a problem. Shards keep their losses on disk, so a restart does not end that.
+const lossShownFor = 24 * time.Hour
+
+// diagnoseLosses speaks once of all the shards of a datacenter that have lately found that they had lost data.
+func (a *assembly) diagnoseLosses(dc wire.DC) {
+	shards := map[uint32]bool{}
+	var found, complete []uint64
+	for _, node := range a.cluster.NodesOf(dc) {
+		for _, leader := range a.reports[node].GetLeaders() {
+			for _, loss := range leader.Losses {
+				if a.Time.Sub(time.UnixMilli(int64(loss.FoundAt))) < lossShownFor {
+					shards[leader.Shard] = true
+					found, complete = append(found, loss.FoundAt), append(complete, loss.CompleteUntil)
+				}
+			}
+		}
+	}
+	if len(shards) == 0 {
+		return
+	}
+	var numbers []string
+	for _, shard := range slices.Sorted(maps.Keys(shards)) {
+		numbers = append(numbers, strconv.Itoa(int(shard)))
+	}
+	which := "shard " + numbers[0]
+	if len(numbers) > 1 {
+		which = "shards " + list(numbers)
+	}
+	left := "Actors there may have lost all of their state."
+	if until := slices.Min(complete); until != 0 {
+		left = fmt.Sprintf("The state of the actors there is complete up to %s, and later writes may be missing.", formatMillis(until))
+	}
+	name := a.dcName(dc)
+	a.report(Warning, name, fmt.Sprintf("%s lost data in %s, and found that on %s. %s", name, which, formatMillis(slices.Max(found)), left),
+		"Each actor is told before it next runs. If you have a newer backup, restore it now: an actor that has been told is not restored. This is shown for 24 hours.")
+}
+
+func formatMillis(unixMs uint64) string {
+	return time.UnixMilli(int64(unixMs)).UTC().Format("2 January at 15:04:05 MST")
+}
