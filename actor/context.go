@@ -75,8 +75,12 @@ func (c *Context) StateAsOf() (_ time.Time, ok bool) {
 	return c.call.StateAsOf()
 }
 
-// BackupTime is the earlier name of [Context.StateAsOf], and returns the same.
-func (c *Context) BackupTime() (_ time.Time, ok bool) { return c.StateAsOf() }
+// BackupTime is [Context.StateAsOf], but ok is true only if an operator has restored the state from a backup.
+func (c *Context) BackupTime() (_ time.Time, ok bool) {
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
+	return c.call.BackupTime()
+}
 
 // SleepAfter sets how long this actor may be idle before it sleeps, in place of its kind's
 // setting. It takes effect if the call succeeds, and lasts until the actor sleeps or restarts.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -92,12 +93,43 @@ func (w *witness) spec(name string) actor.Spec[state] {
 		}
 	}
 	if name != bare {
-		spec.OnStateLost = hook(restore)
+		spec.OnStateLost = func(ctx *actor.Context, s *state) error {
+			older := w.discardOlder(ctx, s)
+			return w.begin(ctx, s, name, execution{Method: restore, Older: older}).finish(input{Deeds: deeds{Post: toAll}})
+		}
 	}
 	if name == dutiful {
 		spec.OnWake, spec.OnSleep, spec.OnDestroy = hook(wake), hook(doze), hook(farewell)
 	}
 	return spec
+}
+
+// discardOlder describes the older state that the hook for lost state is told of, if any, and starts afresh.
+// State of which it is not told stays, for the checker to find.
+func (w *witness) discardOlder(ctx *actor.Context, s *state) *olderState {
+	asOf, ok := ctx.StateAsOf()
+	if !ok {
+		return nil
+	}
+	older := &olderState{Last: s.Recent[s.Count%len(s.Recent)], AsOf: moment(asOf.UnixNano() - w.epoch), Torn: torn(ctx, s) && ctx.Err() == nil}
+	*s = state{}
+	for key := range maps.Collect(ctx.Scan("")) {
+		ctx.Delete(key)
+	}
+	for _, alarm := range ctx.Alarms() {
+		ctx.CancelAlarm(alarm.Name)
+	}
+	return older
+}
+
+// torn reports whether the typed state and the key-value space disagree.
+func torn(ctx *actor.Context, s *state) bool {
+	for slot, want := range s.Recent {
+		if value, _ := ctx.Get(strconv.Itoa(slot)); string(value) != want {
+			return true
+		}
+	}
+	return false
 }
 
 // begin notes all that a handler finds.
@@ -107,10 +139,7 @@ func (w *witness) begin(ctx *actor.Context, s *state, name string, e execution) 
 	e.Key, e.ID, e.Generation, e.Host, e.DC = name+"/"+ctx.Key(), ctx.ID(), ctx.Generation(), ctx.Host(), ctx.Datacenter()
 	deadline, ok := ctx.Deadline()
 	e.Overdue = ok && time.Now().After(deadline)
-	for slot, want := range s.Recent {
-		value, _ := ctx.Get(strconv.Itoa(slot))
-		e.Torn = e.Torn || string(value) != want
-	}
+	e.Torn = torn(ctx, s)
 	h := &handler{e, w, ctx, s}
 	h.look()
 	h.Void = ctx.Err() != nil // a handler that was given up on has no say

@@ -184,6 +184,15 @@ var doctorings = []doctoring{
 		t.call(get)
 	}},
 	{"another datacenter's loss takes the state", lossHasCause, func(t *tale) { t.fault(dataLoss, "west", ""); t.startAfresh() }},
+	{"older state lacks a write from before its time", noLostEdits, func(t *tale) {
+		_, kept := t.call(add)
+		t.call(add)
+		t.fault(dataLoss, "east", "")
+		t.now += time.Second
+		t.state, t.generation = "", t.generation+1e9
+		t.execute(restore, 0).Older = &olderState{Last: kept.Run, AsOf: t.now}
+		t.call(get)
+	}},
 	{"state_lost out of the blue", lossHasCause, func(t *tale) { o := t.ask(get); refuse(o, "state_lost", false); o.ID = "A" }},
 	{"a fault's error is final", properError, func(t *tale) { o := t.ask(add); refuse(o, "unavailable", false); o.Retryable = false }},
 	{"a slow answer", tenSeconds, func(t *tale) { t.ask(consistent).End += 11 * time.Second }},

@@ -144,13 +144,21 @@ type execution struct {
 	Generation uint64
 	Host, DC   string
 	At         moment
-	Overdue    bool // its deadline had passed when it began
-	Torn       bool // the typed state and the key-value space disagreed
+	Overdue    bool        // its deadline had passed when it began
+	Torn       bool        // the typed state and the key-value space disagreed
+	Older      *olderState `json:",omitempty"` // only in the hook for lost state
 
 	acts
 
 	// On separate machines, how far its host's clock was ahead, which has been taken off At; and how wrong that may be.
 	Ahead, Blur time.Duration `json:",omitempty"`
+}
+
+// olderState is what the hook for lost state found, and then discarded.
+type olderState struct {
+	Last string // the execution that wrote it
+	AsOf moment // up to which it was said to be complete
+	Torn bool
 }
 
 func (e *execution) String() string {

@@ -28,6 +28,7 @@ type Actor struct {
 	generation uint64
 	awake      bool
 	lost       bool
+	restored   bool
 	doomed     bool // it is being destroyed, and hears of no more closes
 	entries    map[string][]byte
 	saved      struct{ generation, seq uint64 }
@@ -159,6 +160,7 @@ func (a *Actor) Backup() Backup {
 func (a *Actor) RollBack(to Backup) {
 	a.LoseState()
 	a.Restore(to)
+	a.restored = false
 }
 
 // Restore does as `berth restore` does, and reports whether that was anything: it gives a backup
@@ -171,6 +173,7 @@ func (a *Actor) Restore(b Backup) bool {
 	a.Crash()
 	a.entries[wire.OlderKey] = binary.BigEndian.AppendUint64(nil, wire.Millis(b.taken))
 	maps.Copy(a.entries, b.entries)
+	a.restored = true
 	return true
 }
 

@@ -103,7 +103,7 @@ func (a *Actor) wake() {
 		return
 	}
 	a.awake, a.generation = true, a.generation+1
-	m := &wire.State{Term: term, Session: session, Key: a.key, Id: a.id, Generation: a.generation, Lost: a.lost}
+	m := &wire.State{Term: term, Session: session, Key: a.key, Id: a.id, Generation: a.generation, Lost: a.lost, Restored: a.restored}
 	for _, key := range slices.Sorted(maps.Keys(a.entries)) {
 		m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: a.entries[key]})
 	}

@@ -56,7 +56,7 @@ func main() {
 
 func onStateLost(c *actor.Context, s *state) error {
 	s.Count += 1000
-	if taken, restored := c.StateAsOf(); restored {
+	if taken, restored := c.BackupTime(); restored {
 		s.Log += fmt.Sprint("restored ", taken.UnixMilli(), ";")
 	}
 	return nil

@@ -21,9 +21,12 @@ func Kind() actor.Kind {
 	}
 }
 
-// startAfresh counts from zero again, even if an older count is left. A count that went back a little could be taken for the true one.
-func startAfresh(_ *actor.Context, s *state) error {
-	s.Count = 0
+// startAfresh counts from zero again, even if the disks have left an older count: one that went back a little could be
+// taken for the true one. Only a count that an operator has chosen to restore is kept.
+func startAfresh(ctx *actor.Context, s *state) error {
+	if _, restored := ctx.BackupTime(); !restored {
+		s.Count = 0
+	}
 	return nil
 }
 

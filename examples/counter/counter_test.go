@@ -28,6 +28,12 @@ func TestCounter(t *testing.T) {
 	want("get", 2)
 	a.LoseState()
 	want("add", 1)
+	backup := a.Backup()
+	a.RollBack(backup)
+	want("get", 0)
+	a.LoseState()
+	a.Restore(backup)
+	want("get", 1)
 	a.Destroy()
 	want("get", 0)
 }

@@ -93,6 +93,7 @@ func (h *Home) sendState(a *actor, from []byte, blank bool) *wire.State {
 		Term: h.t.Number(), Session: a.session.number, Key: a.binding.Key, Id: a.binding.Id, Generation: a.generation,
 		From: from, Lost: h.stateLost(a.binding),
 	}
+	m.Restored = m.Lost && h.restoration(a.binding).Token != 0
 	if !blank {
 		m.Entries, m.Next = h.readPage(a.binding, wire.RestorationKey[0]+1, from)
 	}

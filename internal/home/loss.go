@@ -140,6 +140,7 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	if loss == nil {
 		return
 	}
+	p.Session = 0 // it ended with the rejoin
 	h.putPlacement(b.Key, &p)
 	if h.blank(b) { // a host tells an actor that has nothing without any mark
 		return

@@ -143,7 +143,7 @@ func (h *Home) fill(c *change) {
 	case r.Page == 0:
 		in.replacing = !h.blank(b) || h.halfReplaced(b)
 		if in.replacing {
-			h.t.Note("restored over older state")
+			h.t.Note("let a restore replace older state")
 		}
 		h.eraseForRestore(b)
 		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(in.asOf)))

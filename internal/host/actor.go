@@ -41,6 +41,7 @@ type actor struct {
 
 	phase    phase
 	runaways uint8
+	restored bool // while lost: its state is from a backup
 	lost     bool // its state was lost, and no hook has dealt with that
 	garbled  bool // some of its state cannot be read, so it runs nothing
 	woken    bool // it has run a handler, or its hook for waking

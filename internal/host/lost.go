@@ -8,8 +8,9 @@ import (
 )
 
 // loadLoss finds out whether the hook for lost state is owed: the actor has nothing, or what it has is marked as older.
-func (a *actor) loadLoss(onceLost bool, own []*wire.Entry) {
-	a.lost = onceLost && a.state.empty() && len(own) == 0
+func (a *actor) loadLoss(lastPage *wire.State, own []*wire.Entry) {
+	a.lost = lastPage.Lost && a.state.empty() && len(own) == 0
+	a.restored = lastPage.Restored
 	for _, e := range own {
 		if string(e.Key) == wire.OlderKey && len(e.Value) == 8 {
 			a.lost, a.stateAsOf = true, max(1, binary.BigEndian.Uint64(e.Value))
@@ -31,4 +32,12 @@ func (c *Call) StateAsOf() (_ time.Time, ok bool) {
 		return time.Time{}, false
 	}
 	return time.UnixMilli(int64(c.actor.stateAsOf)), true
+}
+
+// BackupTime is StateAsOf, but only for state that was restored from a backup.
+func (c *Call) BackupTime() (_ time.Time, ok bool) {
+	if !c.actor.restored {
+		return time.Time{}, false
+	}
+	return c.StateAsOf()
 }

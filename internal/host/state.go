@@ -67,7 +67,7 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 	if w.load.from, w.askAt = m.Next, 0; len(m.Next) == 0 {
 		a.phase, a.lastUsed = serving, s.now
 		if a.garbled = slices.ContainsFunc(w.load.own, garbled); !a.garbled {
-			a.loadLoss(m.Lost, w.load.own)
+			a.loadLoss(m, w.load.own)
 			s.loadReceipts(a, w.load.own)
 			a.loadSockets(w.load.own)
 			s.loadAlarms(a, w.load.own)

@@ -11,15 +11,15 @@ import (
 )
 
 // The store vouches for the old data, as it does when a node that an override left out wins an election.
-func TestAnEarlierLifeThatComesBackDiscardsItsState(t *testing.T) {
+func TestAnEarlierLifeThatComesBackMarksItsStateAsOlder(t *testing.T) {
 	s := newBackupStage(t)
 	old := maps.Clone(s.leaders[0].t.Reader.(memory))
 	s.wipe()
 	s.write(s.call(0), 2, 1)
 	s.leadOn(t, 0, old, false)
 	s.run(2 * prologue)
-	if _, bundle := s.backUp(0, func() {}); bundle != nil || s.leaders[0].Waiting() != nil {
-		t.Fatalf("out of date: life %d has the state of the first, or does not serve", s.leaders[0].t.Life(0))
+	if s.leaders[0].Waiting() != nil || markOf(s.call(0).woken.Entries) == 0 {
+		t.Fatalf("out of date: life %d takes the state of the first for current, or does not serve", s.leaders[0].t.Life(0))
 	}
 }
 
@@ -50,8 +50,8 @@ func TestALostLifeThatComesBackCostsItsReplacementNothing(t *testing.T) {
 		oldWaits := s.leaders[0].Waiting()
 		s.leadOn(t, 0, replacement, false)
 		s.run(2 * prologue)
-		if _, bundle := s.backUp(0, func() {}); bundle == nil {
-			t.Fatal("the replacement has discarded its state")
+		if _, bundle := s.backUp(0, func() {}); bundle == nil || markOf(bundle.Actors[0].Entries) != 0 {
+			t.Fatal("the replacement has discarded its state, or takes it for older")
 		}
 		if oldWaits == nil {
 			t.Fatal("the lost life served on")

@@ -176,6 +176,9 @@ func (w *world) owedAlarm(dc *datacenter, k *key) (name string, owed bool) {
 	if data.older(statePrefix(b)) && !w.plan.restores {
 		return "", false // with no hook, it runs nothing on restored state
 	}
+	if data.leftByLoss(statePrefix(b)) && data.binding("/hold").GetHolds() {
+		return "", false // an operator holds it for a restore
+	}
 	for _, name := range alarmNames {
 		note, ok := data.Get(fmt.Appendf(nil, "%c%s%su%s%s", lead.States, b.Id, lead.Number(b.Generation), notePrefix, name))
 		if ok && !w.alarms.settings[order.Uint32(note)].far {

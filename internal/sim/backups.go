@@ -49,6 +49,13 @@ func (d *disk) older(prefix string) bool {
 	return found
 }
 
+// leftByLoss reports whether such state is what a loss left, and not from a backup.
+func (d *disk) leftByLoss(prefix string) bool {
+	var note wire.Restoration
+	d.record(lead.States, prefix+wire.RestorationKey, &note)
+	return d.older(prefix) && note.Token == 0
+}
+
 func (d *disk) blank(prefix string) bool { return len(d.state(prefix)) == 0 || d.partial(prefix) }
 
 // expectBackup is called as one begins, and returns its check.
@@ -129,9 +136,7 @@ func (w *world) inspectOperatorsWrite(g *group, op kv.Op, key, value []byte) {
 
 // inspectErasure comes before a restore erases what an actor has.
 func (w *world) inspectErasure(g *group, prefix string) {
-	var note wire.Restoration
-	g.data.record(lead.States, prefix+wire.RestorationKey, &note)
-	if !g.data.blank(prefix) && (!g.data.older(prefix) || note.Token != 0) {
+	if !g.data.blank(prefix) && !g.data.leftByLoss(prefix) {
 		w.failf("restored over newer state: %s", prefix[:wire.IDLength])
 	}
 }

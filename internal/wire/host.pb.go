@@ -435,7 +435,9 @@ type State struct {
 	Lost bool   `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	Key  string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	// The session in which the generation was placed. A host takes the page in no other.
-	Session       uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
+	// If the state is marked as older: an operator restored it from a backup. Otherwise it is what a loss of data left.
+	Restored      bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *State) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *State) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type Entry struct {
@@ -1240,7 +1249,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\fR\x04from\"\xde\x01\n" +
+	"\x04from\x18\x05 \x01(\fR\x04from\"\xfa\x01\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1252,7 +1261,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04next\x18\x06 \x01(\fR\x04next\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x10\n" +
 	"\x03key\x18\b \x01(\tR\x03key\x12\x18\n" +
-	"\asession\x18\t \x01(\x04R\asession\"I\n" +
+	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
+	"\brestored\x18( \x01(\bR\brestored\"I\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

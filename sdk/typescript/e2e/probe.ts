@@ -113,7 +113,7 @@ const probe = actor({
   onDestroy: (c) => c.actor<Self>(name, "witness").call.relay({}),
   onStateLost(c) {
     c.state.count += 1000;
-    if (c.stateAsOf !== undefined) note(c, `restored ${c.stateAsOf}`);
+    if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
   },
   onAlarm(c, { name, payload, failures }) {
     note(c, `${name} ${payload} ${failures}`);

@@ -34,7 +34,7 @@ export interface Context<S = undefined, A = undefined> {
    * be missing.
    */
   readonly stateAsOf: number | undefined;
-  /** The earlier name of `stateAsOf`. */
+  /** The same, but only if an operator has restored the state from a backup. */
   readonly backupTime: number | undefined;
   /** Aborts when the handler's turn is over: at its deadline, its generation's end, its reader's going, or its return. */
   readonly signal: AbortSignal;

@@ -59,6 +59,23 @@ test("hooks run in order, and lost state is an error unless one deals with it", 
   await rejects(b.call.get(), { code: "state_lost" });
 });
 
+test("after a rollback the hook is told how old the state is, and that it is from no backup", async () => {
+  const told: (number | undefined)[] = [];
+  const kind = actor({
+    name: "kind",
+    state: 0,
+    methods: { add: (c: Context<number>) => ++c.state },
+    onStateLost: (c) => told.push(c.stateAsOf, c.backupTime),
+  });
+  const a = new TestCluster([kind]).actor(kind, "a");
+  await a.call.add();
+  const disks = a.backup();
+  await a.call.add();
+  a.rollBack(disks);
+  equal(await a.call.add(), 2);
+  deepEqual(told, [disks.time, undefined]);
+});
+
 test("restored state is served only after the hook has been told, once, and its alarms ring", async () => {
   const told: (number | undefined)[] = [];
   const spec = {

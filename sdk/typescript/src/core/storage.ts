@@ -53,6 +53,8 @@ export class Storage {
   garbled = false;
   /** While it is lost: the time up to which its state is complete, if it has any. */
   stateAsOf: number | undefined;
+  /** While it is lost: that state is from a backup. */
+  restored = false;
   /** While it loads: the page that it lacks, and the entries so far that only the host reads. */
   loading: { from: Bytes; own: Entry[] } | undefined = { from: NO_BYTES, own: [] };
   /** The number of the last Save acknowledged. */
@@ -93,6 +95,7 @@ export class Storage {
     this.loading = page.next.length > 0 ? { from: fromArray(page.next), own } : undefined;
     if (this.loading) return true;
 
+    this.restored = page.restored;
     this.lost = this.stateAsOf !== undefined || (page.lost && this.entries.size === 0 && own.length === 0);
     if (own.length > 0) this.receipts = new Receipts(this.#host.receipts, this.#host.now(), own);
     this.numbering.load(own);

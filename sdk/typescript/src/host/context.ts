@@ -85,7 +85,7 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   get backupTime(): number | undefined {
-    return this.stateAsOf;
+    return this.#turn.actor.storage.restored ? this.stateAsOf : undefined;
   }
 
   get stateAsOf(): number | undefined {

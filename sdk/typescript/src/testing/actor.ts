@@ -119,6 +119,7 @@ export class TestActor<D extends ActorDefinition> {
     older.writeBigUInt64BE(BigInt(Math.floor(time)));
     record.entries.set(OLDER, fromArray(older));
     for (const [key, value] of entries) record.entries.set(key as Bytes, value as Bytes);
+    record.restored = true;
     return true;
   }
 
@@ -129,6 +130,7 @@ export class TestActor<D extends ActorDefinition> {
   rollBack(to: TestBackup): void {
     this.loseState();
     this.restore(to);
+    this.#home.getOrCreate(this.#key).restored = false;
   }
 
   async destroy(): Promise<void> {

@@ -21,6 +21,7 @@ export interface ActorRecord {
   generation: bigint;
   awake: boolean;
   lost: boolean;
+  restored: boolean;
   readonly entries: Map<Bytes, Bytes>;
   /** Hear what it posts. */
   readonly listeners: Set<(post: wire.Post) => void>;
@@ -78,6 +79,7 @@ export class Home implements Host {
       generation: 0n,
       awake: false,
       lost: false,
+      restored: false,
       entries: new Map(),
       listeners: new Set(),
     };
@@ -87,12 +89,12 @@ export class Home implements Host {
 
   /** Returns the names of the generation that is awake. */
   wake(record: ActorRecord): { key: string; id: string; generation: bigint } {
-    const { key, id, lost } = record;
+    const { key, id, lost, restored } = record;
     if (!record.awake) {
       record.awake = true;
       const entries = Array.from(record.entries, ([key, value]) => ({ key: toArray(key), value: toArray(value) }));
       const generation = ++record.generation;
-      this.tell(create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, lost }));
+      this.tell(create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, lost, restored }));
     }
     return { key, id, generation: record.generation };
   }
