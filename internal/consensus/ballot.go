@@ -17,6 +17,12 @@ type Config struct {
 	Ranks []int
 	// Lost lists the datacenters that have been declared lost. It may change between calls.
 	Lost []wire.DC
+	// Lives has the latest life of each datacenter that this one has met, its own included.
+	// Messages share it, so between calls it may be replaced but not modified.
+	Lives []uint32
+	// SkipsFastPath is set while this datacenter has rejoined without an answer from some other. It then
+	// neither asks for first-round votes nor gives one. It may change between calls. See the package's comment.
+	SkipsFastPath bool
 }
 
 func (c *Config) majority() int { return len(c.Ranks)/2 + 1 }

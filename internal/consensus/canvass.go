@@ -22,6 +22,26 @@ type canvass struct {
 	// First-round votes, by proposer: a datacenter makes at most one claim.
 	votes  [maxDatacenters]uint8
 	claims [maxDatacenters]*wire.Binding
+	lives  [maxDatacenters]uint32 // the latest that any answer has shown
+}
+
+// meet takes in the lives that someone has met. If a member has begun a new life since it answered, it may have
+// forgotten its promise, so the canvass starts again.
+func (c *canvass) meet(lives []uint32) {
+	for dc, life := range lives {
+		if life <= c.lives[dc] {
+			continue
+		}
+		c.lives[dc] = life
+		if c.members.has(wire.DC(dc)) {
+			*c = canvass{lives: c.lives}
+		}
+	}
+}
+
+// outdated reports whether an answer that showed these lives is from a life that is known to have ended.
+func (c *canvass) outdated(from wire.DC, lives []uint32) bool {
+	return int(from) < len(lives) && lives[from] < c.lives[from]
 }
 
 func (c *canvass) add(from wire.DC, r record) {

@@ -49,4 +49,19 @@
 //   - Where two lose data, it is noticed if one goes back to the disk of an earlier
 //     life, or forgets that its own claim won on the fast path. The second matters
 //     only if the proposer of a rival claim is unsure too.
+//
+// # Rejoining without everyone
+//
+// A datacenter that is not known to have lost data may come back once
+// [Config.SurveyQuorum] others that are serving have answered. Those that stayed
+// silent may hold things that it has forgotten, and three rules make them harmless:
+//
+//   - Its votes and promises. Each answer lists the lives that its sender has met,
+//     and a ballot does not count an answer from a life that it knows to have ended.
+//     Every majority includes one who answered the survey. Either that one's part
+//     came first, and the survey showed the version, or its answer shows the new life.
+//   - Its claim. [canvass.choose] assumes that a proposer makes one claim and votes
+//     for no other. So it sets [Config.SkipsFastPath] until all have answered.
+//   - Before it clears that, it calls [Instance.Recover] for every version that a
+//     late answer shows in flight, which ends its first round there.
 package consensus

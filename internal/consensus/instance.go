@@ -44,6 +44,10 @@ func (in *Instance) Propose(claim *wire.Binding) Output {
 	if claim == nil || in.claim != nil {
 		panic("consensus: a proposal needs a claim, and must be the first known here")
 	}
+	if in.cfg.SkipsFastPath {
+		in.claim = claim
+		return in.Recover()
+	}
 	in.claim, in.voted = claim, in.cfg.ballot(firstRound)
 	return in.saveAndSend(Everyone, &wire.Consensus{Kind: wire.Consensus_CLAIM, Ballot: uint64(in.voted), Claim: claim})
 }
@@ -71,19 +75,22 @@ func (in *Instance) Step(from wire.DC, m *wire.Consensus) Output {
 	case wire.Consensus_PREPARE:
 		return in.onPrepare(b, m.Claim)
 	case wire.Consensus_VOTED:
-		return in.onPromise(from, b, record{claim: in.claim, voted: b})
+		return in.onPromise(from, b, record{claim: in.claim, voted: b}, m.Lives)
 	case wire.Consensus_PROMISED:
-		return in.onPromise(from, b, record{m.Claim, ballot(m.Voted), ballot(m.Accepted), m.Unsure, m.Forgot})
+		return in.onPromise(from, b, record{m.Claim, ballot(m.Voted), ballot(m.Accepted), m.Unsure, m.Forgot}, m.Lives)
 	default:
 		return in.onAcceptance(from, b, m.Claim)
 	}
 }
 
 func (in *Instance) onClaim(b ballot, claim *wire.Binding) Output {
+	if in.cfg.SkipsFastPath {
+		return in.onPrepare(b, claim)
+	}
 	if in.voted == noBallot && in.promised == noBallot {
 		in.claim, in.voted = claim, b
 		in.promise(b, claim)
-		return in.saveAndSend(b.owner(), &wire.Consensus{Kind: wire.Consensus_VOTED, Ballot: uint64(b)})
+		return in.saveAndSend(b.owner(), &wire.Consensus{Kind: wire.Consensus_VOTED, Ballot: uint64(b), Lives: in.cfg.Lives})
 	}
 	if b < in.preparing() {
 		// Its proposer will yield to our claim, so ours keeps its fast path.
@@ -100,14 +107,19 @@ func (in *Instance) onPrepare(b ballot, claim *wire.Binding) Output {
 	return in.saveAndSend(b.owner(), &wire.Consensus{
 		Kind: wire.Consensus_PROMISED, Ballot: uint64(b),
 		Claim: in.claim, Voted: uint64(in.voted), Accepted: uint64(in.accepted),
-		Unsure: in.unsure, Forgot: in.forgot,
+		Unsure: in.unsure, Forgot: in.forgot, Lives: in.cfg.Lives,
 	})
 }
 
 // onPromise acts as soon as a majority has answered. More answers might yet
 // complete the fast path, but they might be owed by datacenters that are down.
-func (in *Instance) onPromise(from wire.DC, b ballot, r record) Output {
+func (in *Instance) onPromise(from wire.DC, b ballot, r record, lives []uint32) Output {
 	if b != in.preparing() {
+		return Output{}
+	}
+	in.canvass.meet(in.cfg.Lives)
+	in.canvass.meet(lives)
+	if in.canvass.outdated(from, lives) {
 		return Output{}
 	}
 	in.canvass.add(from, r)

@@ -47,6 +47,9 @@ func (c *Config) wellFormed(from wire.DC, m *wire.Consensus) bool {
 	if m.Claim == nil && m.Kind != wire.Consensus_VOTED {
 		return false
 	}
+	if len(m.Lives) > len(c.Ranks) {
+		return false
+	}
 	switch m.Kind {
 	case wire.Consensus_CLAIM:
 		return b.owner() == from && b.round() == firstRound

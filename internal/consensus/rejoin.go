@@ -27,6 +27,10 @@ func Rejoin(cfg *Config, own *wire.Vote, others []*wire.Vote, forgot bool) *wire
 	return in.vote()
 }
 
+// SurveyQuorum is how many other datacenters must answer a survey, while they serve, for the asker to go on without the
+// rest. It is the fewest that share a member with every majority, even one that included the asker.
+func (c *Config) SurveyQuorum() int { return len(c.Ranks) - c.majority() + 1 }
+
 // heardEnough reports whether the canvass, with this datacenter added, must show any claim that
 // was decided. A majority that is sure does. So does everyone who is left, since too few lose data
 // to erase a decision; that is how five datacenters go on after losing power together.

@@ -12,7 +12,8 @@
 //   - feed.go spreads decisions, and catches up on those that were missed.
 //   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
 //   - catalog.go knows which actor names and methods each datacenter runs.
-//   - rejoin.go and survey.go bring back a shard that may have lost data.
+//   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short.
+//   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
 //   - lost.go gives up on a datacenter that will not come back.
 //   - introduce.go remembers how many nodes the other datacenters have had.
 //   - hold.go says whether actors that have lost their state wait for a restore.
@@ -36,7 +37,7 @@ import (
 type Directory struct {
 	// Changed is called in the same batch as every write of a binding. The old record's may be nil.
 	Changed func(old *wire.Record, next *wire.Binding)
-	// Rejoined is called in the batch that ends a rejoin, with whether data was in fact lost.
+	// Rejoined is called in the batch in which a rejoining shard begins to serve as a home, with whether data was in fact lost.
 	Rejoined func(lostData bool)
 	// Newest says which versions of hosts there are here, for the other datacenters to know.
 	Newest func() []*wire.Newest
@@ -60,8 +61,9 @@ type Directory struct {
 
 	firstLife  []uint32 // by datacenter: the lives before it were declared lost
 	ownLossKey string
-	rejoining  timer.Timer
-	witnessed  uint64 // the highest of this shard's beats that anyone else has shown
+	rejoining  timer.Timer // repeats the surveys
+	finishing  timer.Timer // ends the rejoin as soon as nothing is in its way
+	mustReopen bool        // see Outdated
 
 	methods    []string // the catalog: all that hosts of this datacenter have ever announced, sorted
 	methodsSum uint64
@@ -82,6 +84,7 @@ func Open(t *lead.Term) *Directory {
 	d.remind.Fire = d.remindOfMarks
 	d.loadCatalog()
 	d.loadFeed()
+	d.loadChangeLog()
 	d.loadLosses()
 	d.holding = d.Binding(holdKey).GetHolds()
 	d.loadNamespaces()
@@ -90,6 +93,7 @@ func Open(t *lead.Term) *Directory {
 	} else {
 		d.serve(d.storedVotes())
 	}
+	d.shareLives()
 	return d
 }
 
@@ -98,7 +102,10 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	for _, vote := range inFlight {
 		d.resume(vote)
 	}
+	d.updateFastPath()
 	d.t.Every(renewEvery, d.renewAll)
+	d.t.Every(rejoinEvery, d.surveyLatecomers)
+	d.t.Every(trimEvery, d.trimChangeLog)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
 }
@@ -106,13 +113,17 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 // Serving reports whether the shard may vote. If not, it is rejoining.
 func (d *Directory) Serving() bool { return !d.t.Progress.Rejoining }
 
+// ServingAsHome reports whether the shard may run its own actors. One that is rejoining may, on an operator's word.
+func (d *Directory) ServingAsHome() bool { return d.Serving() || d.t.Progress.ServesAsHome }
+
 // Pending counts the versions in flight, the reads and the marks.
 func (d *Directory) Pending() int { return len(d.open) + len(d.reads) + len(d.marks) }
 
 // Admits reports whether a frame from another datacenter is between the present lives of two serving shards.
+// A peer that has yet to answer this shard's survey is not admitted: it may know of things that this shard has forgotten.
 func (d *Directory) Admits(f wire.Frame) bool {
 	p := d.peer(f.From.DC())
-	return p != nil && d.Serving() && !d.lost(p) && f.FromLife == p.seat.Life && f.ToLife == d.own().Life
+	return p != nil && d.Serving() && !d.lost(p) && !p.unsurveyed() && f.FromLife == p.seat.Life && f.ToLife == d.own().Life
 }
 
 func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
@@ -140,6 +151,8 @@ func (d *Directory) Receive(f wire.Frame) {
 			d.tellLoss(p, p.dc)
 		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
+		case !d.Serving() && f.FromLife == p.seat.Life:
+			d.onPeerServing(p)
 		}
 	}
 }

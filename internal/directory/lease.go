@@ -11,7 +11,8 @@ import (
 
 // A freshness lease is a home's promise not to destroy or move an actor behind the holder's back. Twice a second each leader
 // sends the others a Renew, and each answers with a Grant. Before a change the home marks the key, and the lease does not
-// cover a marked key. Every Grant lists all marks, so marks need no disk: they die with the lease, in the holder's memory.
+// cover a marked key. Every Grant lists all marks, so they die with the lease, in the holder's memory. The holder also
+// saves them, but only for the home's sake: see saveMarks.
 const (
 	leaseLength = 2 * time.Second
 	renewEvery  = 500 * time.Millisecond
@@ -45,9 +46,11 @@ type holder struct {
 }
 
 func (d *Directory) renewAll() {
-	d.t.Beat()
+	d.raiseBeat()
 	for _, p := range d.peers {
-		d.renew(p)
+		if !p.unsurveyed() {
+			d.renew(p)
+		}
 	}
 }
 
@@ -57,7 +60,7 @@ func (d *Directory) renew(p *peer) {
 	d.t.Send(p.addr(), &wire.Renew{
 		Term: d.t.Number(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
 		GrantTerm: p.held.term, GrantSeq: p.held.seq, Methods: d.newsFor(p), HasMethods: p.methodsSum, Newest: d.Newest(),
-		Beat: d.own().Beat, Hears: d.hearing(), Seats: d.lives(),
+		Beat: p.seat.Told, Hears: d.hearing(), Seats: d.lives(), SurveySince: p.seat.SurveySince,
 	})
 }
 
@@ -68,6 +71,7 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 	}
 	from.hasMethods, from.hears, from.seat.Beat = m.HasMethods, m.Hears, max(from.seat.Beat, m.Beat)
 	from.feed.confirmed = max(from.feed.confirmed, m.Position)
+	from.surveysSince = m.SurveySince
 	from.newest, from.renewedAt = m.Newest, d.t.Now
 	d.meetAll(m.Seats) // or a declaration of loss could leave out a life that only some have met
 
@@ -97,7 +101,7 @@ func (d *Directory) newGrant() *wire.Grant {
 	d.grantSeq++
 	grant := &wire.Grant{
 		Term: d.t.Number(), Seq: d.grantSeq,
-		Tail: d.t.Progress.Tail, Position: d.t.Progress.Head, FirstLife: d.firstLife[d.t.DC()],
+		Tail: d.t.Progress.Tail, Position: d.t.Progress.Head, FirstLife: d.firstLife[d.t.DC()], LogHead: d.t.Progress.LogHead,
 	}
 	for _, m := range d.marks {
 		grant.Marks = append(grant.Marks, m.key)
@@ -108,14 +112,16 @@ func (d *Directory) newGrant() *wire.Grant {
 // onGrant extends the lease only if this shard has all of the home's feed up to the Grant. Otherwise it may lack a change
 // that the home has made already.
 func (d *Directory) onGrant(from *peer, m *wire.Grant) {
-	d.Witness(m.Beat)
+	d.onEcho(from, m)
 	l := &from.held
 	if cmp.Or(cmp.Compare(m.Term, l.term), cmp.Compare(m.Seq, l.seq)) <= 0 {
 		return
 	}
 	l.term, l.seq, l.tail, l.position, l.firstLife = m.Term, m.Seq, m.Tail, m.Position, m.FirstLife
+	d.saveMarks(from, m)
 	switch {
 	case from.seat.Applied >= m.Position:
+		from.seat.SurveySince = max(from.seat.SurveySince, m.LogHead)
 		l.marks = m.Marks
 		if m.HolderTerm == d.t.Number() {
 			l.until = max(l.until, time.Duration(m.AskedAt+m.Duration))

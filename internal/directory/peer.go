@@ -21,6 +21,7 @@ type peer struct {
 
 	heardAt    time.Duration // when it last sent anything as a serving shard
 	surveyedAt time.Duration // when it last sent a Survey, which is all that it sends while it rejoins
+	answeredAt time.Duration // when it last answered a Survey
 
 	// What its last Renew said, and when that came.
 	renewedAt  time.Duration
@@ -30,6 +31,9 @@ type peer struct {
 	hasMethods uint64   // the checksum of this datacenter's catalog, as it has it
 	newest     []*wire.Newest
 
+	surveysSince uint64 // the position in our change log at which its next survey would start
+	echoed       bool   // it has told this leader the highest beat that it has heard
+
 	survey  *survey // of its bindings, if one is under way
 	feed    peerFeed
 	held    heldLease // from it
@@ -37,10 +41,13 @@ type peer struct {
 }
 
 func newPeer(dc wire.DC, seat *wire.Seat) *peer {
-	return &peer{dc: dc, seat: seat, heardAt: never, surveyedAt: never, renewedAt: never}
+	return &peer{dc: dc, seat: seat, heardAt: never, surveyedAt: never, answeredAt: never, renewedAt: never}
 }
 
 func (p *peer) addr() wire.Addr { return wire.LeaderAddr(p.dc) }
+
+// unsurveyed reports whether the peer has yet to answer the survey of this shard's last rejoin.
+func (p *peer) unsurveyed() bool { return p.seat.Unsurveyed != nil }
 
 func (d *Directory) peer(dc wire.DC) *peer {
 	for _, p := range d.peers {
@@ -54,11 +61,14 @@ func (d *Directory) peer(dc wire.DC) *peer {
 // Hears reports whether another datacenter has been heard of late. One that has had no time to speak yet counts as heard.
 func (d *Directory) Hears(dc wire.DC) bool {
 	p := d.peer(dc)
-	return p != nil && !d.lost(p) && d.t.Now-max(p.heardAt, d.listeningSince) < silence
+	return p != nil && !d.lost(p) && !p.unsurveyed() && d.t.Now-max(p.heardAt, d.listeningSince) < silence
 }
 
 // NeedMajority returns an error if this datacenter knows that it cannot reach a majority.
 func (d *Directory) NeedMajority() *wire.Error {
+	if !d.Serving() {
+		return wire.Errorf(wire.CodeNoMajority, "%s serves only its own actors until it has rejoined the other datacenters", d.name(d.t.DC()))
+	}
 	heard := 1
 	for _, p := range d.peers {
 		if d.Hears(p.dc) {
@@ -75,8 +85,11 @@ func (d *Directory) NeedMajority() *wire.Error {
 func (d *Directory) name(dc wire.DC) string { return d.t.Cluster.Datacenters[dc].Name }
 
 // broadcast sends to every other datacenter, once everything written so far is durable.
+// It leaves out those that have yet to be surveyed, so as not to overwrite what they remember of the last life.
 func (d *Directory) broadcast(m wire.Message) {
 	for _, p := range d.peers {
-		d.t.Send(p.addr(), m)
+		if !p.unsurveyed() {
+			d.t.Send(p.addr(), m)
+		}
 	}
 }

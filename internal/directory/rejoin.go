@@ -25,33 +25,76 @@ const (
 // stops listening to its earlier lives before answering, so all that those lives ever did
 // to any effect shows in the answers: as a decision, or as a version in flight. It learns
 // the first kind, and joins the second as a voter whose memory counts for little.
+//
+// If nobody shows that it has lost data, a quorum of answers is enough. It then surveys the rest while it serves.
+// journal/rejoin-quorum.md has the argument.
 func (d *Directory) startRejoin() {
-	d.t.Progress.Rejoining = true
-	d.tryLife(d.own().Life + 1)
-	d.rejoining.Fire = func() {
-		if d.gone() {
-			return
-		}
-		d.t.Timers.Set(&d.rejoining, d.t.Now+rejoinEvery)
-		stuck := errors.Is(d.obstacle(), errNoWitnesses)
-		for _, p := range d.peers {
-			if stuck && !p.witness() {
-				d.t.Note("surveyed an empty datacenter again")
-				p.survey = nil // it may have rejoined since
-			}
-			d.askSurvey(p)
-		}
-		d.finishRejoin()
+	progress := &d.t.Progress
+	if d.t.Lost && !d.reportedLossInThisLife() {
+		d.witnessLoss()
 	}
+	if d.t.Suspect {
+		progress.Vouched, progress.ServesAsHome = false, false
+	}
+	for _, p := range d.peers {
+		if !p.unsurveyed() {
+			p.seat.Unsurveyed = &wire.Unsurveyed{Head: progress.Head, LogHead: progress.LogHead}
+		}
+	}
+	progress.Rejoining = true
+	if progress.ServesAsHome {
+		d.openStoredVotes() // it keeps its life, to which its hosts' sessions belong
+	} else {
+		d.tryLife(d.own().Life + 1)
+	}
+	d.rejoining.Fire, d.finishing.Fire = d.repeatSurveys, d.finishRejoin
 	d.t.Timers.Set(&d.rejoining, d.t.Now)
 }
 
-// Vouch records an operator's word that the disks have lost nothing. It does nothing unless the shard is rejoining.
-func (d *Directory) Vouch() {}
+func (d *Directory) repeatSurveys() {
+	if d.gone() {
+		return
+	}
+	d.t.Timers.Set(&d.rejoining, d.t.Now+rejoinEvery)
+	stuck := errors.Is(d.obstacle(), errNoWitnesses)
+	for _, p := range d.peers {
+		if stuck && !p.witness() {
+			d.t.Note("surveyed an empty datacenter again")
+			p.survey = nil // it may have rejoined since
+		}
+		d.askSurvey(p)
+	}
+	d.finishRejoin()
+}
+
+// onPeerServing hears, during a rejoin, from a peer that serves. If that answered the survey while it was itself rejoining,
+// the answer does not count toward a quorum, but a new one will.
+func (d *Directory) onPeerServing(p *peer) {
+	if p.answered() && p.survey.first.Progress.Rejoining && !d.lostData() && !d.surveyedEnough() {
+		p.survey = nil
+		d.askSurvey(p)
+	}
+}
+
+// onLifeRefused hears that a peer has met a life of this shard that the shard does not remember.
+func (d *Directory) onLifeRefused(by *peer, life uint32) {
+	if !by.unsurveyed() {
+		return
+	}
+	d.t.Note("was refused a life")
+	d.witnessLoss()
+	d.tryLife(max(life, d.own().Life) + 1)
+}
 
 func (d *Directory) tryLife(life uint32) {
+	if d.ServingAsHome() {
+		d.mustReopen = true // sessions and generations belong to the present life
+		return
+	}
 	d.own().Life, d.own().Nonce = max(life, d.firstLife[d.t.DC()]), d.t.Random()|1
+	d.t.Progress.LogHead = max(d.t.Progress.LogHead, uint64(d.own().Life)<<lifeShift)
 	d.t.SaveProgress()
+	d.shareLives()
 	d.restartSurveys()
 }
 
@@ -68,47 +111,103 @@ func (d *Directory) Waiting() error {
 		return errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, or empty their disks")
 	case d.inQuestion():
 		return errors.New("waits to learn whether it has been declared lost")
-	case d.Serving():
+	case d.ServingAsHome():
 		return nil
 	}
-	if err := d.obstacle(); err != nil {
-		return fmt.Errorf("may have lost data, and %w", err)
+	err := d.obstacle()
+	switch {
+	case err == nil:
+		return errors.New("is about to finish rejoining")
+	case d.t.Progress.LossWitnessed:
+		return fmt.Errorf("has lost data, and %w", err)
 	}
-	return errors.New("is about to finish rejoining")
+	return fmt.Errorf("may have lost data, and %w", err)
+}
+
+// CutOff reports whether the shard cannot finish rejoining until a datacenter that is out of reach answers.
+func (d *Directory) CutOff() bool {
+	if d.ServingAsHome() || d.surveyedEnough() || d.vouchHolds() {
+		return false
+	}
+	silent, mayCount := 0, 0
+	for _, p := range d.peers {
+		switch {
+		case d.lost(p):
+		case !p.answered() && d.t.Now-max(p.answeredAt, d.listeningSince) >= silence:
+			silent++
+		case !p.answered() || p.answeredServing():
+			mayCount++
+		}
+	}
+	return silent > 0 && (d.lostData() || mayCount < d.consensus.SurveyQuorum())
 }
 
 var errNoWitnesses = errors.New("too many other datacenters are empty to say what it lost; a new cluster must be created explicitly")
 
+// answered reports whether a peer has answered the whole of this rejoin's survey.
+func (p *peer) answered() bool { return p.survey != nil && p.survey.done }
+
 // witness reports whether a peer has been surveyed, and was not empty.
-func (p *peer) witness() bool {
-	return p.survey != nil && p.survey.done && p.survey.first.Progress.Seats[p.dc].Beat > 0
+func (p *peer) witness() bool { return p.answered() && p.survey.first.Progress.Seats[p.dc].Beat > 0 }
+
+// answeredServing reports whether a peer has been surveyed, and had no doubt of its own data then.
+func (p *peer) answeredServing() bool { return p.witness() && !p.survey.first.Progress.Rejoining }
+
+// unanswered names the datacenters that have yet to answer this rejoin's survey.
+func (d *Directory) unanswered() (names []string) {
+	for _, p := range d.peers {
+		if !d.lost(p) && !p.answered() {
+			names = append(names, d.name(p.dc))
+		}
+	}
+	return names
+}
+
+// surveyedEnough reports whether everyone has answered, or a quorum that shows no loss.
+func (d *Directory) surveyedEnough() bool {
+	serving := 0
+	for _, p := range d.peers {
+		if !d.lost(p) && p.answeredServing() {
+			serving++
+		}
+	}
+	return len(d.unanswered()) == 0 || !d.lostData() && serving >= d.consensus.SurveyQuorum()
 }
 
 func (d *Directory) obstacle() error {
-	var missing []string
 	witnesses := int(min(1, d.own().Beat))
 	for _, p := range d.peers {
-		switch {
-		case d.lost(p):
-		case p.survey == nil || !p.survey.done:
-			missing = append(missing, d.name(p.dc))
-		case p.witness():
+		if !d.lost(p) && p.witness() {
 			witnesses++
 		}
 	}
 	switch {
-	case len(missing) > 0:
-		return fmt.Errorf("waits to hear from %s", strings.Join(missing, ", "))
+	case !d.surveyedEnough():
+		return fmt.Errorf("waits to hear from %s", strings.Join(d.unanswered(), ", "))
 	case witnesses < d.t.Cluster.Majority()-len(d.consensus.Lost):
 		return errNoWitnesses
-	case d.t.Now < d.t.Inherited(lead.LongestLease):
+	case d.leasesMayHold():
 		return errors.New("waits for the leases of its last life to lapse")
 	}
 	return nil
 }
 
+// leasesMayHold reports whether anyone may still hold a lease from the shard's last life.
+func (d *Directory) leasesMayHold() bool {
+	return !d.ServingAsHome() && d.t.Now < d.t.Inherited(lead.LongestLease)
+}
+
+// finishRejoin begins to serve, if nothing is in the way.
 func (d *Directory) finishRejoin() {
+	if d.leasesMayHold() {
+		d.t.Timers.Set(&d.finishing, d.t.Inherited(lead.LongestLease))
+		return
+	}
+	if d.gone() || d.Outdated() {
+		return
+	}
 	if d.obstacle() != nil {
+		d.serveIfVouched()
 		return
 	}
 	if d.own().Life < d.firstLife[d.t.DC()] {
@@ -125,21 +224,31 @@ func (d *Directory) finishRejoin() {
 		d.tryLife(d.own().Life + unmetLives) // or the declaration, once it is decided, would take in a life that is running
 		return
 	}
-	lostData := d.lostData()
-	d.t.Timers.Stop(&d.rejoining)
-	d.restartSurveys()
-	d.listeningSince = d.t.Now
-
-	progress, start := &d.t.Progress, uint64(d.own().Life)<<lifeShift
-	progress.Rejoining, progress.Tail, progress.Head, d.own().Beat = false, start, start, start
-	progress.Refused = false
-	d.t.Clear(lead.Feed)
-	d.t.SaveProgress()
-	d.t.Note("rejoined")
-	if lostData {
-		d.t.Note("found that data was lost")
+	for _, key := range slices.Sorted(maps.Keys(inFlight)) {
+		if inFlight[key][0] == nil {
+			d.checkForgottenChange(key)
+		}
 	}
-	d.Rejoined(lostData)
+	inDoubt := d.actorsInDoubt(inFlight)
+	if d.ServingAsHome() && len(inDoubt) > 0 {
+		d.mustReopen = true // they may be running, and must stop first
+	}
+	if !d.Outdated() && d.surveyedEnough() {
+		d.rejoin(inFlight, inDoubt)
+	}
+}
+
+// rejoin ends the rejoin, and takes up the versions in flight.
+func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
+	lostData, servedAsHome := d.lostData(), d.ServingAsHome()
+	d.t.Timers.Stop(&d.rejoining)
+	d.t.Timers.Stop(&d.finishing)
+	d.listeningSince = d.t.Now
+	d.t.Note("rejoined")
+	d.beginLife(lostData)
+	if !servedAsHome {
+		d.Rejoined(lostData)
+	}
 
 	var votes []*wire.Vote
 	for _, key := range slices.Sorted(maps.Keys(inFlight)) {
@@ -149,12 +258,101 @@ func (d *Directory) finishRejoin() {
 		votes = append(votes, vote)
 	}
 	d.serve(votes)
+	for _, key := range inDoubt {
+		d.t.Note("settled a change that it may have proposed")
+		d.marks = append(d.marks, &mark{key: key})
+		d.Propose(Successor(d.Binding(key)))
+	}
+}
+
+// beginLife saves that the shard serves, with beats and feed positions above all that it may have forgotten.
+func (d *Directory) beginLife(lostData bool) {
+	progress, start := &d.t.Progress, uint64(d.own().Life)<<lifeShift
+	progress.Tail, progress.Head, d.own().Beat = start, start, start
+	progress.Rejoining, progress.LossWitnessed, progress.Vouched, progress.ServesAsHome = false, false, false, false
+	d.t.Clear(lead.Feed)
+	for _, p := range d.peers {
+		if p.answered() || d.lost(p) {
+			p.seat.Unsurveyed, p.seat.Told = nil, start
+		} else {
+			d.t.Note("rejoined without a silent datacenter")
+		}
+	}
+	d.restartSurveys()
+	if lostData {
+		d.t.Note("found that data was lost")
+		progress.LossReportedIn = d.own().Life
+		d.dropChangesBefore(progress.LogHead) // peers may hold positions in a log that has been forgotten
+	}
+	d.t.SaveProgress()
+}
+
+// actorsInDoubt returns the keys of this home's actors whose destroy or move it may have proposed, to a silent datacenter
+// alone, and forgotten. That datacenter could get the change decided while the actor runs here. So the home proposes a
+// version that changes nothing, and the actor stays stopped until one of the two is decided.
+func (d *Directory) actorsInDoubt(inFlight map[string][]*wire.Vote) (keys []string) {
+	if len(d.unanswered()) == 0 {
+		return nil
+	}
+	for _, first := range d.surveyed() {
+		for _, key := range first.Marked.GetMarks() {
+			if inFlight[key] == nil && d.Owns(d.Binding(key)) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// surveyLatecomers goes on asking the datacenters that were silent when the rejoin ended.
+func (d *Directory) surveyLatecomers() {
+	for _, p := range d.peers {
+		switch {
+		case !p.unsurveyed():
+		case d.lost(p):
+			d.stopSurveying(p)
+		default:
+			d.askSurvey(p)
+		}
+	}
+}
+
+// admitLatecomer takes the answer of a datacenter that was silent when the rejoin ended. It may hold a first-round vote for
+// a claim that this shard has forgotten, so the shard ends its own first round in every version that is in flight there.
+func (d *Directory) admitLatecomer(p *peer, first *wire.Surveyed) {
+	d.t.Note("surveyed a datacenter after rejoining")
+	for _, vote := range first.Votes {
+		key := vote.Claim.Key
+		if vote.Claim.Version <= d.Binding(key).GetVersion() {
+			continue
+		}
+		if !d.InFlight(key) {
+			d.checkForgottenChange(key)
+		}
+		if d.Outdated() {
+			return
+		}
+		d.hearOf(vote.Claim)
+		d.carryOut(d.open[key], d.open[key].instance.Recover())
+	}
+	d.stopSurveying(p)
+}
+
+func (d *Directory) stopSurveying(p *peer) {
+	p.seat.Unsurveyed = nil
+	d.t.SaveProgress()
+	d.updateFastPath()
+}
+
+func (d *Directory) updateFastPath() {
+	d.consensus.SkipsFastPath = slices.ContainsFunc(d.peers, (*peer).unsurveyed)
 }
 
 // torn reports whether one peer may have answered before another lost data, and so before
 // the last thing that the other did with this shard's forgotten votes.
 func (d *Directory) torn() bool {
-	peers := slices.DeleteFunc(slices.Clone(d.peers), d.lost)
+	peers := slices.DeleteFunc(slices.Clone(d.peers), func(p *peer) bool { return d.lost(p) || !p.answered() })
 	for _, p := range peers {
 		if !slices.Equal(p.survey.firstLife, d.firstLife) {
 			return true
@@ -192,26 +390,11 @@ func (d *Directory) votesInFlight() map[string][]*wire.Vote {
 	return inFlight
 }
 
-// Witness takes in the highest of this shard's beats that a host or another datacenter has heard.
-func (d *Directory) Witness(beat uint64) { d.witnessed = max(d.witnessed, beat) }
-
-// Outdated reports that a serving shard has turned out to have lost data, as when all of its disks
-// are put back from one backup and so vouch for each other; or to have been declared lost. It must stop, and be opened again to rejoin.
-func (d *Directory) Outdated() bool { return d.Serving() && (d.witnessed > d.own().Beat || d.gone()) }
-
-// lostData reports whether this shard is empty, or another has heard more from it than it remembers saying.
-func (d *Directory) lostData() bool {
-	return d.own().Beat == 0 || d.t.Progress.Refused || d.witnessed > d.own().Beat || slices.ContainsFunc(d.surveyed(), func(first *wire.Surveyed) bool {
-		seat := first.Progress.Seats[d.t.DC()]
-		return seat.Beat > d.own().Beat || seat.Applied > d.t.Progress.Head
-	})
-}
-
 // surveyed returns the first page of each finished survey.
 func (d *Directory) surveyed() []*wire.Surveyed {
 	var firsts []*wire.Surveyed
 	for _, p := range d.peers {
-		if p.survey != nil && p.survey.done {
+		if p.answered() {
 			firsts = append(firsts, p.survey.first)
 		}
 	}

@@ -9,24 +9,32 @@ import (
 
 const surveyBytes = 512 << 10
 
-// survey reads all of a peer's bindings, a page at a time. It stands in for
-// the peer's feed when either side has lost its place in that.
+// survey reads what a peer has learned since this shard was last up to date with it, a page at a time. If the peer's change
+// log does not reach back that far, it reads all of the peer's bindings. It stands in for the peer's feed when either side
+// has lost its place in that.
 type survey struct {
 	round uint64
-	from  string
+	since uint64 // the next position of the change log, or 0 to read all bindings
+	from  string // the next key, in that case
 	first *wire.Surveyed
 	done  bool
 	// firstLife is the directory's when it began.
 	firstLife []uint32
 }
 
+func (d *Directory) newSurvey(since uint64) *survey {
+	return &survey{round: d.t.Random() | 1, since: since, firstLife: slices.Clone(d.firstLife)}
+}
+
 // askSurvey starts a survey of a peer, or asks again for the page that is due.
 func (d *Directory) askSurvey(p *peer) {
 	if p.survey == nil {
-		p.survey = &survey{round: d.t.Random() | 1, firstLife: slices.Clone(d.firstLife)}
+		p.survey = d.newSurvey(p.seat.SurveySince)
 	}
 	if s := p.survey; !s.done {
-		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Round: s.round, From: s.from, Beat: d.own().Beat})
+		d.t.Send(p.addr(), &wire.Survey{
+			Nonce: d.own().Nonce, Round: s.round, From: s.from, Since: s.since, Continued: s.first != nil, Beat: d.own().Beat,
+		})
 	} else {
 		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Seats: d.lives(), Beat: d.own().Beat})
 	}
@@ -50,11 +58,11 @@ func (d *Directory) onSurvey(from *peer, life uint32, m *wire.Survey) {
 		}
 		return
 	}
-	page := &wire.Surveyed{Round: m.Round, From: m.From, Progress: d.t.Progress.CloneVT(), Methods: from.methods}
+	page := &wire.Surveyed{Round: m.Round, From: m.From, Since: m.Since, Progress: d.t.Progress.CloneVT(), Methods: from.methods}
 	accepted := from.seat.Nonce == m.Nonce
 	d.t.Confirm(func() {
 		if accepted {
-			d.fill(page)
+			d.fill(page, from, m.Continued)
 		}
 		d.t.SendNow(from.addr(), page)
 	})
@@ -68,7 +76,8 @@ func (d *Directory) meet(p *peer, life uint32, nonce uint64) {
 	d.t.Note("met a new life")
 	p.seat.Life, p.seat.Nonce = life, nonce
 	d.t.SaveProgress()
-	p.feed = peerFeed{}
+	d.shareLives()
+	p.feed, p.surveysSince = peerFeed{}, 0
 	if p.survey != nil && !p.survey.done {
 		p.survey = nil
 	}
@@ -92,11 +101,42 @@ func (d *Directory) lives() (seats []*wire.Seat) {
 	return seats
 }
 
-// fill reads the votes before the bindings, so that a version decided in between is not missed.
-func (d *Directory) fill(page *wire.Surveyed) {
-	if page.From == "" {
-		page.Votes = d.storedVotes()
+// shareLives tells the consensus which lives have been met.
+func (d *Directory) shareLives() {
+	lives := make([]uint32, len(d.t.Progress.Seats))
+	for dc, seat := range d.t.Progress.Seats {
+		lives[dc] = seat.Life
 	}
+	d.consensus.Lives = lives
+}
+
+// fill reads the votes before the bindings, so that a version decided in between is not missed.
+func (d *Directory) fill(page *wire.Surveyed, asker *peer, continued bool) {
+	if !continued {
+		d.fillVotes(page)
+		page.Marked = new(wire.Grant)
+		d.t.Stored(lead.PeerMarks, asker.marksKey(), page.Marked)
+	}
+	if page.Since == 0 {
+		d.fillBindings(page)
+	} else {
+		d.fillChanges(page)
+	}
+}
+
+func (d *Directory) fillVotes(page *wire.Surveyed) {
+	page.Votes, page.LogEnd = d.storedVotes(), d.t.Progress.LogHead
+	for _, vote := range page.Votes {
+		// The asker cannot take part in a version without the one before, which may be older than the part of the log that it reads.
+		var record wire.Record
+		if d.t.Stored(lead.Bindings, vote.Claim.Key, &record) {
+			record.Binding.Key = vote.Claim.Key
+			page.Previous = append(page.Previous, record.Binding)
+		}
+	}
+}
+
+func (d *Directory) fillBindings(page *wire.Surveyed) {
 	size := 0
 	d.t.Scan(lead.Bindings, "", []byte(page.From), func(key, value []byte) bool {
 		if size >= surveyBytes {
@@ -114,15 +154,12 @@ func (d *Directory) fill(page *wire.Surveyed) {
 
 func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 	s := from.survey
-	if s == nil || s.done || m.Round != s.round || m.From != s.from || len(m.Progress.GetSeats()) != len(d.firstLife) {
+	if s == nil || s.done || m.Round != s.round || m.From != s.from || m.Since != s.since || len(m.Progress.GetSeats()) != len(d.firstLife) {
 		return
 	}
+	from.answeredAt = d.t.Now
 	if seat := m.Progress.Seats[d.t.DC()]; seat.Nonce != d.own().Nonce {
-		if !d.Serving() {
-			d.t.Note("was refused a life")
-			d.t.Progress.Refused = true
-			d.tryLife(max(seat.Life, d.own().Life) + 1)
-		}
+		d.onLifeRefused(from, seat.Life)
 		return
 	}
 	d.meetAll(m.Progress.Seats)
@@ -130,22 +167,44 @@ func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 	if s.first != nil && from.survey != s {
 		return // its earlier pages came from another life
 	}
+	if m.Trimmed {
+		d.t.Note("surveyed all bindings in place of a trimmed log")
+		from.survey = d.newSurvey(0)
+		d.askSurvey(from)
+		return
+	}
 	from.survey = s
 	if s.first == nil {
 		s.first = m
+		d.checkWitness(from, m)
 	}
-	for _, b := range d.news(m.Bindings) {
-		d.Learn(b)
-	}
-	s.from, s.done = m.Next, m.Next == ""
+	d.learnPage(m)
+	s.from, s.since = m.Next, m.NextPosition
+	s.done = m.Next == "" && (m.NextPosition == 0 || m.NextPosition >= s.first.LogEnd)
 	if !s.done {
 		from.feed.pullingUntil = d.t.Now + pullPatience
 		d.askSurvey(from)
 		return
 	}
 	from.seat.Applied = max(from.seat.Applied, s.first.Progress.Head)
-	if d.Serving() {
-		from.survey = nil
+	from.seat.SurveySince = max(from.seat.SurveySince, s.first.Progress.LogHead)
+	if !d.Serving() {
+		d.t.Timers.Set(&d.finishing, d.t.Now)
+		return
+	}
+	from.survey = nil
+	if from.unsurveyed() {
+		d.admitLatecomer(from, s.first)
+	}
+}
+
+func (d *Directory) learnPage(m *wire.Surveyed) {
+	bindings := m.Bindings
+	if m.Since == 0 {
+		bindings = d.news(bindings)
+	}
+	for _, b := range slices.Concat(bindings, m.Previous) {
+		d.Learn(b)
 	}
 }
 

@@ -56,7 +56,8 @@ func (d *Directory) sweepVotes() {
 func (d *Directory) resume(vote *wire.Vote) {
 	key := vote.Claim.Key
 	v := d.openVersion(key, d.record(key), vote)
-	if v.instance.Leading() { // the answers may have gone to that leader, and the others are leaving it to us
+	v.instance = consensus.New(&d.consensus, vote) // it is open already if the shard has served as a home while it rejoined
+	if v.instance.Leading() {                      // the answers may have gone to that leader, and the others are leaving it to us
 		d.t.Timers.Set(&v.hung, d.t.Now)
 	}
 	if d.Owns(v.record.Binding) {

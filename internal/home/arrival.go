@@ -36,9 +36,9 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 		h.t.Put(lead.Arrivals, b.Key, h.arrivals[b.Key])
 	}
 	h.writeEntries(b.Id, m.Generation, m.Entries)
-	h.t.Beat()
+	beat := h.dir.BeatFor(from)
 	h.t.Send(wire.LeaderAddr(from), &wire.Copied{
-		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: h.t.Progress.Seats[h.t.DC()].Beat,
+		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: beat,
 	})
 }
 

@@ -76,7 +76,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		remains: map[string]*remains{}, outboxes: outbox.Open(t, dir),
 	}
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
-	if dir.Serving() {
+	if dir.ServingAsHome() {
 		h.loadSessions()
 	}
 	h.loadArrivals()

@@ -19,6 +19,8 @@ const (
 	Feed       Table = 'f' // position → Binding: what other datacenters must hear of
 	Progress   Table = 'g' // one Progress: how this shard stands with the other datacenters
 	Arrivals   Table = 'i' // key → Arrival: a move to here that is not yet decided
+	Changes    Table = 'j' // position → Binding: every decision, in the order in which it was learned here
+	PeerMarks  Table = 'k' // datacenter → Grant: that home's latest marks
 	Alarms     Table = 'l' // when an actor's earliest is due, its key → nothing
 	Rosters    Table = 'm' // one Roster, in the first shard
 	Audiences  Table = 'o' // key → Audience: the gateways that hold its WebSockets

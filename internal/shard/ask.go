@@ -25,7 +25,7 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	a := &ask{Ask: m, l: l, from: from, expires: l.t.Now + askLife}
 	switch waiting := l.dir.Waiting(); {
 	case waiting != nil:
-		a.tell(directory.Result{Err: wire.Errorf(wire.CodeUnavailable, "%v", waiting)})
+		a.tell(directory.Result{Err: &wire.Error{Code: wire.CodeUnavailable, Detail: waiting.Error(), CutOff: l.dir.CutOff()}})
 	case m.Op == wire.Op_DECLARE_LOST:
 		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: l.dir.DeclareLost(m.Home)})
 	default:

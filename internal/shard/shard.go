@@ -61,14 +61,14 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Ask:
 		l.onAsk(f.From, m)
 	case *wire.Heartbeat, *wire.Load, *wire.Save, *wire.Nudge, *wire.Recall, *wire.Stopped:
-		if l.dir.Serving() {
+		if l.dir.ServingAsHome() {
 			l.home.Receive(f.From, m)
 		} else if heartbeat, ok := m.(*wire.Heartbeat); ok {
 			l.dir.Announce(heartbeat.Methods)      // or it would deny, on serving again, the names that it has yet to hear
 			l.t.SendNow(f.From, new(wire.Witness)) // asks the host for the highest beat that it has heard
 		}
 	case *wire.Follow:
-		if l.dir.Serving() {
+		if l.dir.ServingAsHome() {
 			l.home.Receive(f.From, m)
 		}
 	case *wire.List:
@@ -115,7 +115,7 @@ func (l *Leader) Settle(now time.Duration) time.Duration {
 	l.t.Now = now
 	if l.dir.Outdated() && l.t.Idle() {
 		cfg := l.t.Config
-		cfg.Cluster, cfg.Suspect = l.t.Roster, true
+		cfg.Cluster, cfg.Suspect, cfg.Lost = l.t.Roster, true, false
 		*l = *Lead(cfg, now)
 	}
 	if l.dir.Outdated() {
@@ -135,7 +135,9 @@ func (l *Leader) Vouch() { l.dir.Vouch() }
 // unavailable is the error for an operator's question while the shard does not serve, and otherwise nil.
 func (l *Leader) unavailable() *wire.Error {
 	if waiting := l.dir.Waiting(); waiting != nil {
-		return wire.Errorf(wire.CodeUnavailable, "shard %d %v", l.t.Shard, waiting)
+		err := wire.Errorf(wire.CodeUnavailable, "shard %d %v", l.t.Shard, waiting)
+		err.CutOff = l.dir.CutOff()
+		return err
 	}
 	return nil
 }

@@ -191,15 +191,22 @@ func (t *term) inspectFrame(f wire.Frame) {
 	}
 }
 
-// inspectLife requires that a shard serves only in a life that every other datacenter knows.
-// One that did not would still take the word of its earlier lives, which may have said anything.
+// inspectLife requires that a shard serves only in a life that some member of every majority knows. One that did not
+// would still take the word of its earlier lives, which may have said anything. After a reported loss, all must know it.
+// So must any datacenter that the shard has stopped surveying.
 func (g *group) inspectLife() {
 	if !g.intact() {
 		return
 	}
-	life := g.data.seat(g.dc.index).GetLife()
+	life, unaware := g.data.seat(g.dc.index).GetLife(), 0
 	for _, dc := range g.w.datacenters {
-		if other := dc.groups[g.shard]; other.intact() && other.data.seat(g.dc.index).GetLife() < life {
+		other := dc.groups[g.shard]
+		if !other.intact() || other.data.seat(g.dc.index).GetLife() >= life {
+			continue
+		}
+		unaware++
+		mayBeSilent := g.data.seat(dc.index).GetUnsurveyed() != nil && g.data.progress().LossReportedIn != life
+		if !mayBeSilent || 1+unaware >= g.w.cluster.Majority() {
 			g.w.failf("unknown life: %s serves in life %d, which %s has not met", g.dc.name, life, dc.name)
 		}
 	}

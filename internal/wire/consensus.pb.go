@@ -94,16 +94,18 @@ func (Consensus_Kind) EnumDescriptor() ([]byte, []int) {
 type Consensus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directory fills in and reads these three.
-	Key           string         `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Version       uint64         `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Previous      *Binding       `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	Kind          Consensus_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=berth.v1.Consensus_Kind" json:"kind,omitempty"`
-	Ballot        uint64         `protobuf:"varint,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Claim         *Binding       `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
-	Voted         uint64         `protobuf:"varint,7,opt,name=voted,proto3" json:"voted,omitempty"`
-	Accepted      uint64         `protobuf:"varint,8,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Unsure        bool           `protobuf:"varint,9,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	Forgot        bool           `protobuf:"varint,10,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	Key      string         `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version  uint64         `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Previous *Binding       `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	Kind     Consensus_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=berth.v1.Consensus_Kind" json:"kind,omitempty"`
+	Ballot   uint64         `protobuf:"varint,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Claim    *Binding       `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	Voted    uint64         `protobuf:"varint,7,opt,name=voted,proto3" json:"voted,omitempty"`
+	Accepted uint64         `protobuf:"varint,8,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Unsure   bool           `protobuf:"varint,9,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Forgot   bool           `protobuf:"varint,10,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	// In VOTED and PROMISED: the latest life of each datacenter that the sender has met, its own included.
+	Lives         []uint32 `protobuf:"varint,20,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Consensus) GetForgot() bool {
 	return false
 }
 
+func (x *Consensus) GetLives() []uint32 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // Vote is all that a datacenter must remember of a version until it is decided.
 // The numbers are ballots, and 0 is none.
 type Vote struct {
@@ -302,7 +311,7 @@ var File_berth_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_berth_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/consensus.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xa0\x03\n" +
+	"\x18berth/v1/consensus.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xb6\x03\n" +
 	"\tConsensus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -314,7 +323,8 @@ const file_berth_v1_consensus_proto_rawDesc = "" +
 	"\baccepted\x18\b \x01(\x04R\baccepted\x12\x16\n" +
 	"\x06unsure\x18\t \x01(\bR\x06unsure\x12\x16\n" +
 	"\x06forgot\x18\n" +
-	" \x01(\bR\x06forgot\"g\n" +
+	" \x01(\bR\x06forgot\x12\x14\n" +
+	"\x05lives\x18\x14 \x03(\rR\x05lives\"g\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\t\n" +

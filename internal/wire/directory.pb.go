@@ -305,7 +305,7 @@ func (x *Pull) GetPosition() uint64 {
 	return 0
 }
 
-// Survey asks for a page of all bindings, from a key on. It also announces the sender's life.
+// Survey asks for a page of the change log, or else of all bindings from a key on. It also announces the sender's life.
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -315,7 +315,11 @@ type Survey struct {
 	// As in Renew, which a rejoining shard does not send.
 	Seats []*Seat `protobuf:"bytes,4,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The last on the sender's disk, which shows the life that its data is from.
-	Beat          uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	// The position in the change log from which to read. With 0, the bindings are read in the order of their keys.
+	Since uint64 `protobuf:"varint,20,opt,name=since,proto3" json:"since,omitempty"`
+	// It is not the survey's first page.
+	Continued     bool `protobuf:"varint,21,opt,name=continued,proto3" json:"continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +389,20 @@ func (x *Survey) GetBeat() uint64 {
 	return 0
 }
 
+func (x *Survey) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Survey) GetContinued() bool {
+	if x != nil {
+		return x.Continued
+	}
+	return false
+}
+
 type Surveyed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -397,7 +415,19 @@ type Surveyed struct {
 	// On the first page: every version in flight.
 	Votes []*Vote `protobuf:"bytes,6,rep,name=votes,proto3" json:"votes,omitempty"`
 	// What the asker last said that its hosts run, as in Renew.
-	Methods       []string `protobuf:"bytes,7,rep,name=methods,proto3" json:"methods,omitempty"`
+	Methods []string `protobuf:"bytes,7,rep,name=methods,proto3" json:"methods,omitempty"`
+	// As in the Survey.
+	Since uint64 `protobuf:"varint,20,opt,name=since,proto3" json:"since,omitempty"`
+	// The change log no longer reaches back that far. The asker must read all bindings instead.
+	Trimmed bool `protobuf:"varint,21,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// Where the next page of the change log starts. 0 on the last.
+	NextPosition uint64 `protobuf:"varint,22,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	// On the first page: the change log up to here has every decision whose vote is no longer among the votes.
+	LogEnd uint64 `protobuf:"varint,23,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	// On the first page: the bindings that the votes follow.
+	Previous []*Binding `protobuf:"bytes,24,rep,name=previous,proto3" json:"previous,omitempty"`
+	// On the first page: the asker's marks, from its last Grant that had or cleared any.
+	Marked        *Grant `protobuf:"bytes,25,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +511,48 @@ func (x *Surveyed) GetMethods() []string {
 	return nil
 }
 
+func (x *Surveyed) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Surveyed) GetTrimmed() bool {
+	if x != nil {
+		return x.Trimmed
+	}
+	return false
+}
+
+func (x *Surveyed) GetNextPosition() uint64 {
+	if x != nil {
+		return x.NextPosition
+	}
+	return 0
+}
+
+func (x *Surveyed) GetLogEnd() uint64 {
+	if x != nil {
+		return x.LogEnd
+	}
+	return 0
+}
+
+func (x *Surveyed) GetPrevious() []*Binding {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Surveyed) GetMarked() *Grant {
+	if x != nil {
+		return x.Marked
+	}
+	return nil
+}
+
 // Renew asks a home for a freshness lease, and acknowledges its marks.
 type Renew struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +574,9 @@ type Renew struct {
 	// The life and nonce of each datacenter, as far as the holder knows.
 	Seats []*Seat `protobuf:"bytes,9,rep,name=seats,proto3" json:"seats,omitempty"`
 	// Left out for a kind whose hosts declare none.
-	Newest        []*Newest `protobuf:"bytes,100,rep,name=newest,proto3" json:"newest,omitempty"`
+	Newest []*Newest `protobuf:"bytes,100,rep,name=newest,proto3" json:"newest,omitempty"`
+	// See Seat. The home may trim its change log up to here.
+	SurveySince   uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +688,13 @@ func (x *Renew) GetNewest() []*Newest {
 	return nil
 }
 
+func (x *Renew) GetSurveySince() uint64 {
+	if x != nil {
+		return x.SurveySince
+	}
+	return 0
+}
+
 // Newest is the highest version among a datacenter's hosts of one kind.
 type Newest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -685,7 +766,9 @@ type Grant struct {
 	// The promise leaves out actors that came here in an earlier life than this: those lives were declared lost.
 	FirstLife uint32 `protobuf:"varint,9,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The highest beat that the home has heard from the holder. See Seat.
-	Beat          uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
+	// The head of the home's change log.
+	LogHead       uint64 `protobuf:"varint,20,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +869,13 @@ func (x *Grant) GetFirstLife() uint32 {
 func (x *Grant) GetBeat() uint64 {
 	if x != nil {
 		return x.Beat
+	}
+	return 0
+}
+
+func (x *Grant) GetLogHead() uint64 {
+	if x != nil {
+		return x.LogHead
 	}
 	return 0
 }
@@ -960,13 +1050,15 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x02 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x16\n" +
 	"\x06pulled\x18\x03 \x01(\bR\x06pulled\"\"\n" +
 	"\x04Pull\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x82\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb6\x01\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12$\n" +
 	"\x05seats\x18\x04 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x12\n" +
-	"\x04beat\x18\x05 \x01(\x04R\x04beat\"\xe7\x01\n" +
+	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x14\n" +
+	"\x05since\x18\x14 \x01(\x04R\x05since\x12\x1c\n" +
+	"\tcontinued\x18\x15 \x01(\bR\tcontinued\"\xad\x03\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -974,7 +1066,13 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x04 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\tR\x04next\x12$\n" +
 	"\x05votes\x18\x06 \x03(\v2\x0e.berth.v1.VoteR\x05votes\x12\x18\n" +
-	"\amethods\x18\a \x03(\tR\amethods\"\xc3\x02\n" +
+	"\amethods\x18\a \x03(\tR\amethods\x12\x14\n" +
+	"\x05since\x18\x14 \x01(\x04R\x05since\x12\x18\n" +
+	"\atrimmed\x18\x15 \x01(\bR\atrimmed\x12#\n" +
+	"\rnext_position\x18\x16 \x01(\x04R\fnextPosition\x12\x17\n" +
+	"\alog_end\x18\x17 \x01(\x04R\x06logEnd\x12-\n" +
+	"\bprevious\x18\x18 \x03(\v2\x11.berth.v1.BindingR\bprevious\x12'\n" +
+	"\x06marked\x18\x19 \x01(\v2\x0f.berth.v1.GrantR\x06marked\"\xe6\x02\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -988,10 +1086,11 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x04beat\x18\a \x01(\x04R\x04beat\x12\x14\n" +
 	"\x05hears\x18\b \x01(\rR\x05hears\x12$\n" +
 	"\x05seats\x18\t \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12(\n" +
-	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\"?\n" +
+	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\x12!\n" +
+	"\fsurvey_since\x18\x14 \x01(\x04R\vsurveySince\"?\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
-	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\xfe\x01\n" +
+	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\x99\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1a\n" +
@@ -1005,7 +1104,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18\t \x01(\rR\tfirstLife\x12\x12\n" +
 	"\x04beat\x18\n" +
-	" \x01(\x04R\x04beat\"\x92\x01\n" +
+	" \x01(\x04R\x04beat\x12\x19\n" +
+	"\blog_head\x18\x14 \x01(\x04R\alogHead\"\x92\x01\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
@@ -1063,15 +1163,17 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	14, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
 	12, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
 	15, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
-	13, // 8: berth.v1.Renew.seats:type_name -> berth.v1.Seat
-	8,  // 9: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	12, // 10: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	16, // 11: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 8: berth.v1.Surveyed.previous:type_name -> berth.v1.Binding
+	9,  // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
+	13, // 10: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	8,  // 11: berth.v1.Renew.newest:type_name -> berth.v1.Newest
+	12, // 12: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	16, // 13: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }

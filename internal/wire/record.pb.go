@@ -383,8 +383,17 @@ type Progress struct {
 	IntactSince uint32 `protobuf:"varint,5,opt,name=intact_since,json=intactSince,proto3" json:"intact_since,omitempty"`
 	// The last session number that it gave out in this life.
 	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	// While rejoining: a peer knew a life of this shard that it had forgotten.
-	Refused bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Someone has shown that it lost data, and that has yet to be reported.
+	LossWitnessed bool `protobuf:"varint,7,opt,name=loss_witnessed,json=lossWitnessed,proto3" json:"loss_witnessed,omitempty"`
+	// The last life that began with a report of lost data, or 0.
+	LossReportedIn uint32 `protobuf:"varint,20,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	// While rejoining: an operator has vouched for its disks.
+	Vouched bool `protobuf:"varint,21,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// While rejoining: it serves its own actors on that operator's word.
+	ServesAsHome bool `protobuf:"varint,22,opt,name=serves_as_home,json=servesAsHome,proto3" json:"serves_as_home,omitempty"`
+	// Its change log is on disk from log_tail up to log_head, and perhaps beyond.
+	LogTail uint64 `protobuf:"varint,23,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
+	LogHead uint64 `protobuf:"varint,24,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
 	// What its beats are sealed with. No host is told it.
 	Secret        []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -463,11 +472,46 @@ func (x *Progress) GetSessions() uint32 {
 	return 0
 }
 
-func (x *Progress) GetRefused() bool {
+func (x *Progress) GetLossWitnessed() bool {
 	if x != nil {
-		return x.Refused
+		return x.LossWitnessed
 	}
 	return false
+}
+
+func (x *Progress) GetLossReportedIn() uint32 {
+	if x != nil {
+		return x.LossReportedIn
+	}
+	return 0
+}
+
+func (x *Progress) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *Progress) GetServesAsHome() bool {
+	if x != nil {
+		return x.ServesAsHome
+	}
+	return false
+}
+
+func (x *Progress) GetLogTail() uint64 {
+	if x != nil {
+		return x.LogTail
+	}
+	return 0
+}
+
+func (x *Progress) GetLogHead() uint64 {
+	if x != nil {
+		return x.LogHead
+	}
+	return 0
 }
 
 func (x *Progress) GetSecret() []byte {
@@ -489,7 +533,13 @@ type Seat struct {
 	// The first position of its feed that has not been applied here.
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// It has had at least this many nodes, counting those that were removed. Only the first shard keeps this: see Introduce.
-	Nodes         uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
+	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
+	// A position in its change log, as of which we had all of its feed. Our next survey of it starts there.
+	SurveySince uint64 `protobuf:"varint,21,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
+	// Set from when we begin to rejoin until it has answered our survey, which may be long after we have begun to serve.
+	Unsurveyed    *Unsurveyed `protobuf:"bytes,22,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +609,80 @@ func (x *Seat) GetNodes() uint32 {
 	return 0
 }
 
+func (x *Seat) GetTold() uint64 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
+}
+
+func (x *Seat) GetSurveySince() uint64 {
+	if x != nil {
+		return x.SurveySince
+	}
+	return 0
+}
+
+func (x *Seat) GetUnsurveyed() *Unsurveyed {
+	if x != nil {
+		return x.Unsurveyed
+	}
+	return nil
+}
+
+// Unsurveyed is how far a shard had come, by its own disk, when it began a rejoin that a peer has yet to answer.
+type Unsurveyed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	LogHead       uint64                 `protobuf:"varint,2,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unsurveyed) Reset() {
+	*x = Unsurveyed{}
+	mi := &file_berth_v1_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unsurveyed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unsurveyed) ProtoMessage() {}
+
+func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
+func (*Unsurveyed) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Unsurveyed) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *Unsurveyed) GetLogHead() uint64 {
+	if x != nil {
+		return x.LogHead
+	}
+	return 0
+}
+
 // History is the tokens of an actor's last moves and reschedules, oldest first.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -569,7 +693,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +705,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +718,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -640,22 +764,36 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xe7\x01\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x94\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
 	"\x05seats\x18\x03 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x1c\n" +
 	"\trejoining\x18\x04 \x01(\bR\trejoining\x12!\n" +
 	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
-	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x18\n" +
-	"\arefused\x18\a \x01(\bR\arefused\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"t\n" +
+	"\bsessions\x18\x06 \x01(\rR\bsessions\x12%\n" +
+	"\x0eloss_witnessed\x18\a \x01(\bR\rlossWitnessed\x12(\n" +
+	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12\x18\n" +
+	"\avouched\x18\x15 \x01(\bR\avouched\x12$\n" +
+	"\x0eserves_as_home\x18\x16 \x01(\bR\fservesAsHome\x12\x19\n" +
+	"\blog_tail\x18\x17 \x01(\x04R\alogTail\x12\x19\n" +
+	"\blog_head\x18\x18 \x01(\x04R\alogHead\x12\x16\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\"\xe1\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05nodes\x18\x05 \x01(\rR\x05nodes\"!\n" +
+	"\x05nodes\x18\x05 \x01(\rR\x05nodes\x12\x12\n" +
+	"\x04told\x18\x14 \x01(\x04R\x04told\x12!\n" +
+	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x124\n" +
+	"\n" +
+	"unsurveyed\x18\x16 \x01(\v2\x14.berth.v1.UnsurveyedR\n" +
+	"unsurveyed\";\n" +
+	"\n" +
+	"Unsurveyed\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x19\n" +
+	"\blog_head\x18\x02 \x01(\x04R\alogHead\"!\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokensB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
@@ -671,26 +809,28 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_berth_v1_record_proto_goTypes = []any{
-	(*Record)(nil),    // 0: berth.v1.Record
-	(*Placement)(nil), // 1: berth.v1.Placement
-	(*Session)(nil),   // 2: berth.v1.Session
-	(*Arrival)(nil),   // 3: berth.v1.Arrival
-	(*Remains)(nil),   // 4: berth.v1.Remains
-	(*Progress)(nil),  // 5: berth.v1.Progress
-	(*Seat)(nil),      // 6: berth.v1.Seat
-	(*History)(nil),   // 7: berth.v1.History
-	(*Binding)(nil),   // 8: berth.v1.Binding
+	(*Record)(nil),     // 0: berth.v1.Record
+	(*Placement)(nil),  // 1: berth.v1.Placement
+	(*Session)(nil),    // 2: berth.v1.Session
+	(*Arrival)(nil),    // 3: berth.v1.Arrival
+	(*Remains)(nil),    // 4: berth.v1.Remains
+	(*Progress)(nil),   // 5: berth.v1.Progress
+	(*Seat)(nil),       // 6: berth.v1.Seat
+	(*Unsurveyed)(nil), // 7: berth.v1.Unsurveyed
+	(*History)(nil),    // 8: berth.v1.History
+	(*Binding)(nil),    // 9: berth.v1.Binding
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	8, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	9, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	6, // 1: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 2: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -705,7 +845,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,86 @@
+package directory
+
+import "berth.dev/berth/internal/wire"
+
+// A disk cannot tell that it is old, but others can: they remember how far the shard had come when they last heard from it.
+// Whoever remembers more than the shard does is a witness of a loss.
+
+// witnessLoss saves that data has been lost. The shard reports that at the end of its next rejoin.
+func (d *Directory) witnessLoss() {
+	if !d.t.Progress.LossWitnessed {
+		d.t.Progress.LossWitnessed = true
+		d.t.SaveProgress()
+	}
+}
+
+// lostData reports whether this shard is empty, or a witness has shown that it lost data.
+func (d *Directory) lostData() bool { return d.own().Beat == 0 || d.t.Progress.LossWitnessed }
+
+// reportedLossInThisLife reports whether the present life began with a report of lost data.
+func (d *Directory) reportedLossInThisLife() bool {
+	return d.own().Life > 0 && d.t.Progress.LossReportedIn == d.own().Life
+}
+
+// Outdated reports that a shard which serves has turned out to have lost data, or to have been declared lost, or cannot
+// finish its rejoin while its actors run. It must stop, and be opened again as suspect.
+func (d *Directory) Outdated() bool {
+	return d.ServingAsHome() && (d.t.Progress.LossWitnessed || d.mustReopen || d.gone())
+}
+
+// Witness takes in the highest of this shard's beats that a host has heard.
+func (d *Directory) Witness(beat uint64) {
+	if beat > d.own().Beat {
+		d.witnessLoss()
+	}
+}
+
+// raiseBeat raises this shard's beat, for the next Renews to tell. A peer is told nothing new until it has shown this leader
+// what it has heard. Otherwise a shard on old disks could count past its witnesses while it is cut off from them.
+func (d *Directory) raiseBeat() {
+	d.t.Beat()
+	for _, p := range d.peers {
+		if p.echoed {
+			p.seat.Told = d.own().Beat
+		}
+	}
+	d.t.SaveProgress()
+}
+
+// BeatFor raises this shard's beat, and returns it for another datacenter to remember. It must be durable before it is sent.
+func (d *Directory) BeatFor(dc wire.DC) uint64 {
+	d.t.Beat()
+	d.peer(dc).seat.Told = d.own().Beat
+	d.t.SaveProgress()
+	return d.own().Beat
+}
+
+// onEcho takes from a Grant the highest beat that a peer has heard.
+func (d *Directory) onEcho(from *peer, m *wire.Grant) {
+	if m.Beat > from.seat.Told {
+		d.witnessLoss()
+	} else if m.HolderTerm == d.t.Number() {
+		from.echoed = true
+	}
+}
+
+// checkWitness compares what a peer remembers, by the first page of its answer to a survey, with what this shard's disk
+// said when the rejoin began.
+func (d *Directory) checkWitness(p *peer, first *wire.Surveyed) {
+	if !p.unsurveyed() {
+		return
+	}
+	heard, had := first.Progress.Seats[d.t.DC()], p.seat.Unsurveyed
+	// A position in a later life's feed proves nothing, since the peer may have surveyed this shard meanwhile.
+	aheadInFeed := heard.Applied > had.Head && heard.Applied>>lifeShift == had.Head>>lifeShift
+	if heard.Beat > p.seat.Told || aheadInFeed || first.Marked.GetLogHead() > had.LogHead {
+		d.witnessLoss()
+	}
+}
+
+// checkForgottenChange is for a version that is in flight at a peer, and of which this shard knows nothing. Only the home
+// proposes the successor of a live binding, and it saves its vote first. So if the actor is homed here, that vote was lost.
+func (d *Directory) checkForgottenChange(key string) {
+	if d.Owns(d.Binding(key)) {
+		d.witnessLoss()
+	}
+}
