@@ -77,7 +77,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
-	if dir.Serving() {
+	if dir.ServingAsHome() {
 		h.loadSessions()
 	}
 	h.loadLosses()

@@ -57,17 +57,13 @@ func (h *Home) recordGap() {
 	}
 }
 
-// BackdateLoss is for a loss that shows only after the shard has served again, as when a witness was away during the rejoin.
-// The missing writes are then from before that rejoin, however new the disks are. It is not known which rejoin, so take the first.
-func (h *Home) BackdateLoss() {
-	h.t.Progress.CompleteUntil = min(h.t.Progress.CompleteUntil, h.t.Progress.FirstGap)
-	h.t.SaveProgress()
-}
-
 // recordLoss follows a rejoin that found a loss. Its work does not grow with the number of sleeping actors.
 func (h *Home) recordLoss() {
 	progress := &h.t.Progress
 	progress.IntactSince = h.t.Life(h.t.DC())
+	if progress.MissingSince != 0 {
+		progress.CompleteUntil, progress.MissingSince = min(progress.CompleteUntil, progress.MissingSince), 0
+	}
 	losses := append(slices.Clone(h.losses.Losses), &wire.Loss{
 		Number: lastLoss(h.losses) + 1, Life: progress.IntactSince, FoundAt: wire.Millis(h.t.Wall()),
 		CompleteUntil: progress.CompleteUntil, WrittenUntil: progress.WrittenUntil,

@@ -48,7 +48,9 @@ type Config struct {
 	Elected uint64
 	// Suspect says that it may have been: nobody can vouch for this replica's disk.
 	Suspect bool
-	Reader  kv.Reader
+	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
+	Lost   bool
+	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)
 	// Transmit sends a frame at once. It may be lost.
@@ -96,6 +98,7 @@ type batch struct {
 	opened   time.Duration
 	proposed time.Duration
 	hurried  bool
+	hasSave  bool
 }
 
 // waiter is a function to call or else a frame to send, which is too common to be worth a closure.
@@ -209,6 +212,14 @@ func (t *Term) Confirm(fn func()) { t.await(t.batch(), waiter{fn: fn}) }
 // Hurry is for a write whose caller waits for several commits in a row. Its batch gathers only behind others that
 // were hurried. So a few such writes wait for nobody, and a flood of them is batched as any other writes are.
 func (t *Term) Hurry() { t.batch().hurried = true }
+
+// FirstSaveInBatch notes that the open batch has a host's Save, and reports whether it had none before.
+func (t *Term) FirstSaveInBatch() bool {
+	b := t.batch()
+	first := !b.hasSave
+	b.hasSave = true
+	return first
+}
 
 // await releases w once a batch has committed, or at once if that is nil.
 func (t *Term) await(b *batch, w waiter) {

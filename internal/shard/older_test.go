@@ -276,3 +276,30 @@ func TestALossThatShowsLateIsDatedAtItsRejoin(t *testing.T) {
 	s.run(2 * prologue)
 	s.wantOlder(s.call(0).woken.Entries, 1, atRestart)
 }
+
+// The shard has three replicas, and no other datacenter has heard from it since the date of its disks.
+func TestAHostWitnessesTheLossOfOneSave(t *testing.T) {
+	s := newBackupStage(t)
+	h := s.call(0)
+	s.run(3 * time.Second)
+	s.run(s.now.Truncate(time.Second) + time.Second + 100*time.Millisecond - s.now) // between two heartbeats to the others
+	old := s.copyDisk(0)
+	s.write(h, 2, 1)
+	s.leadOn(t, 0, old.data, true)
+	s.run(2 * prologue)
+	s.wantOlder(s.call(0).woken.Entries, 1, old)
+}
+
+// The store goes on without one replica, which later returns with more than the others had.
+func TestADiskThatReturnsLateDatesTheLossAtItsRejoin(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(3 * time.Second)
+	atRestart := s.copyDisk(0)
+	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), true)
+	s.run(3 * prologue)
+	cfg := s.leaders[0].t.Config
+	cfg.Lost = true
+	*s.leaders[0] = *Lead(cfg, s.now)
+	s.run(2 * prologue)
+	s.wantOlder(s.call(0).woken.Entries, 1, atRestart)
+}

@@ -48,6 +48,7 @@ type host struct {
 	term, session    uint64
 	woken            *wire.State
 	saves            uint64
+	beat, seal       uint64 // of the last Saved
 }
 
 func newStage(t *testing.T, replicas int) *stage {
@@ -166,6 +167,10 @@ func (s *stage) obey(h *host, body wire.Message) {
 		h.term, h.session = m.Term, m.Session
 	case *wire.State:
 		h.woken = m
+	case *wire.Saved:
+		h.beat, h.seal = m.Beat, m.Seal
+	case *wire.Witness:
+		s.say(h, &wire.Witness{Beat: h.beat, Seal: h.seal})
 	case *wire.Ring:
 		s.onRing(h, m)
 	case *wire.Order:

@@ -39,7 +39,7 @@ func (a *assembly) diagnoseLosses(dc wire.DC) {
 		which = "shards " + list(numbers)
 	}
 	left := "Actors there may have lost all of their state."
-	if until := slices.Min(complete); until != 0 {
+	if until := slices.Min(complete); until > 1 {
 		left = fmt.Sprintf("The state of the actors there is complete up to %s, and later writes may be missing.", formatMillis(until))
 	}
 	name := a.dcName(dc)
