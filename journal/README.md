@@ -28,7 +28,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [One tenant must not starve another](limits.md)
 - [Adding and removing nodes](members.md)
 - [Drains, deploys and versions](deploys.md)
-- [Backup and restore](backup.md)
+- [Backup and restore](backup.md), and [keeping older state](older-state.md)
 - [Metrics, traces and logs](observing.md)
 - [Following the operator's page](following-the-page.md)
 

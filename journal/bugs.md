@@ -256,7 +256,7 @@ what had been committed since was lost with no report. Now a shard commits its m
 
 **A shard that went back to an earlier life served from it for good** (found by reviewing those fixes, like the next three). We had counted on other datacenters to tell a shard that its data is old. They do so in a `Grant`,
 and send none to a life that they have seen replaced. So three disks put back to before a rejoin, or a lost history that returned, lost edits with no report. Now a frame to a later life tells it:
-`TestAnEarlierLifeThatComesBackDiscardsItsState`. The first fix also took frames to a rejoining shard's own new life for that, and seeds 895 and 5962 at once showed state discarded for nothing.
+`TestAnEarlierLifeThatComesBackMarksItsStateAsOlder`. The first fix also took frames to a rejoining shard's own new life for that, and seeds 895 and 5962 at once showed state discarded for nothing.
 The second let a datacenter that was declared lost, but ran on, rejoin on seeing a frame to its replacement, which then discarded good state. So a life that was 64 or more ahead told it nothing.
 That has since given way to [a rule about disks](lives.md#a-lost-datacenter-that-is-switched-on-again): `TestALostLifeThatComesBackCostsItsReplacementNothing`.
 
@@ -333,6 +333,14 @@ The other two had an HTTP client of their own. That also had no time limit, and 
 And `berth dev run` set `BERTH_URL` to a list, which no command could read. `TestACommandGoesToTheClusterThatIsNamed` failed first for each.
 
 **A `cluster.json` in the working folder was trusted unasked.** With no `--dir`, the empty path was joined to that name, so the authority that it names could vouch for any `--url`. `TestOnlyAClusterThatIsNamedIsTrusted` failed on the old code.
+
+## Found by a review of old disks
+
+**A rollback of one second erased every actor of the shard,** even one that had slept for a week. The state is now [kept, and each actor is told](older-state.md). `TestAShortRollbackSparesASleeper` failed first.
+
+**Hosts witnessed saves only on a shard with one replica.** Three disks that went back by less than half a second lost acknowledged writes unreported, though the host that made them was running. `TestAHostWitnessesTheLossOfOneSave`.
+
+**`berth status` forgot a loss** when the node that had found it restarted, or after an hour. The shard now keeps its losses on disk. `TestOlderStateIsKeptAndTheLossIsShown`.
 
 ## Found by reading the core as a newcomer
 

@@ -83,7 +83,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A shard that {{ $labels.instance }} leads has found that {{ $labels.dc }} lost its data.
-          description: Its actors that are homed there have lost their state, and are told so. The node's log names the shard.
+          description: Its actors that are homed there have lost their state, or their last writes, and are told so. `berth status` names the shards, and says up to when their state is complete.
 
   - name: berth-hosts
     rules:

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/actor"
+)
+
+type ledgerState struct {
+	Count, Told int
+	AsOf        time.Time
+}
+
+// ledger goes on from older state, and notes that it was told.
+var ledger = actor.Spec[ledgerState]{
+	Name: "ledger",
+	Methods: actor.Methods[ledgerState]{
+		"add": func(_ *actor.Context, s *ledgerState, _ []byte) ([]byte, error) {
+			s.Count++
+			return json.Marshal(s)
+		},
+	},
+	OnStateLost: func(ctx *actor.Context, s *ledgerState) error {
+		s.Told++
+		s.AsOf, _ = ctx.StateAsOf()
+		return nil
+	},
+}
+
+func TestOlderStateIsKeptAndTheLossIsShown(t *testing.T) {
+	w := start(t, 1)
+	w.host(euWest, ledger)
+	ref := w.client(euWest).Actor("default", "ledger", "k")
+	add := func() (s ledgerState) {
+		w.until("the ledger answers", func() bool {
+			reply, err := w.call(ref, "add", nil)
+			return err == nil && json.Unmarshal(reply.Body, &s) == nil
+		})
+		return s
+	}
+	node, began := w.processes("node", euWest)[0], time.Now()
+	add()
+	w.add(euWest, "k", 1)
+	w.each(w.Snapshot, node)
+	copied := time.Now()
+	add()
+	w.add(euWest, "k", 2)
+	w.each(w.Rollback, node)
+	w.each(w.Start, node)
+
+	if s := add(); s.Count != 2 || s.Told != 1 || s.AsOf.Before(began.Truncate(time.Millisecond)) || s.AsOf.After(copied) {
+		t.Errorf("after a rollback to between %v and %v, the ledger is %+v", began, copied, s)
+	}
+	w.add(euWest, "k", 1) // the counter's hook starts afresh
+
+	w.each(w.Kill, node)
+	w.each(w.Start, node)
+	if s := add(); s.Count != 3 || s.Told != 1 {
+		t.Errorf("after a restart, the ledger is %+v", s)
+	}
+	w.until("the status still tells of the loss", func() bool {
+		out, _ := w.berth("", "status")
+		text := strings.Join(strings.Fields(out), " ")
+		return strings.Contains(text, euWest+" lost data in shard") && strings.Contains(text, "is complete up to") && !strings.Contains(text, "All is well")
+	})
+}
