@@ -83,6 +83,9 @@ func (e *explorer) appendFault(turns []turn, w world, dc wire.DC, decisions []*w
 
 func (e *explorer) newLife(s site, f fault, disk *wire.Vote) siteID {
 	s.earlier, s.local = e.history(s), e.local(s.from(disk))
+	if e.quorum {
+		s.local, s.unsurveyed = e.nextLife(s.local, f), 0
+	}
 	s.survey = e.survey(survey{disk: s.local, fault: f})
 	return e.siteID(s)
 }

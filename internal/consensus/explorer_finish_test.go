@@ -65,7 +65,7 @@ func finishFrom(recoverer wire.DC, serving [maxDatacenters]*local, lost set) *wi
 		}
 	}
 	for range maxTries {
-		queue := []letter{{recoverer, instances[recoverer].Recover().Send[0]}}
+		queue := []letter{{from: recoverer, Message: instances[recoverer].Recover().Send[0]}}
 		for ; len(queue) > 0; queue = queue[1:] {
 			for dc := range wire.DC(maxDatacenters) {
 				if instances[dc] == nil || !queue[0].isFor(dc) {
@@ -76,7 +76,7 @@ func finishFrom(recoverer wire.DC, serving [maxDatacenters]*local, lost set) *wi
 					return out.Decided
 				}
 				for _, m := range out.Send {
-					queue = append(queue, letter{dc, m})
+					queue = append(queue, letter{from: dc, Message: m})
 				}
 			}
 		}

@@ -53,7 +53,7 @@ func (e *explorer) optionsOf(dc wire.DC, w world) *options {
 	}
 	o := e.options[v]
 	if o == nil {
-		o = e.findOptions(e.sites[w[dc]], e.inbox(dc, w), v.lost)
+		o = e.findOptions(e.sites[w[dc]], e.admitted(e.sites[w[dc]], e.inbox(dc, w)), v.lost)
 		e.options[v] = o
 	}
 	return o
@@ -175,7 +175,12 @@ func (e *explorer) step(ev event) result {
 	r := result{local: e.local(l), loud: l.saved != ev.at.saved || len(out.Send) > 0}
 	for _, m := range out.Send {
 		from := l.in.cfg.Self
-		r.sent = append(r.sent, intern(e.letters, fmt.Sprintf("%d %d %x", from, m.To, wire.Marshal(m.Body)), &letter{from, m}))
+		if e.shortcut == hidesLives && m.Body.Lives != nil {
+			m.Body.Lives = make([]uint32, e.datacenters)
+			m.Body.Lives[from] = l.lives()[from]
+		}
+		key := fmt.Sprintf("%d %d %x %v", from, m.To, wire.Marshal(m.Body), l.lives())
+		r.sent = append(r.sent, intern(e.letters, key, &letter{from, m, l.lives()}))
 	}
 	e.steps[ev] = r
 	return r

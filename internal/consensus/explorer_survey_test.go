@@ -16,6 +16,7 @@ type survey struct {
 	answered set
 	votes    []*wire.Vote
 	outcome  *local // if no more were found
+	answers  answers
 }
 
 // Surveys that would end alike are taken to go on alike.
@@ -23,6 +24,7 @@ type surveyKey struct {
 	disk, outcome *local
 	fault         fault
 	answered      set
+	answers       answers
 }
 
 func (e *explorer) survey(v survey) *survey {
@@ -31,7 +33,7 @@ func (e *explorer) survey(v survey) *survey {
 		l = l.from(intern(e.votes, string(wire.Marshal(l.saved)), l.saved))
 	}
 	v.outcome = e.local(l)
-	return intern(e.surveys, surveyKey{v.disk, v.outcome, v.fault, v.answered}, &v)
+	return intern(e.surveys, surveyKey{v.disk, v.outcome, v.fault, v.answered, v.answers}, &v)
 }
 
 // rejoined does as the directory does, which knows of a version only if it finds a Vote.
@@ -78,6 +80,12 @@ func (e *explorer) waiting(w world, peer wire.DC) (askers set) {
 // appendTurns adds a datacenter's change to another site, after each choice of surveys to
 // answer first. An answer can wait for as long as waiting would not change what it tells.
 func (e *explorer) appendTurns(turns []turn, w world, t turn, to siteID) []turn {
+	if e.quorum { // its answers are turns of their own
+		t.after = w
+		t.after[t.dc] = to
+		t.after = e.withoutSpent(t.after, t.dc)
+		return append(turns, t)
+	}
 	now, then := e.sites[w[t.dc]], e.sites[to]
 	loses := then.survey != nil && then.survey.fault != suspect
 	waiting, early := e.waiting(w, t.dc), set(0)

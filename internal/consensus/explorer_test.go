@@ -40,6 +40,7 @@ type explorer struct {
 	hearing map[string]siteID
 	disks   map[disks]*disks
 	surveys map[surveyKey]*survey
+	configs map[configKey]*Config
 
 	answers  map[answer]siteID
 	finishes map[[maxDatacenters]*local]finish
@@ -62,6 +63,9 @@ type scope struct {
 	powerCut    bool // once, every datacenter is suspect at the same instant
 	tornSurveys bool // see tearsSurvey
 	haste       haste
+
+	quorum   bool // see explorer_quorum_test.go
+	shortcut shortcut
 }
 
 // A local is a datacenter's memory and disk.
@@ -76,6 +80,7 @@ func (l *local) restarted() local { return local{*New(l.in.cfg, l.saved), l.save
 type letter struct {
 	from wire.DC
 	Message
+	lives lives // that its sender had met
 }
 
 func (l *letter) isFor(dc wire.DC) bool { return l.To == dc || l.To == Everyone && l.from != dc }
@@ -99,6 +104,8 @@ type site struct {
 	survey    *survey       // while it rejoins
 	forgotten *wire.Binding // a decision that it made and lost
 	deposed   bool          // its hasty leader has been
+
+	unsurveyed set // those that it has rejoined without
 }
 
 type (
@@ -114,13 +121,18 @@ func explore(s scope) (*explorer, error) {
 		options: map[view]*options{}, seen: map[world]struct{}{}, reached: map[string]bool{},
 		pruned: map[pruning]siteID{}, locals: map[local]*local{}, disks: map[disks]*disks{},
 		surveys: map[surveyKey]*survey{}, answers: map[answer]siteID{}, finishes: map[[maxDatacenters]*local]finish{},
+		configs: map[configKey]*Config{},
 	}
 	var start world
 	for dc, cfg := range configs(s.datacenters) {
 		for life := range len(s.faults[cfg.Self]) + 1 {
 			e.claims[dc] = append(e.claims[dc], &wire.Binding{Id: strings.ToUpper(names[dc]) + strings.Repeat("'", life)})
 		}
-		start[dc] = e.siteID(site{local: e.local(local{in: *New(cfg, nil)})})
+		l := e.local(local{in: *New(cfg, nil)})
+		if s.quorum {
+			l = e.reconfigured(*l, lives{}, false)
+		}
+		start[dc] = e.siteID(site{local: l})
 	}
 	if err := e.visit(start); err != nil || !s.dropSpent {
 		return e, err
@@ -171,7 +183,11 @@ func (e *explorer) turns(w world, next []*options) (turns []turn) {
 				turns = e.appendTurns(turns, w, turn{dc: dc, move: m}, m.to)
 			}
 		}
-		turns = e.appendRejoin(turns, w, dc)
+		if e.quorum {
+			turns = e.appendQuorumTurns(turns, w, dc)
+		} else {
+			turns = e.appendRejoin(turns, w, dc)
+		}
 		turns = e.appendFault(turns, w, dc, next[dc].decisions)
 		turns = e.appendElection(turns, w, dc, next[dc].decisions)
 	}

@@ -102,10 +102,13 @@ const (
 	markFallback = "a recovery from a fallback"
 	markRejoined = "a rejoin of a version in flight"
 	markForgot   = "a forgotten decision"
+	markQuorum   = "a rejoin without everyone"
 )
 
 func (s scope) marks() []string {
 	switch {
+	case s.quorum && s.datacenters > 3:
+		return []string{markFast, markRejoined, markQuorum}
 	case s.faults.loseData():
 		return []string{markFast, markRejoined, markForgot}
 	case s.faults != nil || s.powerCut:

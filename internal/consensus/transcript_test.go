@@ -179,7 +179,7 @@ func (s *stage) apply(dc wire.DC, out Output) {
 	for _, m := range out.Send {
 		for to := range wire.DC(len(s.locals)) {
 			if m.To == to || m.To == Everyone && to != dc {
-				s.inFlight = append(s.inFlight, letter{dc, Message{to, m.Body}})
+				s.inFlight = append(s.inFlight, letter{from: dc, Message: Message{to, m.Body}})
 			}
 		}
 	}

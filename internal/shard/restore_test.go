@@ -285,13 +285,13 @@ func TestRestoredStateIsKeptFromOlderHostsThanWroteIt(t *testing.T) {
 func TestAHoldOutlastsTheDatacenterThatDecidedIt(t *testing.T) {
 	s := newBackupStage(t)
 	for _, on := range []bool{true, false} {
-		s.cut = [...]bool{false, false, true}
+		s.cut = []bool{false, false, true}
 		s.hold(on) // in b
-		s.cut = [...]bool{false, true, false}
+		s.cut = []bool{false, true, false}
 		if s.run(5 * time.Second); s.leaders[2].Holding() != on {
 			t.Fatalf("out of date: c never learns that the hold is %v", on)
 		}
-		s.cut = [3]bool{}
+		clear(s.cut)
 		s.run(5 * time.Second)
 	}
 }

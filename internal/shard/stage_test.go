@@ -30,13 +30,14 @@ type stage struct {
 	now        time.Duration
 	inFlight   map[time.Duration][]func()
 	cluster    *cluster.Cluster
-	leaders    [len(names)]*Leader
+	leaders    []*Leader
 	hosts      map[wire.Addr]*host
-	cut        [len(names)]bool
+	cut        []bool
 	transcript transcript
 	onRing     func(*host, *wire.Ring)
 	onAnswer   func(wire.Message) // gets what is sent to a gateway
 	onRenew    func(*wire.Renew)
+	drops      func(wire.Frame) bool // sees each frame between datacenters that is not cut off
 }
 
 // host does as it is told, at once.
@@ -50,8 +51,12 @@ type host struct {
 	saves            uint64
 }
 
-func newStage(t *testing.T, replicas int) *stage {
+func newStage(t *testing.T, replicas int) *stage { return newStageOf(t, names, replicas) }
+
+// newStageOf has a datacenter for each letter.
+func newStageOf(t *testing.T, names string, replicas int) *stage {
 	s := &stage{inFlight: map[time.Duration][]func(){}, hosts: map[wire.Addr]*host{}}
+	s.leaders, s.cut = make([]*Leader, len(names)), make([]bool, len(names))
 	c := &cluster.Cluster{Shards: 1}
 	s.cluster = c
 	for rank, name := range names {
@@ -120,6 +125,7 @@ func (s *stage) send(f wire.Frame) {
 	delay, lost := tick, h != nil && h.frozen
 	if h == nil && !f.From.IsHost() && f.From.DC() != f.To.DC() {
 		delay, lost = abroad, s.cut[f.From.DC()] || s.cut[f.To.DC()]
+		lost = lost || s.drops != nil && s.drops(f)
 	}
 	s.transcript.frame(s.now-prologue, f, lost)
 	if m, ok := f.Body.(*wire.Renew); ok && s.onRenew != nil {

@@ -43,7 +43,9 @@ func TestTranscripts(t *testing.T) {
 
 const (
 	names = "abc"
-	kind  = "default/counter/"
+	// A few tests have five datacenters.
+	fiveNames = "abcde"
+	kind      = "default/counter/"
 )
 
 var ops = map[string]wire.Op{
@@ -109,8 +111,8 @@ func (s *stage) hostNamed(t *testing.T, want string) *host {
 type transcript struct {
 	lines   []line
 	ids     []string
-	inquest bool                           // the last question was one
-	unacked [len(names)][len(names)]uint64 // by home and holder: the Grant that last brought marks
+	inquest bool                                   // the last question was one
+	unacked [len(fiveNames)][len(fiveNames)]uint64 // by home and holder: the Grant that last brought marks
 }
 
 type line struct {
@@ -119,7 +121,7 @@ type line struct {
 }
 
 func (t *transcript) note(now time.Duration, dc wire.DC, event string) {
-	t.lines = append(t.lines, line{at: now, from: names[dc : dc+1], text: event})
+	t.lines = append(t.lines, line{at: now, from: fiveNames[dc : dc+1], text: event})
 }
 
 func (t *transcript) frame(now time.Duration, f wire.Frame, lost bool) {
@@ -233,7 +235,7 @@ func (t *transcript) bindings(all ...*wire.Binding) string {
 	var texts []string
 	for _, b := range all {
 		if b.Live() {
-			texts = append(texts, fmt.Sprintf("%s v%d = %c in %c", b.Key, b.Version, t.actor(b.Id), names[b.Home]))
+			texts = append(texts, fmt.Sprintf("%s v%d = %c in %c", b.Key, b.Version, t.actor(b.Id), fiveNames[b.Home]))
 		} else if b != nil {
 			texts = append(texts, fmt.Sprintf("%s v%d = %c destroyed", b.Key, b.Version, t.actor(b.Id)))
 		}
@@ -266,9 +268,9 @@ func name(a wire.Addr) string {
 		n := int(a - wire.HostAddr(0))
 		return fmt.Sprintf("%c%d", names[n/hostsPerDC%len(names)], n%hostsPerDC+1)
 	case a.Index() == gatewayNode:
-		return fmt.Sprintf("%c.gw", names[a.DC()])
+		return fmt.Sprintf("%c.gw", fiveNames[a.DC()])
 	}
-	return names[a.DC() : a.DC()+1]
+	return fiveNames[a.DC() : a.DC()+1]
 }
 
 func lower(enum fmt.Stringer) string {

@@ -92,6 +92,19 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 		n.mesh.Lead(l.shard, elected)
 		n.settleMesh()
 	})
+	if suspect && n.w.oneIn(3) {
+		n.after(n.w.upTo(6*time.Second), func() { l.vouch(t) })
+	}
+}
+
+// vouch is an operator who is right: the datacenter has lost no data.
+func (l *leader) vouch(t *term) {
+	l.notify(func(time.Duration) {
+		if l.core != nil && t.group.current == t && !l.node.dc.damaged {
+			l.node.logf("is vouched for in shard %d", l.shard)
+			l.core.Vouch()
+		}
+	})
 }
 
 func (l *leader) committed() { l.notify(func(now time.Duration) { l.core.Committed(now) }) }

@@ -86,6 +86,10 @@ var themes = []func(*plan){
 		p.datacenters, p.nodes, p.opGap = 5, 1, 5*p.opGap
 		p.faults = named("lose", "lose", "wipe", "roll back", "kill", "cut some links")
 	},
+	func(p *plan) { // rejoins that some datacenter does not answer
+		p.datacenters, p.nodes, p.opGap = 5, 1, 2*p.opGap
+		p.faults = named("kill", "kill", "power cut", "cut off", "cut off", "roll back")
+	},
 }
 
 func named(names ...string) (kinds []faultKind) {

@@ -78,7 +78,7 @@ func (e errands) do(dc *datacenter, k *key, kind wire.Op) {
 // healQuorum leaves a bare majority connected, and each of the others cut off. The majority must
 // finish every version and serve all that it is home to; the others must serve their own.
 //
-// A datacenter that may have lost data needs everyone, so it cannot be one of the majority.
+// A datacenter that may have lost data may need everyone, so it cannot be one of the majority.
 func (w *world) healQuorum() {
 	sound := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return !dc.sound() })
 	majority := w.cluster.Majority()

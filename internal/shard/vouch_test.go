@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// restartCutOff starts a on a disk while it is cut off.
+func (s *backupStage) restartCutOff(disk memory) {
+	s.onRing = func(*host, *wire.Ring) {}
+	s.cut[dcA] = true
+	s.leadOn(s.T, dcA, disk, true)
+}
+
+func TestAnOperatorsWordLetsACutOffShardServeItsOwn(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(s.diskOf(dcA))
+	s.run(prologue)
+	s.wantRefusal("b, c")
+
+	s.leaders[dcA].Vouch()
+	s.run(time.Second)
+	h := s.call(dcA)
+	if h.woken.Lost || len(h.woken.Entries) == 0 {
+		t.Fatal("the actor woke without its state")
+	}
+	s.write(h, 2, 1)
+	generation := h.woken.Generation
+
+	s.electOn(dcA, s.diskOf(dcA))
+	s.run(10 * tick)
+	if s.call(dcA) != h {
+		t.Fatal("the actor did not keep its host through an election")
+	}
+	if err := s.create(dcA, "new").Error; err.GetCode() != wire.CodeNoMajority || err.Maybe {
+		t.Fatalf("claimed a key before rejoining: %v", err)
+	}
+
+	s.cut[dcA] = false
+	s.run(time.Second)
+	s.wantRejoined(dcA, false)
+	if s.call(dcA) != h || h.woken.Generation != generation {
+		t.Fatal("the actor was stopped by the end of the rejoin")
+	}
+}
+
+func TestAnOperatorsWordWaitsForTheOldLeases(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].Vouch()
+	if s.run(3 * time.Second); s.leaders[dcA].Waiting() == nil {
+		t.Fatal("served while a host may hold a lease from the last life")
+	}
+	if s.run(leasesLapse - 3*time.Second); s.leaders[dcA].Waiting() != nil {
+		t.Fatal(s.leaders[dcA].Waiting())
+	}
+}
+
+func TestAnOperatorsWordDoesNotOutlastARestart(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	s.cutPower(dcA)
+	s.run(prologue)
+	s.wantRefusal("b, c")
+}
+
+func TestAnOperatorCannotVouchForAnEmptyDisk(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(memory{})
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	s.wantRefusal("b, c")
+}
+
+// The shard saves far more under the operator's word than it had lost.
+func TestAWrongOperatorIsFoundOut(t *testing.T) {
+	s := newBackupStage(t)
+	old := s.diskOf(dcA)
+	s.run(2 * time.Second)
+	s.restartCutOff(old)
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	for range 100 {
+		s.write(s.call(dcA), 2, 0)
+		s.leaders[dcA].t.Beat()
+	}
+	s.cut[dcA] = false
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, true)
+}
+
+func TestAnOperatorsWordDoesNotWakeAnActorWhoseMoveWasProposed(t *testing.T) {
+	s := newBackupStage(t)
+	b := s.leaders[dcA].dir.Binding(savedKey)
+	s.send(wire.Frame{
+		From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA),
+		Body: &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: dcB, Token: 7},
+	})
+	for !s.leaders[dcB].dir.InFlight(savedKey) {
+		s.run(tick)
+	}
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	if answer := s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey}).(*wire.Answer); answer.Host != 0 {
+		t.Fatal("two copies: a woke an actor that has moved to b")
+	}
+	s.cut[dcA] = false
+	s.run(time.Second)
+	if s.wantRejoined(dcA, false); s.call(dcA) != nil || s.call(dcB) == nil {
+		t.Fatal("the actor does not run in b alone")
+	}
+}
