@@ -325,6 +325,13 @@ That hurt only a client that uses several, with an operator's token or none. Now
 **An honest TypeScript host could make a `Save` that no node takes.** It counted only keys and values towards a call's 2 MiB, so 360,000 short keys passed. By the limits, a home ignores a `Save` of over about 210,000 of them,
 which leaves the actor stuck, and a node closes the connection at about 350,000, at every repeat. We did not run that on real nodes. The host now counts 16 bytes more for each key, as the Go host does, and the call fails as `too_large`.
 
+## Found while making a rejoin need fewer datacenters
+
+**A shard on old disks counted past its witnesses.** Its beat rose during a cut, so a cut that was longer than the rollback hid it: old state was served as current, and an actor that had moved ran in two datacenters.
+A review found it. A leader now tells a peer no newer beat until that peer has answered it. `TestARollbackIsReportedHoweverLongTheCut` and `TestARollbackLeavesOneCopy` failed first.
+
+**Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`

@@ -25,6 +25,8 @@ its home's life. Then:
 - **Rebuild the forgotten vote from the peers' answers.** Answers are read at different times, and a counterexample turned up at once: a rebuilt acceptance outranks a claim that
   wins the fast path after the survey. So a rejoined voter is *unsure* instead: see `lost-data-in-consensus.md`.
 
+A rejoin no longer reads all bindings, nor always waits for everyone: see [rejoin-quorum.md](rejoin-quorum.md).
+
 ## Seeing that state was lost
 
 A shard's *beat* rises twice a second, and peers remember the highest that they heard. A review on the running cluster showed what that misses:

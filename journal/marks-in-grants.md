@@ -17,6 +17,8 @@ the whole truth and extends its lease. One that has not only adds to its marks, 
 
 At Tidewell's 133 destroys and moves a second, spread over 80 homes of shards and lasting about 0.3 s, a list holds less than one key on average.
 
+Holders have since begun to save the list, but only so that [a home which has forgotten a proposal](rejoin-quorum.md) can ask for it. Leases still do not depend on that.
+
 ## What went wrong
 
 A review pointed out that a bulk destroy would be quadratic: each new mark sent the whole list, and drew a Renew and another list. Now marks
