@@ -67,15 +67,6 @@ func (d *Directory) repeatSurveys() {
 	d.finishRejoin()
 }
 
-// onPeerServing hears, during a rejoin, from a peer that serves. If that answered the survey while it was itself rejoining,
-// the answer does not count toward a quorum, but a new one will.
-func (d *Directory) onPeerServing(p *peer) {
-	if p.answered() && p.survey.first.Progress.Rejoining && !d.lostData() && !d.surveyedEnough() {
-		p.survey = nil
-		d.askSurvey(p)
-	}
-}
-
 // onLifeRefused hears that a peer has met a life of this shard that the shard does not remember.
 func (d *Directory) onLifeRefused(by *peer, life uint32) {
 	if !by.unsurveyed() {
@@ -124,24 +115,6 @@ func (d *Directory) Waiting() error {
 	return fmt.Errorf("may have lost data, and %w", err)
 }
 
-// CutOff reports whether the shard cannot finish rejoining until a datacenter that is out of reach answers.
-func (d *Directory) CutOff() bool {
-	if d.ServingAsHome() || d.surveyedEnough() || d.vouchHolds() {
-		return false
-	}
-	silent, mayCount := 0, 0
-	for _, p := range d.peers {
-		switch {
-		case d.lost(p):
-		case !p.answered() && d.t.Now-max(p.answeredAt, d.listeningSince) >= silence:
-			silent++
-		case !p.answered() || p.answeredServing():
-			mayCount++
-		}
-	}
-	return silent > 0 && (d.lostData() || mayCount < d.consensus.SurveyQuorum())
-}
-
 var errNoWitnesses = errors.New("too many other datacenters are empty to say what it lost; a new cluster must be created explicitly")
 
 // answered reports whether a peer has answered the whole of this rejoin's survey.
@@ -149,9 +122,6 @@ func (p *peer) answered() bool { return p.survey != nil && p.survey.done }
 
 // witness reports whether a peer has been surveyed, and was not empty.
 func (p *peer) witness() bool { return p.answered() && p.survey.first.Progress.Seats[p.dc].Beat > 0 }
-
-// answeredServing reports whether a peer has been surveyed, and had no doubt of its own data then.
-func (p *peer) answeredServing() bool { return p.witness() && !p.survey.first.Progress.Rejoining }
 
 // unanswered names the datacenters that have yet to answer this rejoin's survey.
 func (d *Directory) unanswered() (names []string) {
@@ -161,17 +131,6 @@ func (d *Directory) unanswered() (names []string) {
 		}
 	}
 	return names
-}
-
-// surveyedEnough reports whether everyone has answered, or a quorum that shows no loss.
-func (d *Directory) surveyedEnough() bool {
-	serving := 0
-	for _, p := range d.peers {
-		if !d.lost(p) && p.answeredServing() {
-			serving++
-		}
-	}
-	return len(d.unanswered()) == 0 || !d.lostData() && serving >= d.consensus.SurveyQuorum()
 }
 
 func (d *Directory) obstacle() error {
@@ -285,68 +244,6 @@ func (d *Directory) beginLife(lostData bool) {
 		d.dropChangesBefore(progress.LogHead) // peers may hold positions in a log that has been forgotten
 	}
 	d.t.SaveProgress()
-}
-
-// actorsInDoubt returns the keys of this home's actors whose destroy or move it may have proposed, to a silent datacenter
-// alone, and forgotten. That datacenter could get the change decided while the actor runs here. So the home proposes a
-// version that changes nothing, and the actor stays stopped until one of the two is decided.
-func (d *Directory) actorsInDoubt(inFlight map[string][]*wire.Vote) (keys []string) {
-	if len(d.unanswered()) == 0 {
-		return nil
-	}
-	for _, first := range d.surveyed() {
-		for _, key := range first.Marked.GetMarks() {
-			if inFlight[key] == nil && d.Owns(d.Binding(key)) {
-				keys = append(keys, key)
-			}
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
-}
-
-// surveyLatecomers goes on asking the datacenters that were silent when the rejoin ended.
-func (d *Directory) surveyLatecomers() {
-	for _, p := range d.peers {
-		switch {
-		case !p.unsurveyed():
-		case d.lost(p):
-			d.stopSurveying(p)
-		default:
-			d.askSurvey(p)
-		}
-	}
-}
-
-// admitLatecomer takes the answer of a datacenter that was silent when the rejoin ended. It may hold a first-round vote for
-// a claim that this shard has forgotten, so the shard ends its own first round in every version that is in flight there.
-func (d *Directory) admitLatecomer(p *peer, first *wire.Surveyed) {
-	d.t.Note("surveyed a datacenter after rejoining")
-	for _, vote := range first.Votes {
-		key := vote.Claim.Key
-		if vote.Claim.Version <= d.Binding(key).GetVersion() {
-			continue
-		}
-		if !d.InFlight(key) {
-			d.checkForgottenChange(key)
-		}
-		if d.Outdated() {
-			return
-		}
-		d.hearOf(vote.Claim)
-		d.carryOut(d.open[key], d.open[key].instance.Recover())
-	}
-	d.stopSurveying(p)
-}
-
-func (d *Directory) stopSurveying(p *peer) {
-	p.seat.Unsurveyed = nil
-	d.t.SaveProgress()
-	d.updateFastPath()
-}
-
-func (d *Directory) updateFastPath() {
-	d.consensus.SkipsFastPath = slices.ContainsFunc(d.peers, (*peer).unsurveyed)
 }
 
 // torn reports whether one peer may have answered before another lost data, and so before
