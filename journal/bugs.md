@@ -332,6 +332,22 @@ A review found it. A leader now tells a peer no newer beat until that peer has a
 
 **Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
 
+## Found by reviewing backups and generations
+
+**One tenant could make a backup unrestorable.** A home took an entry of 8 MiB, and the restore's route only 6 MiB. The refusal ended the restore for everyone, though `verify` had called the file whole.
+Both limits now derive from one constant, and a failure concerns one actor: `TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry`, `TestARestoreNamesEachFailureAndRestoresTheRest`.
+
+**Restores that started together could crash a node.** One commit released all their first pages into one batch, which reached 25 MB, and the store panics above 14 MiB.
+It was found by reading while fixing the first. `TestRestoresThatStartTogetherFitTheirBatches` failed first.
+
+**An actor that did not stop withheld the answer for up to 255 others** for 7 s, which is as long as a half-restored actor waits for its next page. After 30 s of that the whole restore ended.
+`TestAnActorThatDoesNotStopDelaysNoOtherRestore` failed first.
+
+**An actor that moved between two backups could be in neither.** `TestARoundOfBackupsHasAnActorThatMoves` failed in all six orders. [The design](moves-between-backups.md).
+
+**Generations could pass 2^53.** Each move added a billion for every incarnation that the new home had ever had, and nothing kept an incarnation within its billion.
+The three tests in `internal/shard/generation_test.go` failed first. [The design](generations.md).
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`
