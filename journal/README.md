@@ -18,6 +18,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 - [WebSockets and broadcast](connections.md), and [the whiteboard](whiteboard.md)
 - [Streamed replies](streams.md)
+- [Failed messages, late sends and silent nodes](socket-failures.md)
 - [Calls between actors, hooks and locals](calls-between-actors.md)
 - [Alarms](alarms.md)
 - [The TypeScript SDK](typescript.md), and [guides that a test follows](guides.md)
@@ -30,6 +31,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Adding and removing nodes](members.md)
 - [Drains, deploys and versions](deploys.md)
 - [Backup and restore](backup.md)
+- [Actors that move between backups, and actors that fail in one](moves-between-backups.md)
+- [Keeping generations below 2^53](generations.md)
 - [Metrics, traces and logs](observing.md)
 - [Following the operator's page](following-the-page.md)
 

@@ -83,6 +83,7 @@ The explorer has a mode with lives, partial surveys and late answers (`explorer_
 | 4 | 1 | 0 | an unnoticed rollback, and another suspect | 43,145 |
 | 5 | 2 | 0 | an unnoticed rollback | 141,152 |
 | 5 | 1 | 1 | an unnoticed rollback | 341,809 |
+| 5 | 2 | 1 | an unnoticed rollback | 23,260,481 |
 | 5 | 1 | 0 | two unnoticed rollbacks | 611,328 |
 | 5 | 1 | 0 | an unnoticed rollback and a wipe | 284,144 |
 | 6 | 1 | 0 | an unnoticed rollback of the proposer | 22,689 |

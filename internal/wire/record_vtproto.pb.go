@@ -135,6 +135,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.Sessions = m.Sessions
 	r.LossWitnessed = m.LossWitnessed
 	r.LossReportedIn = m.LossReportedIn
+	r.LossReportedEpoch = m.LossReportedEpoch
 	r.Vouched = m.Vouched
 	r.ServesAsHome = m.ServesAsHome
 	r.LogTail = m.LogTail
@@ -171,7 +172,6 @@ func (m *Seat) CloneVT() *Seat {
 	r.Nonce = m.Nonce
 	r.Beat = m.Beat
 	r.Applied = m.Applied
-	r.Nodes = m.Nodes
 	r.Told = m.Told
 	r.SurveySince = m.SurveySince
 	r.Unsurveyed = m.Unsurveyed.CloneVT()
@@ -553,6 +553,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.LossReportedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossReportedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.LogHead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogHead))
 		i--
@@ -708,11 +715,6 @@ func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.Nodes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nodes))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Applied != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
@@ -982,6 +984,9 @@ func (m *Progress) SizeVT() (n int) {
 	if m.LogHead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogHead))
 	}
+	if m.LossReportedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossReportedEpoch))
+	}
 	l = len(m.Secret)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1007,9 +1012,6 @@ func (m *Seat) SizeVT() (n int) {
 	}
 	if m.Applied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
-	}
-	if m.Nodes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nodes))
 	}
 	if m.Told != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Told))
@@ -2007,6 +2009,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossReportedEpoch", wireType)
+			}
+			m.LossReportedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossReportedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -2155,25 +2176,6 @@ func (m *Seat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Applied |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
-			}
-			m.Nodes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Nodes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
