@@ -12,12 +12,16 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [A retry must not reach the key's next actor](retries-and-the-next-actor.md)
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
 - The store: [its log](store-log.md), and [old and empty disks](store-rejoin.md)
+- [One rule for old disks](vouching.md), which replaced that
 - [Connections](transport.md)
+- [A request must not start after its deadline](deadlines.md)
+- [An idempotency key names one request of one subject](idempotency-keys.md)
 
 **What an actor can do, and how it is seen**
 
 - [WebSockets and broadcast](connections.md), and [the whiteboard](whiteboard.md)
 - [Streamed replies](streams.md)
+- [Failed messages, late sends and silent nodes](socket-failures.md)
 - [Calls between actors, hooks and locals](calls-between-actors.md)
 - [Alarms](alarms.md)
 - [The TypeScript SDK](typescript.md), and [guides that a test follows](guides.md)

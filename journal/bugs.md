@@ -347,6 +347,19 @@ It was found by reading while fixing the first. `TestRestoresThatStartTogetherFi
 
 **Generations could pass 2^53.** Each move added a billion for every incarnation that the new home had ever had, and nothing kept an incarnation within its billion.
 The three tests in `internal/shard/generation_test.go` failed first. [The design](generations.md).
+## Found by freezing a node, and by sharing a key
+
+**An abandoned request ran long after its deadline.** Each hop counted the timeout from when it read the request, so a node that thawed brought back keys that had been destroyed, and applied writes that had been retried elsewhere.
+Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed first. See [deadlines](deadlines.md).
+
+**One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
+
+## Found while making a rejoin need fewer datacenters
+
+**A shard on old disks counted past its witnesses.** Its beat rose during a cut, so a cut that was longer than the rollback hid it: old state was served as current, and an actor that had moved ran in two datacenters.
+A review found it. A leader now tells a peer no newer beat until that peer has answered it. `TestARollbackIsReportedHoweverLongTheCut` and `TestARollbackLeavesOneCopy` failed first.
+
+**Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
 
 ## Found by reading the command line
 
@@ -369,3 +382,26 @@ And `berth dev run` set `BERTH_URL` to a list, which no command could read. `Tes
 
 **A call whose route came just after its deadline was refused as `overloaded`,** with "too many calls are waiting for this actor" when none was. Timers fire at ticks, 20 ms apart, and in between the time that a call had left could be
 negative, which is less than even an empty line takes. Nothing ran, and the error said so, but it was a 429 and counted as a refusal. It is now a `timeout`: `TestALateRouteIsNoOverload`, which failed first.
+
+## Found in sockets and the SDKs
+
+[The design page](socket-failures.md) has the options for the first five.
+
+**A socket closed with 1011, and the failed message and later ones were saved.** The failure was not saved, so the gateway's repeat of the message ran again. Both SDKs did it.
+`TestNoMessageIsHandledAfterOneHasFailed`, the conformance story `overrun`, and a new check in the simulator.
+
+**Sends and writes after a handler had returned vanished,** and the socket went on past the gap. They are now logged as errors, and the socket closes: `TestWhatIsDoneAfterAHandlerHasReturnedIsReported`, and the story `late`.
+In Go, a late send that broke a limit could also turn the held reply of a call that had succeeded into an error.
+
+**A `Map`, `Set` or `Date` in TypeScript state was saved as something else.** It is now refused.
+
+**The TypeScript client could run a stream's handler twice,** after a lost connection or a retryable error before the first part.
+
+**TypeScript sockets never noticed a vanished node.** They now ask it for heartbeats.
+
+**`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
+With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
+
+## Found in the rule for old disks
+
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.

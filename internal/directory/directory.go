@@ -16,7 +16,6 @@
 //     quorum.go lets it end without every datacenter.
 //   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
 //   - lost.go gives up on a datacenter that will not come back.
-//   - introduce.go remembers how many nodes the other datacenters have had.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - list.go scans the bindings, for listings and backups.
@@ -140,8 +139,6 @@ func (d *Directory) Receive(f wire.Frame) {
 		d.onSurvey(p, f.FromLife, m)
 	case *wire.Surveyed:
 		d.onSurveyed(p, m)
-	case *wire.Introduce:
-		d.onIntroduce(p, f.From, m)
 	case *wire.Decided:
 		d.Learn(m.Binding) // whichever life tells of it, to whichever
 	default:

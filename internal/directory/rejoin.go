@@ -31,7 +31,7 @@ const (
 // journal/rejoin-quorum.md has the argument.
 func (d *Directory) startRejoin() {
 	progress := &d.t.Progress
-	if d.t.Lost && !d.reportedLossInThisLife() {
+	if d.t.Lost && !d.lossAlreadyReported() {
 		d.witnessLossSince(cmp.Or(progress.FirstGap, progress.CompleteUntil)) // the store cannot say which rejoin left the disk out
 	}
 	if d.t.Suspect {
@@ -241,7 +241,7 @@ func (d *Directory) beginLife(lostData bool) {
 	d.restartSurveys()
 	if lostData {
 		d.t.Note("found that data was lost")
-		progress.LossReportedIn = d.own().Life
+		progress.LossReportedIn, progress.LossReportedEpoch = d.own().Life, d.t.Epoch
 		d.dropChangesBefore(progress.LogHead) // peers may hold positions in a log that has been forgotten
 	}
 	d.t.SaveProgress()

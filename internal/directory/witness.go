@@ -26,9 +26,12 @@ func (d *Directory) witnessLossSince(since uint64) {
 // lostData reports whether this shard is empty, or a witness has shown that it lost data.
 func (d *Directory) lostData() bool { return d.own().Beat == 0 || d.t.Progress.LossWitnessed }
 
-// reportedLossInThisLife reports whether the present life began with a report of lost data.
-func (d *Directory) reportedLossInThisLife() bool {
-	return d.own().Life > 0 && d.t.Progress.LossReportedIn == d.own().Life
+// lossAlreadyReported reports whether the present life began, in the store's present epoch, with a report of lost data.
+// That report covers whatever a replica that returns later has. One from an earlier epoch does not: the first leader after
+// a takeover is still in the life before it.
+func (d *Directory) lossAlreadyReported() bool {
+	progress := &d.t.Progress
+	return d.own().Life > 0 && progress.LossReportedIn == d.own().Life && progress.LossReportedEpoch == d.t.Epoch
 }
 
 // Outdated reports that a shard which serves has turned out to have lost data, or to have been declared lost, or cannot

@@ -49,7 +49,9 @@ type Config struct {
 	// Suspect says that it may have been: nobody can vouch for this replica's disk.
 	Suspect bool
 	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
-	Lost   bool
+	Lost bool
+	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
+	Epoch  uint64
 	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)

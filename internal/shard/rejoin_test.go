@@ -63,7 +63,7 @@ func (s *backupStage) wantRefusal(waitsFor string) {
 	}
 }
 
-func (s *backupStage) create(dc wire.DC, name string) *wire.Answer {
+func (s *backupStage) getOrCreate(dc wire.DC, name string) *wire.Answer {
 	return s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + name, Create: true, Home: dc}).(*wire.Answer)
 }
 
@@ -86,7 +86,7 @@ func TestAPowerCutEndsWhenTheLeasesHaveLapsed(t *testing.T) {
 				s.wantRejoined(dc, false)
 			}
 			s.run(time.Second)
-			if err := s.create(dcA, "new").Error; err != nil || s.call(dcA) == nil {
+			if err := s.getOrCreate(dcA, "new").Error; err != nil || s.call(dcA) == nil {
 				t.Fatalf("does not serve: %v", err)
 			}
 		})
@@ -135,12 +135,12 @@ func TestAWitnessedLossWaitsForEveryDatacenter(t *testing.T) {
 func TestASilentDatacenterCatchesUpBothWays(t *testing.T) {
 	s := newStageOfFive(t)
 	s.cut[dcA] = true
-	s.create(dcE, "of-e")
+	s.getOrCreate(dcE, "of-e")
 	s.cut[dcA], s.cut[dcE] = false, true
 	for i := range 2 {
 		s.cutPower(dcA)
 		s.run(prologue)
-		s.create(dcA, fmt.Sprint("of-a-", i))
+		s.getOrCreate(dcA, fmt.Sprint("of-a-", i))
 	}
 	s.cut[dcE] = false
 	s.run(3 * time.Second)
@@ -168,12 +168,12 @@ func TestTheFastPathWaitsForTheSilentDatacenter(t *testing.T) {
 		}
 		return false
 	}
-	if err := s.create(dcA, "slow").Error; err != nil || claims > 0 {
+	if err := s.getOrCreate(dcA, "slow").Error; err != nil || claims > 0 {
 		t.Fatalf("took the fast path too early, or failed: %v", err)
 	}
 	s.cut[dcE] = false
 	s.run(time.Second)
-	if err := s.create(dcA, "fast").Error; err != nil || claims == 0 {
+	if err := s.getOrCreate(dcA, "fast").Error; err != nil || claims == 0 {
 		t.Fatalf("did not return to the fast path, or failed: %v", err)
 	}
 }
@@ -266,22 +266,21 @@ func TestARollbackLeavesOneCopy(t *testing.T) {
 
 func TestTheStoresReportOfALossCountsOnce(t *testing.T) {
 	s := newBackupStage(t)
-	reopenAsLost := func() {
-		cfg := s.leaders[dcA].t.Config
-		cfg.Suspect, cfg.Lost = true, true
+	reopenAsLost := func(epoch uint64) (reported bool) {
+		cfg, before := s.leaders[dcA].t.Config, s.leaders[dcA].t.Progress.LossReportedIn
+		cfg.Suspect, cfg.Lost, cfg.Epoch = true, true, epoch
 		*s.leaders[dcA] = *Lead(cfg, s.now)
 		s.run(prologue)
+		return s.leaders[dcA].t.Progress.LossReportedIn != before
 	}
-	reopenAsLost()
-	s.wantRejoined(dcA, true)
-	first := s.leaders[dcA].t.Progress.LossReportedIn
-	reopenAsLost()
-	if s.leaders[dcA].t.Progress.LossReportedIn != first {
-		t.Fatal("one loss is reported twice")
+	if !reopenAsLost(1) {
+		t.Fatal("wrong report: the store's loss is ignored")
 	}
-	reopenAsLost()
-	if s.leaders[dcA].t.Progress.LossReportedIn == first {
-		t.Fatal("a loss at the start of a later life is not reported")
+	if !reopenAsLost(2) {
+		t.Fatal("wrong report: the loss of one epoch hides that of the next")
+	}
+	if reopenAsLost(2) {
+		t.Fatal("wrong report: one loss is reported twice")
 	}
 }
 
@@ -289,11 +288,11 @@ func TestASurveyReadsOnlyWhatWasMissed(t *testing.T) {
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
 	for i := range 20 {
-		s.create(wire.DC(i%3), fmt.Sprint("old-", i))
+		s.getOrCreate(wire.DC(i%3), fmt.Sprint("old-", i))
 	}
 	s.run(time.Second)
 	s.cut[dcA] = true
-	s.create(dcB, "missed")
+	s.getOrCreate(dcB, "missed")
 	s.run(30 * time.Second)
 	s.drops = func(f wire.Frame) bool {
 		if page, ok := f.Body.(*wire.Surveyed); ok && len(page.Bindings) > 1 {

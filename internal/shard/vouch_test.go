@@ -34,7 +34,7 @@ func TestAnOperatorsWordLetsACutOffShardServeItsOwn(t *testing.T) {
 	if s.call(dcA) != h {
 		t.Fatal("the actor did not keep its host through an election")
 	}
-	if err := s.create(dcA, "new").Error; err.GetCode() != wire.CodeNoMajority || err.Maybe {
+	if err := s.getOrCreate(dcA, "new").Error; err.GetCode() != wire.CodeNoMajority || err.Maybe {
 		t.Fatalf("claimed a key before rejoining: %v", err)
 	}
 

@@ -547,6 +547,8 @@ type Progress struct {
 	LossWitnessed bool `protobuf:"varint,7,opt,name=loss_witnessed,json=lossWitnessed,proto3" json:"loss_witnessed,omitempty"`
 	// The last life that began with a report of lost data, or 0.
 	LossReportedIn uint32 `protobuf:"varint,20,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	// The store's epoch at that report.
+	LossReportedEpoch uint64 `protobuf:"varint,25,opt,name=loss_reported_epoch,json=lossReportedEpoch,proto3" json:"loss_reported_epoch,omitempty"`
 	// While rejoining: an operator has vouched for its disks.
 	Vouched bool `protobuf:"varint,21,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// While rejoining: it serves its own actors on that operator's word.
@@ -653,6 +655,13 @@ func (x *Progress) GetLossReportedIn() uint32 {
 	return 0
 }
 
+func (x *Progress) GetLossReportedEpoch() uint64 {
+	if x != nil {
+		return x.LossReportedEpoch
+	}
+	return 0
+}
+
 func (x *Progress) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
@@ -727,8 +736,6 @@ type Seat struct {
 	Beat uint64 `protobuf:"varint,3,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The first position of its feed that has not been applied here.
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	// It has had at least this many nodes, counting those that were removed. Only the first shard keeps this: see Introduce.
-	Nodes uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
 	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
 	// A position in its change log, as of which we had all of its feed. Our next survey of it starts there.
@@ -793,13 +800,6 @@ func (x *Seat) GetBeat() uint64 {
 func (x *Seat) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
-	}
-	return 0
-}
-
-func (x *Seat) GetNodes() uint32 {
-	if x != nil {
-		return x.Nodes
 	}
 	return 0
 }
@@ -979,7 +979,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xa2\x04\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xd2\x04\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -988,7 +988,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12%\n" +
 	"\x0eloss_witnessed\x18\a \x01(\bR\rlossWitnessed\x12(\n" +
-	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12\x18\n" +
+	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12.\n" +
+	"\x13loss_reported_epoch\x18\x19 \x01(\x04R\x11lossReportedEpoch\x12\x18\n" +
 	"\avouched\x18\x15 \x01(\bR\avouched\x12$\n" +
 	"\x0eserves_as_home\x18\x16 \x01(\bR\fservesAsHome\x12\x19\n" +
 	"\blog_tail\x18\x17 \x01(\x04R\alogTail\x12\x19\n" +
@@ -997,13 +998,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\x12#\n" +
 	"\rwritten_until\x18) \x01(\x04R\fwrittenUntil\x12\x1b\n" +
 	"\tfirst_gap\x18* \x01(\x04R\bfirstGap\x12#\n" +
-	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\"\xe1\x01\n" +
+	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\"\xcb\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05nodes\x18\x05 \x01(\rR\x05nodes\x12\x12\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x12\n" +
 	"\x04told\x18\x14 \x01(\x04R\x04told\x12!\n" +
 	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x124\n" +
 	"\n" +
