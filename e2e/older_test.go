@@ -31,7 +31,7 @@ var ledger = actor.Spec[ledgerState]{
 }
 
 func TestOlderStateIsKeptAndTheLossIsShown(t *testing.T) {
-	w := start(t, 1)
+	w := start(t, 3)
 	w.host(euWest, ledger)
 	ref := w.client(euWest).Actor("default", "ledger", "k")
 	add := func() (s ledgerState) {
@@ -41,23 +41,23 @@ func TestOlderStateIsKeptAndTheLossIsShown(t *testing.T) {
 		})
 		return s
 	}
-	node, began := w.processes("node", euWest)[0], time.Now()
+	nodes, began := w.processes("node", euWest), time.Now()
 	add()
 	w.add(euWest, "k", 1)
-	w.each(w.Snapshot, node)
+	w.each(w.Snapshot, nodes...)
 	copied := time.Now()
 	add()
 	w.add(euWest, "k", 2)
-	w.each(w.Rollback, node)
-	w.each(w.Start, node)
+	w.each(w.Rollback, nodes...)
+	w.each(w.Start, nodes...)
 
 	if s := add(); s.Count != 2 || s.Told != 1 || s.AsOf.Before(began.Truncate(time.Millisecond)) || s.AsOf.After(copied) {
 		t.Errorf("after a rollback to between %v and %v, the ledger is %+v", began, copied, s)
 	}
 	w.add(euWest, "k", 1) // the counter's hook starts afresh
 
-	w.each(w.Kill, node)
-	w.each(w.Start, node)
+	w.each(w.Kill, nodes...)
+	w.each(w.Start, nodes...)
 	if s := add(); s.Count != 3 || s.Told != 1 {
 		t.Errorf("after a restart, the ledger is %+v", s)
 	}
