@@ -58,10 +58,16 @@ func (l *local) from(disk *wire.Vote) local { return local{in: *New(l.in.cfg, di
 // If it is about to lose data it first makes any decision that is on offer.
 func (e *explorer) appendFault(turns []turn, w world, dc wire.DC, decisions []*wire.Binding) []turn {
 	s := e.sites[w[dc]]
-	if s.survey != nil || s.faults == len(e.faults[dc]) {
+	if s.faults == len(e.faults[dc]) {
 		return turns
 	}
 	f := e.faults[dc][s.faults]
+	if s.survey != nil {
+		if f != lost || !e.lostInRejoin {
+			return turns
+		}
+		e.reached[markLostInRejoin] = true
+	}
 	left := &disks{}
 	switch {
 	case f == suspect && s.decided != nil:

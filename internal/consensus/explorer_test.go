@@ -62,6 +62,8 @@ type scope struct {
 	powerCut    bool // once, every datacenter is suspect at the same instant
 	tornSurveys bool // see tearsSurvey
 	haste       haste
+
+	lostInRejoin bool // a datacenter may be declared lost in the middle of its own rejoin
 }
 
 // A local is a datacenter's memory and disk.

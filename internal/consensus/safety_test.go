@@ -102,6 +102,8 @@ const (
 	markFallback = "a recovery from a fallback"
 	markRejoined = "a rejoin of a version in flight"
 	markForgot   = "a forgotten decision"
+
+	markLostInRejoin = "the loss of a datacenter that was rejoining"
 )
 
 func (s scope) marks() []string {
