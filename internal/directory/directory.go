@@ -13,7 +13,7 @@
 //   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
 //   - catalog.go knows which actor names and methods each datacenter runs.
 //   - rejoin.go and survey.go bring back a shard that may have lost data.
-//   - lost.go gives up on a datacenter that will not come back.
+//   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //   - introduce.go remembers how many nodes the other datacenters have had.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
@@ -58,10 +58,9 @@ type Directory struct {
 	remindedAt time.Duration
 	grantSeq   uint64
 
-	firstLife  []uint32 // by datacenter: the lives before it were declared lost
-	ownLossKey string
-	rejoining  timer.Timer
-	witnessed  uint64 // the highest of this shard's beats that anyone else has shown
+	firstLife []uint32 // Progress.FirstLives. By datacenter: the lives before it were declared lost
+	rejoining timer.Timer
+	witnessed uint64 // the highest of this shard's beats that anyone else has shown
 
 	methods    []string // the catalog: all that hosts of this datacenter have ever announced, sorted
 	methodsSum uint64
@@ -99,6 +98,7 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 		d.resume(vote)
 	}
 	d.t.Every(renewEvery, d.renewAll)
+	d.t.Every(renewEvery, d.surveyAfterLosses)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
 }
@@ -120,8 +120,15 @@ func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
 // Receive handles a frame from another datacenter.
 func (d *Directory) Receive(f wire.Frame) {
 	p := d.peer(f.From.DC())
-	if p == nil || d.gone() {
+	if p == nil {
 		return
+	}
+	d.learnLosses(declarationsIn(f.Body))
+	if d.gone() {
+		return
+	}
+	if f.FromLife >= d.firstLife[p.dc] {
+		p.spokeAt = d.t.Now
 	}
 	switch m := f.Body.(type) {
 	case *wire.Survey:
@@ -130,14 +137,14 @@ func (d *Directory) Receive(f wire.Frame) {
 		d.onSurveyed(p, m)
 	case *wire.Introduce:
 		d.onIntroduce(p, f.From, m)
-	case *wire.Decided:
-		d.Learn(m.Binding) // whichever life tells of it, to whichever
+	case *wire.LossPoll:
+		d.onLossPoll(p, m)
+	case *wire.LossReport:
+		d.onLossReport(p, f.FromLife, m)
 	default:
 		switch {
 		case d.Admits(f):
 			d.receive(p, m)
-		case f.FromLife < d.firstLife[p.dc]:
-			d.tellLoss(p, p.dc)
 		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
 		}
@@ -149,6 +156,8 @@ func (d *Directory) receive(p *peer, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.Consensus:
 		d.onConsensus(p, m)
+	case *wire.Decided:
+		d.Learn(m.Binding)
 	case *wire.Read:
 		d.onRead(p, m)
 	case *wire.ReadResult:

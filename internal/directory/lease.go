@@ -57,7 +57,7 @@ func (d *Directory) renew(p *peer) {
 	d.t.Send(p.addr(), &wire.Renew{
 		Term: d.t.Number(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
 		GrantTerm: p.held.term, GrantSeq: p.held.seq, Methods: d.newsFor(p), HasMethods: p.methodsSum, Newest: d.Newest(),
-		Beat: d.own().Beat, Hears: d.hearing(), Seats: d.lives(),
+		Beat: d.own().Beat, Seats: d.lives(), FirstLives: d.declarations(),
 	})
 }
 
@@ -66,9 +66,9 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 	if len(m.Methods) > 0 {
 		from.methods, from.methodsSum = m.Methods, checksum(m.Methods)
 	}
-	from.hasMethods, from.hears, from.seat.Beat = m.HasMethods, m.Hears, max(from.seat.Beat, m.Beat)
+	from.hasMethods, from.seat.Beat = m.HasMethods, max(from.seat.Beat, m.Beat)
 	from.feed.confirmed = max(from.feed.confirmed, m.Position)
-	from.newest, from.renewedAt = m.Newest, d.t.Now
+	from.newest = m.Newest
 	d.meetAll(m.Seats) // or a declaration of loss could leave out a life that only some have met
 
 	g := &from.granted
@@ -83,10 +83,6 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 	}
 
 	grant, length := d.newGrant(), d.t.Lease(leaseLength)
-	if d.inQuestion() {
-		d.t.Note("voted on its own loss")
-		length = 0
-	}
 	grant.HolderTerm, grant.AskedAt, grant.Duration, grant.Beat = m.Term, m.AskedAt, int64(length), from.seat.Beat
 	h.until = max(h.until, d.t.Now+clock.Outlast(length))
 	d.t.Send(from.addr(), grant)

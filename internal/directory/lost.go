@@ -1,21 +1,17 @@
 package directory
 
 import (
-	"strings"
+	"errors"
+	"slices"
 
 	"berth.dev/berth/internal/wire"
 )
 
-// A lost datacenter looks like one that is cut off, so only an operator can say that it is lost.
-// That is decided like anything else, as the next version of a key that no actor can have. The
-// decision names the first life in that seat that is not lost, which a new datacenter may take up.
-// Actors that came to an earlier life are orphans, and go to whoever next needs them.
+// A declaration of loss (see declare.go) names the first life in a seat that is not lost, which a new datacenter may take up.
+// Earlier lives are ignored, and stop once they learn of it. Actors that came to an earlier life are orphans, and get a new
+// home when they are next needed.
 
 const (
-	lossPrefix = "/lost/"
-	// unmetLives is how far a declaration reaches past the last life that its maker has met. A datacenter
-	// that is cut off may have met later ones, which never served, and would wait for them for ever.
-	unmetLives = 64
 	// generationsPerLife is more than one life of a home ever gives to one actor.
 	generationsPerLife = 1_000_000_000
 )
@@ -25,21 +21,53 @@ func GenerationFloor(b *wire.Binding, life uint32) uint64 {
 	return b.Generation + uint64(life)*generationsPerLife
 }
 
-func (d *Directory) lossKey(dc wire.DC) string { return lossPrefix + d.name(dc) }
-
-func isLoss(b *wire.Binding) bool { return strings.HasPrefix(b.Key, lossPrefix) }
+var errDeclaredLost = errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, or empty their disks")
 
 func (d *Directory) loadLosses() {
-	d.ownLossKey = d.lossKey(d.t.DC())
-	for dc := range d.t.Cluster.Datacenters {
-		d.firstLife = append(d.firstLife, d.Binding(d.lossKey(wire.DC(dc))).GetHomeLife())
+	if d.t.Progress.FirstLives == nil {
+		d.t.Progress.FirstLives = make([]uint32, len(d.t.Cluster.Datacenters))
 	}
+	d.firstLife = d.t.Progress.FirstLives
 	d.countLosses()
 }
 
-func (d *Directory) noteLoss(b *wire.Binding) {
-	if isLoss(b) {
-		d.firstLife[b.Home] = b.HomeLife
+// declarations returns a copy of the first lives, for a message.
+func (d *Directory) declarations() []uint32 { return slices.Clone(d.firstLife) }
+
+// declarationsIn returns the first lives that a message carries, if any.
+//
+// Every message by which a shard can meet a life carries them. Otherwise a shard could meet a replacement without knowing
+// of the declaration, take the lost datacenter's old disks for the replacement's next life, and drop the replacement.
+func declarationsIn(m wire.Message) []uint32 {
+	switch m := m.(type) {
+	case *wire.Renew:
+		return m.FirstLives
+	case *wire.Survey:
+		return m.FirstLives
+	case *wire.Surveyed:
+		return m.Progress.GetFirstLives()
+	case *wire.LossPoll:
+		return m.FirstLives
+	case *wire.LossReport:
+		return m.FirstLives
+	}
+	return nil
+}
+
+// learnLosses takes in the declarations that another datacenter knows of. Any life of any datacenter may tell of them.
+func (d *Directory) learnLosses(firstLives []uint32) {
+	if len(firstLives) != len(d.firstLife) {
+		return
+	}
+	for dc, first := range firstLives {
+		d.learnLoss(wire.DC(dc), first)
+	}
+}
+
+func (d *Directory) learnLoss(dc wire.DC, firstLife uint32) {
+	if firstLife > d.firstLife[dc] {
+		d.firstLife[dc] = firstLife
+		d.t.SaveProgress()
 		d.countLosses()
 	}
 }
@@ -53,22 +81,6 @@ func (d *Directory) countLosses() {
 	}
 }
 
-// tellLosses is for a peer that has finished its survey and still waits, perhaps for a datacenter that has been lost since;
-// or one that asks for a life that is lost.
-func (d *Directory) tellLosses(to *peer) {
-	for _, dc := range d.consensus.Lost {
-		d.tellLoss(to, dc)
-	}
-}
-
-func (d *Directory) tellLoss(to *peer, dc wire.DC) {
-	d.t.Send(to.addr(), &wire.Decided{Binding: d.Binding(d.lossKey(dc))})
-}
-
-// inQuestion reports whether this seat's own loss is being decided, and with it whose its older actors are.
-// It must then answer no caller and grant no lease. It does vote, since the decision may need everyone.
-func (d *Directory) inQuestion() bool { return d.InFlight(d.ownLossKey) }
-
 func (d *Directory) lost(p *peer) bool { return p.seat.Life < d.firstLife[p.dc] }
 
 // buried reports whether a disk with this beat last served in a life that has been declared lost.
@@ -80,63 +92,66 @@ func (d *Directory) buried(dc wire.DC, beat uint64) bool {
 // gone reports whether this shard's own data is buried. It then says nothing more to other datacenters.
 func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.own().Beat) }
 
-func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
-
-// hearing has a bit for each datacenter that has really spoken of late, if only to rejoin. Unlike Hears, it assumes nothing.
-func (d *Directory) hearing() (bits uint32) {
+// surveyAfterLosses surveys each peer that has not been surveyed since the last declaration, or repeats an unanswered question.
+//
+// A decision is in the feed of the datacenter that made it, so it may have reached only some survivors before that feed was
+// lost. Without this the target of a move might never learn that it is the home, and the actor's alarms would never ring.
+// The survey tells the peer of the declaration, so the peer takes nothing more from the lost datacenter after answering.
+func (d *Directory) surveyAfterLosses() {
 	for _, p := range d.peers {
-		if !d.lost(p) && d.t.Now-max(p.heardAt, p.surveyedAt) < silence {
-			bits |= 1 << p.dc
+		if d.Hears(p.dc) && p.seat.SurveyedLosses < sumOf(d.firstLife) {
+			d.t.Note("surveyed after a declared loss")
+			d.askSurvey(p)
 		}
 	}
-	return bits
 }
 
-// DeclareLost returns nil once a datacenter has been declared lost. Until then it sets that
-// going, if nobody hears the datacenter, and returns a retryable error.
-func (d *Directory) DeclareLost(dc wire.DC) *wire.Error {
-	p, key := d.peer(dc), d.lossKey(dc)
-	if p == nil || d.hearing()&(1<<dc) != 0 {
-		return wire.Errorf(wire.CodeStillHeard, "%s still hears %s", d.name(d.t.DC()), d.name(dc))
+// sumOf adds up first lives. They only rise, so each declaration raises the sum.
+func sumOf(firstLives []uint32) (sum uint64) {
+	for _, first := range firstLives {
+		sum += uint64(first)
 	}
-	if err := d.NeedMajority(); err != nil {
-		return err
-	}
-	for _, other := range d.peers {
-		switch {
-		case !d.Hears(other.dc):
-		case d.t.Now-other.renewedAt > 2*renewEvery:
-			return wire.Errorf(wire.CodeUnavailable, "still listening for %s", d.name(other.dc))
-		case other.hears&(1<<dc) != 0:
-			return wire.Errorf(wire.CodeStillHeard, "%s still hears %s", d.name(other.dc), d.name(dc))
-		}
-	}
-	if d.lost(p) { // only now, since the others may have met a later life
-		return nil
-	}
-	if !d.InFlight(key) {
-		d.Propose(&wire.Binding{
-			Key: key, Version: d.Binding(key).GetVersion() + 1, Destroyed: true, Home: dc, HomeLife: p.seat.Life + unmetLives,
-		})
-	}
-	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the datacenters have yet to agree", Maybe: true}
+	return sum
 }
+
+func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
 
 // adopts reports whether a query needs an orphan to have a home.
 func (d *Directory) adopts(q *Query, b *wire.Binding) bool {
 	return d.orphan(b) && (q.Need == Current || q.Need == Routable && (q.ID == "" || q.ID == b.Id))
 }
 
-// adopt claims an orphan for this datacenter, with its ID and without its state.
+// adopt proposes a new home for an orphan, with its ID and without its state.
 func (d *Directory) adopt(q *Query, record *wire.Record) {
-	if err := d.mayClaim(q.Key, d.t.DC(), ""); err != nil {
+	if err := d.NeedMajority(); err != nil {
 		q.fail(err)
+		return
+	}
+	home, found := d.homeForOrphan(q.Key)
+	if !found {
+		// The actor exists, so its name is not unknown. The call can succeed once a host for it starts.
+		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home was declared lost, and no datacenter in reach runs %s", wire.KindOf(q.Key)))
 		return
 	}
 	d.t.Note("adopted an orphan")
 	b := record.Binding
 	claim := Successor(b)
-	claim.Home, claim.HomeLife, claim.StateLost = d.t.DC(), d.own().Life, true
+	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
 	claim.Generation = GenerationFloor(b, d.firstLife[b.Home])
 	d.propose(record, claim, []*Query{q})
+}
+
+// homeForOrphan returns this datacenter if it runs the key's kind, and otherwise the most central one in reach that does.
+func (d *Directory) homeForOrphan(key string) (home wire.DC, found bool) {
+	if d.NeedMethod(d.t.DC(), key, "") == nil {
+		return d.t.DC(), true
+	}
+	ranks := d.consensus.Ranks
+	for _, p := range d.peers {
+		runsKind := d.Hears(p.dc) && d.NeedMethod(p.dc, key, "") == nil
+		if runsKind && (!found || ranks[p.dc] > ranks[home]) {
+			home, found = p.dc, true
+		}
+	}
+	return home, found
 }

@@ -19,12 +19,11 @@ type peer struct {
 	dc   wire.DC
 	seat *wire.Seat // its part of Progress, which is on disk
 
-	heardAt    time.Duration // when it last sent anything as a serving shard
-	surveyedAt time.Duration // when it last sent a Survey, which is all that it sends while it rejoins
+	heardAt time.Duration    // when it last sent anything as a serving shard
+	spokeAt time.Duration    // when it last sent anything, even while it or this shard was rejoining
+	report  *wire.LossReport // its latest, if any
 
-	// What its last Renew said, and when that came.
-	renewedAt  time.Duration
-	hears      uint32   // a bit for each datacenter that it hears
+	// What its last Renew said.
 	methods    []string // its catalog, sorted
 	methodsSum uint64   // the checksum of that
 	hasMethods uint64   // the checksum of this datacenter's catalog, as it has it
@@ -37,7 +36,7 @@ type peer struct {
 }
 
 func newPeer(dc wire.DC, seat *wire.Seat) *peer {
-	return &peer{dc: dc, seat: seat, heardAt: never, surveyedAt: never, renewedAt: never}
+	return &peer{dc: dc, seat: seat, heardAt: never, spokeAt: never}
 }
 
 func (p *peer) addr() wire.Addr { return wire.LeaderAddr(p.dc) }
@@ -68,6 +67,10 @@ func (d *Directory) NeedMajority() *wire.Error {
 	if heard >= d.t.Cluster.Majority() {
 		return nil
 	}
+	return d.noMajority(heard)
+}
+
+func (d *Directory) noMajority(heard int) *wire.Error {
 	return wire.Errorf(wire.CodeNoMajority, "%s reaches %d of %d datacenters, itself included",
 		d.name(d.t.DC()), heard, len(d.peers)+1)
 }

@@ -62,9 +62,7 @@ func (d *Directory) restartSurveys() {
 func (d *Directory) Waiting() error {
 	switch {
 	case d.gone():
-		return errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, or empty their disks")
-	case d.inQuestion():
-		return errors.New("waits to learn whether it has been declared lost")
+		return errDeclaredLost
 	case d.Serving():
 		return nil
 	}
@@ -118,10 +116,6 @@ func (d *Directory) finishRejoin() {
 		return
 	}
 	inFlight := d.votesInFlight()
-	if slices.ContainsFunc(inFlight[d.ownLossKey], func(v *wire.Vote) bool { return d.own().Life < v.GetClaim().GetHomeLife() }) {
-		d.tryLife(d.own().Life + unmetLives) // or the declaration, once it is decided, would take in a life that is running
-		return
-	}
 	lostData := d.lostData()
 	d.t.Timers.Stop(&d.rejoining)
 	d.restartSurveys()

@@ -26,25 +26,21 @@ func (d *Directory) askSurvey(p *peer) {
 		p.survey = &survey{round: d.t.Random() | 1, firstLife: slices.Clone(d.firstLife)}
 	}
 	if s := p.survey; !s.done {
-		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Round: s.round, From: s.from, Beat: d.own().Beat})
+		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Round: s.round, From: s.from, Beat: d.own().Beat, FirstLives: d.declarations()})
 	} else {
-		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Seats: d.lives(), Beat: d.own().Beat})
+		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Seats: d.lives(), Beat: d.own().Beat, FirstLives: d.declarations()})
 	}
 }
 
 // onSurvey answers from the disk even while this shard rejoins, or five that start together would wait for ever.
 func (d *Directory) onSurvey(from *peer, life uint32, m *wire.Survey) {
 	if d.buried(from.dc, m.Beat) {
-		d.tellLoss(from, from.dc)
-		return
+		return // it learns of its loss from this shard's next Renew or Survey
 	}
 	if life >= d.firstLife[from.dc] {
 		d.meet(from, life, m.Nonce)
 	}
-	if m.Round == 0 || d.lost(from) {
-		d.tellLosses(from)
-	}
-	if from.surveyedAt = d.t.Now; m.Round == 0 {
+	if m.Round == 0 {
 		if life == from.seat.Life && m.Nonce == from.seat.Nonce {
 			d.meetAll(m.Seats)
 		}
@@ -144,6 +140,7 @@ func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 		return
 	}
 	from.seat.Applied = max(from.seat.Applied, s.first.Progress.Head)
+	from.seat.SurveyedLosses = sumOf(s.firstLife)
 	if d.Serving() {
 		from.survey = nil
 	}

@@ -24,10 +24,10 @@ type ask struct {
 func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	a := &ask{Ask: m, l: l, from: from, expires: l.t.Now + askLife}
 	switch waiting := l.dir.Waiting(); {
+	case m.Op == wire.Op_DECLARE_LOST: // even while the shard waits, since it may be waiting for that datacenter
+		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: l.dir.DeclareLost(m.Home)})
 	case waiting != nil:
 		a.tell(directory.Result{Err: wire.Errorf(wire.CodeUnavailable, "%v", waiting)})
-	case m.Op == wire.Op_DECLARE_LOST:
-		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: l.dir.DeclareLost(m.Home)})
 	default:
 		l.dir.Learn(m.Learned)
 		a.resolve()

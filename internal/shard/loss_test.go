@@ -27,9 +27,7 @@ func TestAnEarlierLifeThatComesBackDiscardsItsState(t *testing.T) {
 func (s *backupStage) declareALost() memory {
 	s.cut[0] = true
 	s.run(prologue)
-	for s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: 0}).(*wire.Answer).Error.GetMaybe() {
-		s.run(time.Second)
-	}
+	s.declareLost(1, 0)
 	s.cut[0] = false
 	return s.leaders[0].t.Reader.(memory)
 }
@@ -75,9 +73,7 @@ func TestADeclarationCoversALifeThatItsMakerHadNotMet(t *testing.T) {
 	s := newBackupStage(t)
 	s.cut[2] = true
 	s.run(prologue)
-	for s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: 2}).(*wire.Answer).Error.GetMaybe() {
-		s.run(time.Second)
-	}
+	s.declareLost(1, 2)
 	s.leaders[1].Receive(s.now, wire.Frame{From: wire.NodeAddr(2, leaderNode), FromLife: 1, Body: &wire.Survey{Nonce: 1, Round: 1}})
 	if s.wipe(); s.leaders[0].Waiting() != nil {
 		t.Fatal(s.leaders[0].Waiting())
@@ -87,13 +83,10 @@ func TestADeclarationCoversALifeThatItsMakerHadNotMet(t *testing.T) {
 	s.wantCToServe()
 }
 
-// a is cut off just as b proposes, so the claim is still in flight when c's replacement surveys b.
+// a is cut off just as b declares the loss, so only b knows of it when c's replacement starts.
 func TestAReplacementOutlivesADeclarationInFlight(t *testing.T) {
 	s := newBackupStage(t)
-	s.cut[2] = true
-	s.run(prologue)
-	s.cut[0] = true
-	s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: 2})
+	s.declareAloneAtB()
 	s.run(prologue)
 	s.cut[2] = false
 	s.lead(t, 2, true)
@@ -112,9 +105,8 @@ func (s *backupStage) wantCToServe() {
 func TestADeclarationOutlastsTheDatacenterThatDecidedIt(t *testing.T) {
 	s := newStage(t, 3)
 	s.cut[2] = true
-	loss := &wire.Binding{Key: "/lost/c", Version: 1, Destroyed: true, Home: 2, HomeLife: 1}
-	s.leaders[1].dir.Learn(loss)
-	if s.run(5 * time.Second); s.leaders[0].dir.Binding(loss.Key) == nil {
+	s.leaders[1].Receive(s.now, wire.Frame{From: wire.NodeAddr(2, leaderNode), Body: &wire.LossPoll{FirstLives: []uint32{0, 0, 1}}})
+	if s.run(5 * time.Second); s.leaders[0].Lost() == 0 {
 		t.Fatal("out of date: b keeps a declaration to itself, since another decided it")
 	}
 }

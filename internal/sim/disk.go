@@ -100,6 +100,14 @@ func (d *disk) seat(dc wire.DC) *wire.Seat {
 	return nil
 }
 
+// firstLife returns the first life of a datacenter that this disk does not know to be declared lost.
+func (d *disk) firstLife(dc wire.DC) uint32 {
+	if firstLives := d.progress().FirstLives; len(firstLives) > 0 {
+		return firstLives[dc]
+	}
+	return 0
+}
+
 func (d *disk) unsure() bool {
 	return slices.ContainsFunc(d.table(lead.Votes), func(e entry) bool {
 		var v wire.Vote

@@ -16,7 +16,7 @@ import (
 // These checks see every disk, so they catch the rule being broken.
 
 type version struct {
-	shard  wire.Shard // each has its own keys for lost datacenters
+	shard  wire.Shard // each has its own key for holds
 	key    string
 	number uint64
 }

@@ -136,7 +136,7 @@ func (e errands) serveOwn(dc *datacenter, k *key) {
 func (dc *datacenter) serves(k *key) bool {
 	data := dc.groups[k.shard].data
 	b := data.binding(k.name)
-	return b.Live() && b.Home == dc.index && !data.inFlight(k.name) && b.HomeLife >= data.binding("/lost/"+dc.name).GetHomeLife()
+	return b.Live() && b.Home == dc.index && !data.inFlight(k.name) && b.HomeLife >= data.firstLife(dc.index)
 }
 
 // healAll requires that everything works from everywhere, and that nothing is left once every actor is destroyed.
@@ -179,14 +179,18 @@ func (w *world) healAll() {
 	}
 }
 
-// settleLosses gives the operator time to declare what is lost, and refills the seats for which that fails, and some others.
+// settleLosses requires that the operator can declare what is lost, whatever state the others are in. It refills some seats.
 func (w *world) settleLosses() {
-	undeclared := func(dc *datacenter) bool { return dc.loss != nil && dc.loss.declared < len(dc.groups) }
-	for deadline := w.now + wire.MaxTimeout; w.now < deadline && slices.ContainsFunc(w.datacenters, undeclared); {
-		w.runFor(pollEvery)
-	}
+	w.await(recoveryTime, "no progress", func() string {
+		for _, dc := range w.datacenters {
+			if dc.loss != nil && !dc.loss.givenUp && dc.loss.declared < len(dc.groups) {
+				return dc.name + " cannot be declared lost"
+			}
+		}
+		return ""
+	})
 	for _, dc := range w.datacenters {
-		if undeclared(dc) || w.oneIn(2) {
+		if w.oneIn(2) {
 			w.refill(dc)
 		}
 	}

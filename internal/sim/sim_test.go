@@ -33,7 +33,7 @@ var (
 var (
 	reachedOnlyInSoak = []string{
 		"copied again to a new life", "gave up a move that may have been made", "shed a message",
-		"surveyed an empty datacenter again", "voted on its own loss", "erased a partial restore",
+		"surveyed an empty datacenter again", "erased a partial restore",
 	}
 	// They take more requests at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{

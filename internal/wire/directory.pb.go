@@ -315,7 +315,9 @@ type Survey struct {
 	// As in Renew, which a rejoining shard does not send.
 	Seats []*Seat `protobuf:"bytes,4,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The last on the sender's disk, which shows the life that its data is from.
-	Beat          uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	// As in Progress.
+	FirstLives    []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *Survey) GetBeat() uint64 {
 		return x.Beat
 	}
 	return 0
+}
+
+func (x *Survey) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
+	}
+	return nil
 }
 
 type Surveyed struct {
@@ -497,10 +506,10 @@ type Renew struct {
 	HasMethods uint64 `protobuf:"fixed64,70,opt,name=has_methods,json=hasMethods,proto3" json:"has_methods,omitempty"`
 	// See Seat.
 	Beat uint64 `protobuf:"varint,7,opt,name=beat,proto3" json:"beat,omitempty"`
-	// A bit for each datacenter that the holder has heard of late.
-	Hears uint32 `protobuf:"varint,8,opt,name=hears,proto3" json:"hears,omitempty"`
 	// The life and nonce of each datacenter, as far as the holder knows.
 	Seats []*Seat `protobuf:"bytes,9,rep,name=seats,proto3" json:"seats,omitempty"`
+	// As in Progress.
+	FirstLives []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	// Left out for a kind whose hosts declare none.
 	Newest        []*Newest `protobuf:"bytes,100,rep,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -593,16 +602,16 @@ func (x *Renew) GetBeat() uint64 {
 	return 0
 }
 
-func (x *Renew) GetHears() uint32 {
-	if x != nil {
-		return x.Hears
-	}
-	return 0
-}
-
 func (x *Renew) GetSeats() []*Seat {
 	if x != nil {
 		return x.Seats
+	}
+	return nil
+}
+
+func (x *Renew) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
 	}
 	return nil
 }
@@ -790,6 +799,149 @@ func (x *Grant) GetBeat() uint64 {
 	return 0
 }
 
+// LossPoll asks whom a shard hears, on behalf of an operator who wants to declare a datacenter lost.
+// Any life may send it to any other, and a shard answers even while it rejoins.
+type LossPoll struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	AskedAt int64                  `protobuf:"varint,2,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// As in Progress.
+	FirstLives    []uint32 `protobuf:"varint,3,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossPoll) Reset() {
+	*x = LossPoll{}
+	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossPoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossPoll) ProtoMessage() {}
+
+func (x *LossPoll) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossPoll.ProtoReflect.Descriptor instead.
+func (*LossPoll) Descriptor() ([]byte, []int) {
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LossPoll) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LossPoll) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *LossPoll) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
+	}
+	return nil
+}
+
+// LossReport answers a LossPoll, whose first two fields it repeats.
+type LossReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	AskedAt int64                  `protobuf:"varint,2,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// As in Progress, and durable.
+	FirstLives []uint32 `protobuf:"varint,3,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	// A bit for each datacenter that the sender has heard of late.
+	Hears uint32 `protobuf:"varint,4,opt,name=hears,proto3" json:"hears,omitempty"`
+	// The latest life of each datacenter that the sender has met.
+	Lives         []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossReport) Reset() {
+	*x = LossReport{}
+	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossReport) ProtoMessage() {}
+
+func (x *LossReport) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
+func (*LossReport) Descriptor() ([]byte, []int) {
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LossReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LossReport) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *LossReport) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
+	}
+	return nil
+}
+
+func (x *LossReport) GetHears() uint32 {
+	if x != nil {
+		return x.Hears
+	}
+	return 0
+}
+
+func (x *LossReport) GetLives() []uint32 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // Copy is a page of a stopped actor's state, on its way to the next home.
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -804,7 +956,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	mi := &file_berth_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +968,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[10]
+	mi := &file_berth_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +981,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetBinding() *Binding {
@@ -875,7 +1027,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	mi := &file_berth_v1_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1039,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_directory_proto_msgTypes[11]
+	mi := &file_berth_v1_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1052,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_berth_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copied) GetKey() string {
@@ -960,13 +1112,15 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x02 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x16\n" +
 	"\x06pulled\x18\x03 \x01(\bR\x06pulled\"\"\n" +
 	"\x04Pull\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x82\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa3\x01\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12$\n" +
 	"\x05seats\x18\x04 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x12\n" +
-	"\x04beat\x18\x05 \x01(\x04R\x04beat\"\xe7\x01\n" +
+	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x1f\n" +
+	"\vfirst_lives\x18\x1e \x03(\rR\n" +
+	"firstLives\"\xe7\x01\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -974,7 +1128,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x04 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\tR\x04next\x12$\n" +
 	"\x05votes\x18\x06 \x03(\v2\x0e.berth.v1.VoteR\x05votes\x12\x18\n" +
-	"\amethods\x18\a \x03(\tR\amethods\"\xc3\x02\n" +
+	"\amethods\x18\a \x03(\tR\amethods\"\xce\x02\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -985,9 +1139,10 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\amethods\x18\x06 \x03(\tR\amethods\x12\x1f\n" +
 	"\vhas_methods\x18F \x01(\x06R\n" +
 	"hasMethods\x12\x12\n" +
-	"\x04beat\x18\a \x01(\x04R\x04beat\x12\x14\n" +
-	"\x05hears\x18\b \x01(\rR\x05hears\x12$\n" +
-	"\x05seats\x18\t \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12(\n" +
+	"\x04beat\x18\a \x01(\x04R\x04beat\x12$\n" +
+	"\x05seats\x18\t \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x1f\n" +
+	"\vfirst_lives\x18\x1e \x03(\rR\n" +
+	"firstLives\x12(\n" +
 	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\"?\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
@@ -1005,7 +1160,20 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18\t \x01(\rR\tfirstLife\x12\x12\n" +
 	"\x04beat\x18\n" +
-	" \x01(\x04R\x04beat\"\x92\x01\n" +
+	" \x01(\x04R\x04beat\"Z\n" +
+	"\bLossPoll\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
+	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +
+	"\vfirst_lives\x18\x03 \x03(\rR\n" +
+	"firstLives\"\x88\x01\n" +
+	"\n" +
+	"LossReport\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
+	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +
+	"\vfirst_lives\x18\x03 \x03(\rR\n" +
+	"firstLives\x12\x14\n" +
+	"\x05hears\x18\x04 \x01(\rR\x05hears\x12\x14\n" +
+	"\x05lives\x18\x05 \x03(\rR\x05lives\"\x92\x01\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
@@ -1034,7 +1202,7 @@ func file_berth_v1_directory_proto_rawDescGZIP() []byte {
 	return file_berth_v1_directory_proto_rawDescData
 }
 
-var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_berth_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_berth_v1_directory_proto_goTypes = []any{
 	(*Read)(nil),       // 0: berth.v1.Read
 	(*ReadResult)(nil), // 1: berth.v1.ReadResult
@@ -1046,27 +1214,29 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Renew)(nil),      // 7: berth.v1.Renew
 	(*Newest)(nil),     // 8: berth.v1.Newest
 	(*Grant)(nil),      // 9: berth.v1.Grant
-	(*Copy)(nil),       // 10: berth.v1.Copy
-	(*Copied)(nil),     // 11: berth.v1.Copied
-	(*Binding)(nil),    // 12: berth.v1.Binding
-	(*Seat)(nil),       // 13: berth.v1.Seat
-	(*Progress)(nil),   // 14: berth.v1.Progress
-	(*Vote)(nil),       // 15: berth.v1.Vote
-	(*Entry)(nil),      // 16: berth.v1.Entry
+	(*LossPoll)(nil),   // 10: berth.v1.LossPoll
+	(*LossReport)(nil), // 11: berth.v1.LossReport
+	(*Copy)(nil),       // 12: berth.v1.Copy
+	(*Copied)(nil),     // 13: berth.v1.Copied
+	(*Binding)(nil),    // 14: berth.v1.Binding
+	(*Seat)(nil),       // 15: berth.v1.Seat
+	(*Progress)(nil),   // 16: berth.v1.Progress
+	(*Vote)(nil),       // 17: berth.v1.Vote
+	(*Entry)(nil),      // 18: berth.v1.Entry
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
-	12, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
-	12, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
-	12, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
-	12, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
-	13, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
-	14, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
-	12, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
-	15, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
-	13, // 8: berth.v1.Renew.seats:type_name -> berth.v1.Seat
+	14, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
+	14, // 1: berth.v1.ReadResult.claim:type_name -> berth.v1.Binding
+	14, // 2: berth.v1.Decided.binding:type_name -> berth.v1.Binding
+	14, // 3: berth.v1.Feed.bindings:type_name -> berth.v1.Binding
+	15, // 4: berth.v1.Survey.seats:type_name -> berth.v1.Seat
+	16, // 5: berth.v1.Surveyed.progress:type_name -> berth.v1.Progress
+	14, // 6: berth.v1.Surveyed.bindings:type_name -> berth.v1.Binding
+	17, // 7: berth.v1.Surveyed.votes:type_name -> berth.v1.Vote
+	15, // 8: berth.v1.Renew.seats:type_name -> berth.v1.Seat
 	8,  // 9: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	12, // 10: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	16, // 11: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	14, // 10: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	18, // 11: berth.v1.Copy.entries:type_name -> berth.v1.Entry
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1089,7 +1259,7 @@ func file_berth_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_directory_proto_rawDesc), len(file_berth_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -386,7 +386,9 @@ type Progress struct {
 	// While rejoining: a peer knew a life of this shard that it had forgotten.
 	Refused bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
 	// What its beats are sealed with. No host is told it.
-	Secret        []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	// For each datacenter, the first life that has not been declared lost. These numbers only rise.
+	FirstLives    []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *Progress) GetSecret() []byte {
 	return nil
 }
 
+func (x *Progress) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
+	}
+	return nil
+}
+
 // Seat is what is known of this shard in one datacenter.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -488,6 +497,8 @@ type Seat struct {
 	Beat uint64 `protobuf:"varint,3,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The first position of its feed that has not been applied here.
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sum of Progress.first_lives at the start of the last complete survey of it. A higher sum calls for another survey.
+	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
 	// It has had at least this many nodes, counting those that were removed. Only the first shard keeps this: see Introduce.
 	Nodes         uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -548,6 +559,13 @@ func (x *Seat) GetBeat() uint64 {
 func (x *Seat) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *Seat) GetSurveyedLosses() uint64 {
+	if x != nil {
+		return x.SurveyedLosses
 	}
 	return 0
 }
@@ -640,7 +658,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xe7\x01\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x88\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -649,12 +667,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"t\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\x12\x1f\n" +
+	"\vfirst_lives\x18\x1e \x03(\rR\n" +
+	"firstLives\"\x9d\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x14\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12'\n" +
+	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\x12\x14\n" +
 	"\x05nodes\x18\x05 \x01(\rR\x05nodes\"!\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokensB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"

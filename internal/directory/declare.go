@@ -1,0 +1,127 @@
+package directory
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A lost datacenter looks like one that is cut off, so only an operator can say that it is lost.
+//
+// The declaration is not decided by consensus, because a shard that is rejoining cannot vote, and may be waiting for the very
+// datacenter that is lost. It needs no consensus either. It is one number, the first life that is not lost, and of two such
+// numbers the higher wins, so declarations cannot conflict.
+//
+// The shard that the operator asks polls the others, whether they are serving or rejoining. Once a majority has reported that
+// it does not hear the datacenter, and nobody in reach does, the shard saves the number. The operator is answered once a
+// majority has saved it. The rest learn it from the messages that shards exchange anyway.
+
+// unmetLives is how far a declaration reaches past the last life that its makers have met. A datacenter
+// that is cut off may have met later ones, which never served, and would wait for them for ever.
+const unmetLives = 64
+
+// DeclareLost returns nil once a majority has saved that a datacenter is lost. Until then each call takes the declaration a
+// step further and returns a retryable error, or refuses it.
+func (d *Directory) DeclareLost(dc wire.DC) *wire.Error {
+	if d.gone() {
+		return wire.Errorf(wire.CodeUnavailable, "%v", errDeclaredLost)
+	}
+	if dc == d.t.DC() || d.hearing()&(1<<dc) != 0 {
+		return d.stillHeard(d.t.DC(), dc)
+	}
+	err := d.declare(dc)
+	if err != nil {
+		d.broadcast(&wire.LossPoll{Term: d.t.Number(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()})
+	}
+	return err
+}
+
+// declare goes as far with a declaration as the reports so far allow.
+func (d *Directory) declare(dc wire.DC) *wire.Error {
+	reports, err := d.reportsOfSilence(dc)
+	if err != nil {
+		return err
+	}
+	// Others may have met a replacement that this shard has not. Then it is the replacement that the operator means.
+	latest := d.t.Life(dc)
+	for _, r := range reports {
+		latest = max(latest, r.Lives[dc])
+	}
+	if latest >= d.firstLife[dc] {
+		d.t.Note("declared a loss")
+		d.learnLoss(dc, latest+unmetLives)
+	}
+	saved := 1 // the answer waits for this shard's own commit
+	for _, r := range reports {
+		if r.FirstLives[dc] >= d.firstLife[dc] {
+			saved++
+		}
+	}
+	if saved < d.t.Cluster.Majority() {
+		return &wire.Error{Code: wire.CodeUnavailable, Detail: "a majority has yet to save the declaration", Maybe: true}
+	}
+	return nil
+}
+
+// reportsOfSilence returns a recent report from every peer in reach, provided that none of them hears the datacenter and that
+// they make a majority with this shard.
+func (d *Directory) reportsOfSilence(dc wire.DC) ([]*wire.LossReport, *wire.Error) {
+	if !d.hasListened() {
+		return nil, wire.Errorf(wire.CodeUnavailable, "still listening for %s", d.name(dc))
+	}
+	var reports []*wire.LossReport
+	inReach := d.hearing()
+	for _, p := range d.peers {
+		switch {
+		case inReach&(1<<p.dc) == 0:
+		case p.report == nil || d.t.Now-time.Duration(p.report.AskedAt) > silence:
+			return nil, wire.Errorf(wire.CodeUnavailable, "%s has yet to say whether it hears %s", d.name(p.dc), d.name(dc))
+		case p.report.Hears&(1<<dc) != 0:
+			return nil, d.stillHeard(p.dc, dc)
+		default:
+			reports = append(reports, p.report)
+		}
+	}
+	if 1+len(reports) < d.t.Cluster.Majority() {
+		return nil, d.noMajority(1 + len(reports))
+	}
+	return reports, nil
+}
+
+func (d *Directory) stillHeard(by, dc wire.DC) *wire.Error {
+	return wire.Errorf(wire.CodeStillHeard, "%s still hears %s", d.name(by), d.name(dc))
+}
+
+// hasListened reports whether this leader has led for long enough that silence means something. Without it, a live datacenter
+// could be declared lost just after all the others had restarted.
+func (d *Directory) hasListened() bool { return d.t.Now >= d.t.Inherited(silence) }
+
+// hearing has a bit for each datacenter that has really spoken of late, if only to rejoin. Unlike Hears, it assumes nothing.
+func (d *Directory) hearing() (bits uint32) {
+	for _, p := range d.peers {
+		if !d.lost(p) && d.t.Now-p.spokeAt < silence {
+			bits |= 1 << p.dc
+		}
+	}
+	return bits
+}
+
+// onLossPoll confirms its lead before it answers, since a deposed leader hears nobody.
+func (d *Directory) onLossPoll(from *peer, m *wire.LossPoll) {
+	if !d.hasListened() {
+		return // the poll is repeated
+	}
+	report := &wire.LossReport{Term: m.Term, AskedAt: m.AskedAt, FirstLives: d.declarations(), Hears: d.hearing()}
+	for _, seat := range d.t.Progress.Seats {
+		report.Lives = append(report.Lives, seat.Life)
+	}
+	f := d.t.Frame(from.addr(), report)
+	d.t.Confirm(func() { d.t.Transmit(f) })
+}
+
+func (d *Directory) onLossReport(from *peer, life uint32, m *wire.LossReport) {
+	wellFormed := len(m.Lives) == len(d.firstLife) && len(m.FirstLives) == len(d.firstLife)
+	if wellFormed && life >= d.firstLife[from.dc] && m.Term == d.t.Number() && m.AskedAt >= from.report.GetAskedAt() {
+		from.report = m
+	}
+}

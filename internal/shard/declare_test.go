@@ -1,0 +1,217 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// restart starts a datacenter's leader again on its own disk, which it must then suspect.
+func (s *backupStage) restart(dc wire.DC) { s.leadOn(s.T, dc, s.disk(dc), true) }
+
+func (s *backupStage) disk(dc wire.DC) memory { return s.leaders[dc].t.Reader.(memory) }
+
+// askToDeclare asks one datacenter once to declare another lost.
+func (s *backupStage) askToDeclare(at, lost wire.DC) *wire.Error {
+	s.Helper()
+	return s.ask(at, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: lost}).(*wire.Answer).Error
+}
+
+// tryToDeclare repeats the question as a gateway does, and returns the last answer.
+func (s *backupStage) tryToDeclare(at, lost wire.DC) *wire.Error {
+	s.Helper()
+	for deadline := s.now + wire.MaxTimeout; ; s.run(200 * time.Millisecond) {
+		err := s.askToDeclare(at, lost)
+		if err.GetCode() != wire.CodeUnavailable || s.now > deadline {
+			return err
+		}
+	}
+}
+
+func (s *backupStage) declareLost(at, lost wire.DC) {
+	s.Helper()
+	if err := s.tryToDeclare(at, lost); err != nil {
+		s.Fatalf("cannot declare the loss: %v", err)
+	}
+}
+
+// c is gone for good. Some of the others restart before anyone has declared that, and wait for c.
+func TestADeclarationPassesWhileSurvivorsRejoin(t *testing.T) {
+	for name, restart := range map[string]func(*backupStage){
+		"the one that is asked": func(s *backupStage) { s.restart(0) },
+		"the other":             func(s *backupStage) { s.restart(1) },
+		"both":                  func(s *backupStage) { s.restart(0); s.restart(1) },
+		"one on an empty disk":  func(s *backupStage) { s.lead(s.T, 1, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.cut[2] = true
+			s.run(prologue)
+			restart(s)
+			s.run(prologue)
+			s.declareLost(0, 2)
+			s.run(prologue)
+			for dc := range wire.DC(2) {
+				answer := s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, dc), Create: true, Home: dc}).(*wire.Answer)
+				if !answer.Created {
+					t.Errorf("%c creates no actor: %v", names[dc], answer.Error)
+				}
+			}
+			_, bundle := s.backUp(0, func() {})
+			if bundle == nil {
+				t.Error("a survivor's actor has lost its state")
+			}
+		})
+	}
+}
+
+// Shards that have only just started have heard nobody yet, which does not show that anybody is gone.
+func TestALiveDatacenterIsNotDeclaredLostAfterAPowerCut(t *testing.T) {
+	s := newBackupStage(t)
+	s.cut[2] = true
+	s.restart(0)
+	s.restart(1)
+	s.after(2*time.Second, func() { s.cut[2] = false })
+	if err := s.tryToDeclare(0, 2); err.GetCode() != wire.CodeStillHeard {
+		t.Fatalf("declared too soon: the answer is %v", err)
+	}
+}
+
+// Only b, which is rejoining, gets what c sends.
+func TestADeclarationIsRefusedWhileARejoiningShardHearsTheDatacenter(t *testing.T) {
+	s := newBackupStage(t)
+	s.cut[2] = true
+	s.restart(1)
+	var speak func()
+	speak = func() {
+		s.leaders[1].Receive(s.now, wire.Frame{From: wire.NodeAddr(2, leaderNode), Body: new(wire.Renew)})
+		s.after(500*time.Millisecond, speak)
+	}
+	speak()
+	s.run(prologue)
+	if err := s.tryToDeclare(0, 2); !strings.Contains(err.GetDetail(), "b still hears c") {
+		t.Fatalf("declared while it is heard: the answer is %v", err)
+	}
+}
+
+func TestAMinorityCannotDeclareALoss(t *testing.T) {
+	s := newBackupStage(t)
+	s.cut[0] = true
+	s.restart(0)
+	s.run(prologue)
+	if err := s.tryToDeclare(0, 2); err.GetCode() != wire.CodeNoMajority || s.leaders[0].Lost() != 0 {
+		t.Fatalf("declared by a minority: the answer is %v", err)
+	}
+}
+
+// declareAloneAtB has b record that c is lost, and cuts a off before it can learn that.
+func (s *backupStage) declareAloneAtB() {
+	s.cut[2] = true
+	s.run(prologue)
+	s.askToDeclare(1, 2)
+	s.run(4 * abroad)
+	s.cut[0] = true
+	s.askToDeclare(1, 2)
+	if s.leaders[1].Lost() == 0 {
+		s.Fatal("b has not recorded the declaration")
+	}
+}
+
+func TestADeclarationSucceedsOnlyOnceAMajorityHasSavedIt(t *testing.T) {
+	s := newBackupStage(t)
+	s.declareAloneAtB()
+	if err := s.askToDeclare(1, 2); !err.GetMaybe() {
+		t.Fatalf("answered too soon: the answer is %v", err)
+	}
+}
+
+// a moves an actor with an alarm to b, which misses the claim and the decision. Only a's feed has the decision, and a is lost.
+func TestTheTargetOfAMoveLearnsOfItWhenTheOldHomeIsLost(t *testing.T) {
+	s := newBackupStage(t) // its alarm is due after a minute
+	rang := false
+	s.onRing = func(h *host, _ *wire.Ring) { rang = rang || h.dc == 1 }
+	b := s.leaders[0].dir.Binding(savedKey)
+	s.send(wire.Frame{
+		From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0),
+		Body: &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 7},
+	})
+	for !s.leaders[0].dir.InFlight(savedKey) {
+		s.run(tick)
+	}
+	s.cut[1] = true
+	s.run(200 * time.Millisecond)
+	if s.leaders[2].dir.Binding(savedKey).Home != 1 {
+		t.Fatal("the move was not decided")
+	}
+	s.cut[0], s.cut[1] = true, false
+	s.run(prologue)
+	s.declareLost(1, 0)
+	s.leadOn(t, 1, s.disk(1), false) // a new leader must take up the work
+	s.leaders[1].t.Elected = 2
+	s.run(time.Minute)
+	if !rang {
+		t.Fatalf("the alarm never rings: b knows version %d", s.leaders[1].dir.Binding(savedKey).Version)
+	}
+}
+
+// orphanOfAKindThatRunsIn makes an actor in a, of a kind that only some datacenters run, and then loses a.
+func (s *backupStage) orphanOfAKindThatRunsIn(datacenters ...wire.DC) *wire.Binding {
+	for _, dc := range datacenters {
+		s.say(&host{addr: wire.HostAddr(100 + uint64(dc)), dc: dc}, &wire.Heartbeat{Methods: []string{"default/board/add"}})
+	}
+	s.run(2 * time.Second)
+	created := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: "default/board/k", Create: true, Home: 0}).(*wire.Answer)
+	s.run(time.Second)
+	s.cut[0] = true
+	s.run(prologue)
+	s.declareLost(1, 0)
+	return created.Binding
+}
+
+func TestAnOrphanIsAdoptedWhereItsKindRuns(t *testing.T) {
+	s := newBackupStage(t)
+	orphan := s.orphanOfAKindThatRunsIn(0, 1)
+	answer := s.ask(2, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: orphan.Key, Home: 2}).(*wire.Answer)
+	if b := answer.Binding; b.GetId() != orphan.Id || b.Home != 1 || !b.StateLost {
+		t.Fatalf("not adopted by b, which runs the kind: the answer is {%v}", answer)
+	}
+	s.run(time.Second)
+	if !s.leaders[1].dir.Owns(s.leaders[1].dir.Binding(orphan.Key)) {
+		t.Fatal("b does not know that it is the home")
+	}
+}
+
+func TestAnOrphanWhoseKindRunsNowhereWaitsForAHost(t *testing.T) {
+	s := newBackupStage(t)
+	orphan := s.orphanOfAKindThatRunsIn(0)
+	err := s.ask(2, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: orphan.Key, Home: 2}).(*wire.Answer).Error
+	if err.GetCode() != wire.CodeNoHost {
+		t.Fatalf("the actor exists, but the answer is %v", err)
+	}
+}
+
+// b declares c lost, and is cut off before a learns of that. a meets c's replacement, and then c's old disks.
+func TestALostLifeStopsAtADatacenterThatKnowsOnlyItsReplacement(t *testing.T) {
+	for _, rejoins := range []bool{false, true} {
+		s := newBackupStage(t)
+		old := s.disk(2)
+		s.declareAloneAtB()
+		s.cut[2] = false
+		s.lead(t, 2, true)
+		s.run(prologue)
+		s.cut[0], s.cut[1] = false, true
+		s.run(prologue)
+		replacement := s.leaders[2].t.Life(2)
+		if s.leaders[0].t.Life(2) != replacement {
+			t.Fatal("a has not met the replacement")
+		}
+		s.leadOn(t, 2, old, rejoins)
+		s.run(2 * prologue)
+		if !strings.Contains(fmt.Sprint(s.leaders[2].Waiting()), "was declared lost") || s.leaders[0].t.Life(2) != replacement {
+			t.Fatalf("the lost life goes on: it says %v, and a has met life %d after %d", s.leaders[2].Waiting(), s.leaders[0].t.Life(2), replacement)
+		}
+	}
+}
