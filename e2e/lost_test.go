@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/provision"
 )
 
 // Two of five datacenters are gone, and the other three lose power before anyone has declared that. Each then waits to rejoin.
@@ -50,4 +54,35 @@ func TestDatacentersAreDeclaredLostWhileAllSurvivorsRejoin(t *testing.T) {
 	if after.Status != 200 || after.ID != before.ID || after.Home != usWest {
 		t.Fatalf("the orphan %s answers %d as %s in %s: %s", before.ID, after.Status, after.ID, after.Home, after.Body)
 	}
+}
+
+// When all of a datacenter's nodes start together the newest log wins, and the store cannot tell that the old disk's is not.
+func TestANodeOfALostDatacenterStopsBesideItsReplacement(t *testing.T) {
+	w := start(t, 3)
+	nodes := w.processes("node", usEast)
+	old := nodes[0]
+	w.counters(usEast).add(usEast)
+	w.each(w.Snapshot, old)
+	w.each(w.Wipe, nodes...)
+	w.until("it is declared lost", func() bool {
+		_, err := w.berth("", "dc", "declare-lost", usEast, "--yes")
+		return err == nil
+	})
+	w.each(w.Start, nodes...)
+	w.ready(nodes...)
+	c := w.counters(usEast)
+
+	w.each(w.Kill, nodes...)
+	w.each(w.Rollback, old)
+	w.each(w.Start, nodes...)
+	w.until("the old node stops, and says why", func() bool {
+		log, _ := os.ReadFile(filepath.Join(w.options.Dir, "logs", old.Name+".log"))
+		manifest, err := w.Manifest(w.ctx)
+		w.must(err)
+		now, _ := manifest.Find(old.Name)
+		return now.State == provision.StateDown && strings.Contains(string(log), "was declared lost and replaced")
+	})
+	w.each(w.Wipe, old)
+	w.each(w.Start, old)
+	c.add(usEast)
 }

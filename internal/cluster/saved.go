@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -31,25 +32,34 @@ func (c *Config) SaveIntroduced() error {
 
 // LoadRoster reads what SaveRoster wrote, or else returns an empty one.
 func LoadRoster(data string) (*wire.Roster, error) {
-	path, r := filepath.Join(data, rosterFile), new(wire.Roster)
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = protojson.Unmarshal(text, r)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s, which may be deleted, since the other nodes have the same: %w", path, err)
-	}
-	return r, nil
+	r := new(wire.Roster)
+	return r, LoadFile(filepath.Join(data, rosterFile), r)
 }
 
-// SaveRoster keeps the roster in a node's disk folder. A crash leaves the old one or the new.
+// SaveRoster keeps the roster in a node's disk folder.
 func (c *Cluster) SaveRoster(data string) error {
-	path := filepath.Join(data, rosterFile)
+	return SaveFile(filepath.Join(data, rosterFile), c.Roster())
+}
+
+// LoadFile reads what SaveFile wrote into m. It leaves m empty if there is no such file.
+func LoadFile(path string, m proto.Message) error {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = protojson.Unmarshal(text, m)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s, which may be deleted, since the node can learn the same again: %w", path, err)
+	}
+	return nil
+}
+
+// SaveFile keeps a message beside a node's store. A crash leaves the old one or the new.
+func SaveFile(path string, m proto.Message) error {
 	f, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteString(protojson.Format(c.Roster()))
+	_, err = f.WriteString(protojson.Format(m))
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

@@ -64,14 +64,22 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, bulk bool) {
 		return
 	}
 	defer context.AfterFunc(l.life, conn.Close)()
+	if other.DC() == n.self.DC() {
+		conn.Send(wire.Frame{Body: n.origins.Load()}) // before the store can send anything
+	}
 	slot := l.slot(bulk)
 	if old := slot.Swap(conn); old != nil {
 		old.Close()
 	}
+	compatible := false
 	err := conn.Run(func(f wire.Frame) {
 		switch m := f.Body.(type) {
+		case *wire.Origins:
+			compatible = other.DC() == n.self.DC() && n.compareOrigins(other, m)
 		case *wire.Replication:
-			n.store.Receive(other, m)
+			if compatible {
+				n.store.Receive(other, m)
+			}
 		case *wire.Status:
 			n.tellMesh(func(mesh *mesh.Mesh) { mesh.Heard(clock.Now(), other, m) })
 			n.heard(l, m)

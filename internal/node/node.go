@@ -6,7 +6,7 @@
 // are tasks of package loop, so one thread takes a frame the whole way. Nothing on these paths blocks; a full queue drops,
 // and the sender repeats.
 //
-//   - Starting and stopping: run.go, drain.go.
+//   - Starting and stopping: run.go, drain.go, origins.go.
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
@@ -52,6 +52,9 @@ type node struct {
 	omens   omens
 	tracer  *telemetry.Tracer
 	store   *store.Store
+
+	origins  atomic.Pointer[wire.Origins] // of its disk; what it points to never changes
+	replaced atomic.Bool                  // a link has shown that its disk is a lost datacenter's
 
 	credentials *pki.Credentials
 	tenants     *limit.Tenants
@@ -104,6 +107,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.roster.changed = make(chan struct{}, 1)
 	n.linkTable.Store(&map[wire.Addr]*link{})
 	n.held.Store(new([]byte))
+	n.origins.Store(new(wire.Origins))
 	n.setNodes(n.cluster)
 	if n.cluster.Node(n.self).Added && !cfg.Introduced() {
 		n.roster.unaware.Store(new("the other datacenters"))

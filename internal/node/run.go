@@ -104,6 +104,9 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	defer web.Close()
 
 	n := newNode(cfg, credentials, log)
+	if err := n.loadOrigins(cfg.Data); err != nil {
+		return err
+	}
 	var https *tls.Config
 	if cfg.HTTPS {
 		https = credentials.HTTPS()
@@ -129,13 +132,14 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	keeping.Go(func() { n.keepRoster(ctx, cfg.Data, quit) })
 	keeping.Go(func() { n.introduce(ctx, cfg) })
 	keeping.Go(func() { n.balance(ctx, quit) })
+	keeping.Go(func() { n.keepOrigins(ctx, cfg.Data, quit) })
 	err = n.run(ctx, frames, web)
 	quit(nil)
 	keeping.Wait()
 	switch why := context.Cause(ctx); {
 	case errors.Is(why, errLeft):
 		log.Info("this node has left the cluster, as it was asked to: its folder may be deleted")
-	case errors.Is(why, errRemoved):
+	case errors.Is(why, errRemoved), errors.Is(why, errReplaced):
 		err = errors.Join(why, err)
 	}
 	return errors.Join(err, n.store.Close())

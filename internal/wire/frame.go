@@ -62,7 +62,7 @@ var kinds = [...]func() Message{
 	30: of[Recall], 31: of[Recalled],
 	40: of[Consensus], 41: of[Read], 42: of[ReadResult], 43: of[Feed], 44: of[Pull],
 	45: of[Renew], 46: of[Grant], 47: of[Copy], 48: of[Copied], 49: of[Survey], 50: of[Surveyed],
-	51: of[Decided], 56: of[LossPoll], 57: of[LossReport],
+	51: of[Decided], 56: of[LossPoll], 57: of[LossReport], 58: of[Origins],
 	60: of[Follow], 61: of[Push], 62: of[Sweep],
 	70: of[Part], 71: of[Flow],
 	80: of[Ring],

@@ -291,6 +291,106 @@ func (x *Welcome) GetProtocol() uint32 {
 	return 0
 }
 
+// Origins says which life of each shard a node's disk is from. It is the first frame each way between nodes of one datacenter.
+type Origins struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those that the disk has had data of, from a time when they served.
+	Shards        map[uint32]*Origin `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origins) Reset() {
+	*x = Origins{}
+	mi := &file_berth_v1_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origins) ProtoMessage() {}
+
+func (x *Origins) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origins.ProtoReflect.Descriptor instead.
+func (*Origins) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Origins) GetShards() map[uint32]*Origin {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last in which the shard served. See Seat.
+	Life uint32 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	// It took over from the lives before this one, which were declared lost.
+	Replaces      uint32 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_berth_v1_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Origin) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Origin) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 // Ping is echoed. Whatever follows an echo was sent after that ping, which bounds the age of every frame.
 type Ping struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +404,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_berth_v1_link_proto_msgTypes[2]
+	mi := &file_berth_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +416,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[2]
+	mi := &file_berth_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +429,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -373,7 +473,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_berth_v1_link_proto_msgTypes[3]
+	mi := &file_berth_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +485,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[3]
+	mi := &file_berth_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +498,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetHears() []uint32 {
@@ -451,7 +551,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_berth_v1_link_proto_msgTypes[4]
+	mi := &file_berth_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +563,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[4]
+	mi := &file_berth_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +576,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sealed) GetFrame() []byte {
@@ -518,7 +618,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_berth_v1_link_proto_msgTypes[5]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +630,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[5]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +643,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replication) GetData() []byte {
@@ -591,7 +691,15 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x12\n" +
 	"\x04code\x18F \x01(\tR\x04code\x12\x1a\n" +
-	"\bprotocol\x18P \x01(\rR\bprotocol\"G\n" +
+	"\bprotocol\x18P \x01(\rR\bprotocol\"\x8d\x01\n" +
+	"\aOrigins\x125\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1d.berth.v1.Origins.ShardsEntryR\x06shards\x1aK\n" +
+	"\vShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.berth.v1.OriginR\x05value:\x028\x01\"8\n" +
+	"\x06Origin\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\rR\x04life\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\rR\breplaces\"G\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
@@ -624,26 +732,31 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
 	(*Welcome)(nil),     // 2: berth.v1.Welcome
-	(*Ping)(nil),        // 3: berth.v1.Ping
-	(*Status)(nil),      // 4: berth.v1.Status
-	(*Sealed)(nil),      // 5: berth.v1.Sealed
-	(*Replication)(nil), // 6: berth.v1.Replication
-	(*Roster)(nil),      // 7: berth.v1.Roster
+	(*Origins)(nil),     // 3: berth.v1.Origins
+	(*Origin)(nil),      // 4: berth.v1.Origin
+	(*Ping)(nil),        // 5: berth.v1.Ping
+	(*Status)(nil),      // 6: berth.v1.Status
+	(*Sealed)(nil),      // 7: berth.v1.Sealed
+	(*Replication)(nil), // 8: berth.v1.Replication
+	nil,                 // 9: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 10: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
-	0, // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	7, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
-	7, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
+	10, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	10, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	9,  // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	4,  // 4: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
@@ -658,7 +771,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,28 @@
+package directory
+
+import (
+	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// OriginOf reads which life a replica's data is from. It returns nil if the shard had not served as of that data.
+// It needs no leader, so that a node can tell that its disk is a lost datacenter's before the store makes any use of it.
+func OriginOf(replica kv.Reader, dc wire.DC) *wire.Origin {
+	value, ok := replica.Get([]byte{byte(lead.Progress)})
+	if !ok {
+		return nil
+	}
+	var progress wire.Progress
+	lead.Decode(value, &progress)
+	beat := progress.Seats[dc].Beat
+	if beat == 0 {
+		return nil
+	}
+	origin := &wire.Origin{Life: uint32(beat >> lifeShift)}
+	// Data that is itself from a lost life has replaced nothing, even if it has learned of the declaration.
+	if first := progress.FirstLives[dc]; origin.Life >= first {
+		origin.Replaces = first
+	}
+	return origin
+}
