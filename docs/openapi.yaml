@@ -354,7 +354,7 @@ paths:
       tags: [operator]
       requestBody: {$ref: "#/components/requestBodies/Confirmation"}
       responses:
-        "200": {description: A majority has decided it.}
+        "200": {description: A majority has saved it.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/override:
     post:

@@ -8,6 +8,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [A leader works ahead of its disks](leader-works-ahead.md)
 - [Marks live in the lease, not on disk](marks-in-grants.md)
 - [One idea for lost disks and lost datacenters: lives](lives.md)
+- [Declaring a loss without consensus](declaring-a-loss.md)
 - [A retry must not reach the key's next actor](retries-and-the-next-actor.md)
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
 - The store: [its log](store-log.md), and [old and empty disks](store-rejoin.md)

@@ -325,6 +325,20 @@ That hurt only a client that uses several, with an operator's token or none. Now
 **An honest TypeScript host could make a `Save` that no node takes.** It counted only keys and values towards a call's 2 MiB, so 360,000 short keys passed. By the limits, a home ignores a `Save` of over about 210,000 of them,
 which leaves the actor stuck, and a node closes the connection at about 350,000, at every repeat. We did not run that on real nodes. The host now counts 16 bytes more for each key, as the Go host does, and the call fails as `too_large`.
 
+## Found by reviewing the loss of a datacenter
+
+[The journal](declaring-a-loss.md) has the designs. The tests are in `internal/shard/declare_test.go` and `e2e/lost_test.go`.
+
+**`declare-lost` deadlocked with a rejoin.** A rejoining shard could not vote on the loss of the datacenter that it was waiting for. The simulator hid this: when a declaration
+did not pass, it filled the seat with an empty datacenter. It now requires the declaration to pass. Mutant: `directory_declaration_waits_for_a_rejoin`.
+
+**The target of a move never learned that it was the home,** if it missed the decision and the old home was then lost with its feed. The actor's alarms never rang. Mutant: `directory_no_survey_after_a_loss`.
+
+**An orphan failed as `unknown_actor_name`** when it was called from a datacenter that does not run its kind. Mutant: `directory_orphan_only_where_it_is_called`.
+
+**A lost datacenter's old disks could unseat its replacement,** by way of a datacenter that had met the replacement but had not learned of the declaration.
+Mutant: `directory_meets_a_replacement_without_its_declaration`. One old node could also overwrite the replacement's disks, if it started beside them: `TestANodeOfALostDatacenterStopsBesideItsReplacement`.
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`

@@ -46,7 +46,6 @@ That replaced the rule that a life 64 ahead tells a shard nothing: such a shard 
 It is safe because it only refuses. An empty disk has no beat, and a replacement's beats are from its own life, so neither is touched.
 The price is that a datacenter which was declared lost by mistake no longer rejoins by itself on its old disks. We could have allowed that until a replacement has served, but it would then fight one that starts later.
 
-What is left: a peer that has met the replacement, but has yet to learn of the declaration, can still meet the old disks' next life. And an old node that runs beside the replacement's, under one of their names, is to the store an old disk
-whose log may look the newest. If that wins, the shard stops as above.
+That left two ways for old disks to harm a replacement. [A later change](declaring-a-loss.md) closed both, and took the declaration out of consensus.
 
 After the change, `BERTH_SOAK=1 go test ./internal/sim -run 'TestSeeds$' -first 8100000 -seeds 2500` had no failure. No seed starts a lost datacenter's old disks, so that shows only that nothing else is refused.

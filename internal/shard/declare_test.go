@@ -203,10 +203,11 @@ func TestALostLifeStopsAtADatacenterThatKnowsOnlyItsReplacement(t *testing.T) {
 		s.lead(t, 2, true)
 		s.run(prologue)
 		s.cut[0], s.cut[1] = false, true
-		s.run(prologue)
 		replacement := s.leaders[2].t.Life(2)
-		if s.leaders[0].t.Life(2) != replacement {
-			t.Fatal("a has not met the replacement")
+		for deadline := s.now + prologue; s.leaders[0].t.Life(2) != replacement; s.run(tick) {
+			if s.now > deadline {
+				t.Fatal("a has not met the replacement")
+			}
 		}
 		s.leadOn(t, 2, old, rejoins)
 		s.run(2 * prologue)

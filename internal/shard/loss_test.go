@@ -32,6 +32,25 @@ func (s *backupStage) declareALost() memory {
 	return s.leaders[0].t.Reader.(memory)
 }
 
+// While it is cut off, a restarts so often that it asks for a later life than its replacement's.
+func TestALostLifeCannotCountPastItsReplacement(t *testing.T) {
+	s := newBackupStage(t)
+	old := s.declareALost()
+	s.wipe()
+	replacement := s.leaders[1].t.Life(0)
+	s.cut[0] = true
+	s.leadOn(t, 0, old, true)
+	for s.leaders[0].t.Life(0) <= replacement {
+		s.run(100 * time.Millisecond)
+		s.restart(0)
+	}
+	s.cut[0] = false
+	s.run(prologue)
+	if life := s.leaders[1].t.Life(0); life != replacement || s.leaders[0].Waiting() == nil {
+		t.Fatalf("the replacement is unseated: b has met life %d after %d", life, replacement)
+	}
+}
+
 // a's old nodes get their links back for a while, in place of its replacement's. They rejoin at once if there is only one.
 func TestALostLifeThatComesBackCostsItsReplacementNothing(t *testing.T) {
 	for _, rejoins := range []bool{false, true} {
