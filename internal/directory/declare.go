@@ -30,8 +30,12 @@ func (d *Directory) DeclareLost(dc wire.DC) *wire.Error {
 		return d.stillHeard(d.t.DC(), dc)
 	}
 	err := d.declare(dc)
-	if err != nil {
-		d.broadcast(&wire.LossPoll{Term: d.t.Number(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()})
+	if err == nil {
+		return nil
+	}
+	poll := &wire.LossPoll{Term: d.t.Number(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()}
+	for _, p := range d.peers {
+		d.t.Send(p.addr(), poll)
 	}
 	return err
 }
