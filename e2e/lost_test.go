@@ -13,7 +13,7 @@ import (
 
 // Two of five datacenters are gone, and the other three lose power before anyone has declared that. Each then waits to rejoin.
 func TestDatacentersAreDeclaredLostWhileAllSurvivorsRejoin(t *testing.T) {
-	w := start(t, 1)
+	w := start(t, 3)
 	board := actor.Spec[actor.NoState]{
 		Name:        "board",
 		OnStateLost: func(*actor.Context, *actor.NoState) error { return nil },

@@ -14,7 +14,6 @@
 //   - catalog.go knows which actor names and methods each datacenter runs.
 //   - rejoin.go and survey.go bring back a shard that may have lost data.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
-//   - introduce.go remembers how many nodes the other datacenters have had.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - list.go scans the bindings, for listings and backups.
@@ -135,8 +134,6 @@ func (d *Directory) Receive(f wire.Frame) {
 		d.onSurvey(p, f.FromLife, m)
 	case *wire.Surveyed:
 		d.onSurveyed(p, m)
-	case *wire.Introduce:
-		d.onIntroduce(p, f.From, m)
 	case *wire.LossPoll:
 		d.onLossPoll(p, m)
 	case *wire.LossReport:

@@ -11,16 +11,6 @@ import (
 // Earlier lives are ignored, and stop once they learn of it. Actors that came to an earlier life are orphans, and get a new
 // home when they are next needed.
 
-const (
-	// generationsPerLife is more than one life of a home ever gives to one actor.
-	generationsPerLife = 1_000_000_000
-)
-
-// GenerationFloor is above every generation that an actor can have had before the given life of its home.
-func GenerationFloor(b *wire.Binding, life uint32) uint64 {
-	return b.Generation + uint64(life)*generationsPerLife
-}
-
 var errDeclaredLost = errors.New("has data from before its datacenter was declared lost: stop all of that datacenter's old nodes, or empty their disks")
 
 func (d *Directory) loadLosses() {

@@ -499,10 +499,8 @@ type Seat struct {
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sum of Progress.first_lives at the start of the last complete survey of it. A higher sum calls for another survey.
 	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
-	// It has had at least this many nodes, counting those that were removed. Only the first shard keeps this: see Introduce.
-	Nodes         uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Seat) Reset() {
@@ -566,13 +564,6 @@ func (x *Seat) GetApplied() uint64 {
 func (x *Seat) GetSurveyedLosses() uint64 {
 	if x != nil {
 		return x.SurveyedLosses
-	}
-	return 0
-}
-
-func (x *Seat) GetNodes() uint32 {
-	if x != nil {
-		return x.Nodes
 	}
 	return 0
 }
@@ -669,14 +660,13 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\x9d\x01\n" +
+	"firstLives\"\x87\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12'\n" +
-	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\x12\x14\n" +
-	"\x05nodes\x18\x05 \x01(\rR\x05nodes\"!\n" +
+	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\"!\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokensB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 

@@ -10,6 +10,7 @@ export type ErrorCode =
   | "not_found"
   | "unauthenticated"
   | "forbidden"
+  | "idempotency_key_reused"
   // The call reached its actor and failed there.
   | "actor_error"
   | "actor_panic"
@@ -46,6 +47,7 @@ export interface BerthErrorOptions {
   readonly executed?: "no" | "maybe";
   readonly actorId?: string;
   readonly cutOff?: boolean;
+  readonly streamOpened?: boolean;
   readonly cause?: unknown;
 }
 
@@ -62,6 +64,8 @@ export class BerthError extends Error {
   readonly actorId: string | undefined;
   /** A datacenter that it needs has been out of reach for seconds, so a prompt retry would be wasted. */
   readonly cutOff: boolean;
+  /** It asked for a stream, whose handler may have started. A repeat would be another run. */
+  readonly streamOpened: boolean;
 
   constructor(code: ErrorCode, detail: string, options: BerthErrorOptions = {}) {
     super(`${code}: ${detail}`, options.cause === undefined ? {} : { cause: options.cause });
@@ -71,6 +75,7 @@ export class BerthError extends Error {
     this.executed = options.executed ?? "no";
     this.actorId = options.actorId;
     this.cutOff = options.cutOff || code === "no_majority";
+    this.streamOpened = options.streamOpened || code === "stream_broken";
   }
 }
 

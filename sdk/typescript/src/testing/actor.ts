@@ -1,6 +1,6 @@
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
-import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { Alarm, Message, SocketClose } from "../context.js";
 import { listAlarms } from "../core/alarms.js";
 import { type Bytes, fromArray, toText, view } from "../core/bytes.js";
@@ -30,7 +30,11 @@ export interface TestBackup {
 /** An actor of a TestCluster, by key. It is called as a client would call it, and fails in the same way. */
 export class TestActor<D extends ActorDefinition> {
   readonly call: Calls<D, TestCallOptions> = callStubs((method, body, options) =>
-    this.#call({ method, body, idempotencyKey: options?.idempotencyKey ?? randomUUID() }),
+    this.#call({
+      method,
+      body,
+      idempotencyKey: this.#scopedKey(options?.idempotencyKey ?? randomUUID(), method, body),
+    }),
   );
   readonly stream: Streams<D, never> = streamStubs((method, body) => this.#stream(method, body));
   /** The same actor, for a caller whose token has this `sub`. Handlers and sockets' hooks read it as `c.subject`. */
@@ -146,6 +150,12 @@ export class TestActor<D extends ActorDefinition> {
     while (record.awake && record.generation === generation) await setTimeout(1);
   }
 
+  /** As a node does, it scopes an idempotency key to the subject, and adds a fingerprint of the call. */
+  #scopedKey(idempotencyKey: string, method: string, body: Uint8Array): string {
+    const fingerprint = createHash("sha256").update(`${method}/`).update(body).digest("base64url");
+    return `${JSON.stringify([this.#subject, idempotencyKey])}\0${fingerprint}`;
+  }
+
   async #call(request: { method: string; body: Uint8Array; idempotencyKey?: string }): Promise<Uint8Array> {
     this.#own.count++;
     const reply = await this.#home.submit({ ...request, ...this.#address, keepReceipt: true });
@@ -193,11 +203,13 @@ export class TestSocket {
 
   readonly #id = `${randomUUID().slice(0, 20)}-1`;
   readonly #record: ActorRecord;
-  readonly #tell: (event: Event) => Promise<unknown>;
+  readonly #tell: (event: Event) => Promise<Uint8Array>;
   #sent = 0n;
+  /** Resolves once `onClose` has run for a close that the actor posted. */
+  #closedByActor: Promise<void> | undefined;
 
   /** @internal */
-  constructor(record: ActorRecord, tell: (event: Event) => Promise<unknown>) {
+  constructor(record: ActorRecord, tell: (event: Event) => Promise<Uint8Array>) {
     this.#record = record;
     this.#tell = (event) => tell({ ...event, connection: this.#id });
   }
@@ -212,12 +224,15 @@ export class TestSocket {
   async send(message: Message): Promise<void> {
     if (this.closed) throw new Error(`the socket was closed with ${this.closed.code}`);
     const [data, text] = encodeMessage(message);
-    try {
-      await this.#tell({ kind: wire.SocketEvent_Kind.MESSAGE, number: ++this.#sent, data, text });
-    } catch (error) {
-      await this.close(1011, String(error));
+    const event = { kind: wire.SocketEvent_Kind.MESSAGE, number: ++this.#sent, data, text };
+    const failure = await this.#tell(event).catch(async (error) => {
+      await this.close(1012, String(error));
       throw error;
-    }
+    });
+    if (failure.length === 0) return;
+    await this.#closedByActor;
+    const { code, detail } = fromBinary(wire.ErrorSchema, failure);
+    throw new BerthError(code, detail);
   }
 
   /** Resolves once `onClose` has run. */
@@ -225,11 +240,11 @@ export class TestSocket {
     if (this.#end(code, reason)) await this.#tell({ kind: wire.SocketEvent_Kind.CLOSE, code, reason });
   }
 
-  readonly #hear = ({ to, except, data, text, code, reason }: wire.Post): void => {
+  readonly #hear = ({ to, except, data, text, code, reason }: wire.Post, forgotten = false): void => {
     if (to ? to !== this.#id : except.includes(this.#id)) return;
     if (!code) this.messages.push(text ? view(data).toString() : new Uint8Array(data));
-    else if (to) this.close(code, reason).catch(() => {});
-    else this.#end(code, reason);
+    else if (forgotten) this.#end(code, reason);
+    else this.#closedByActor = this.close(code, reason).catch(() => {});
   };
 
   #end(code: number, reason: string): boolean {
@@ -240,7 +255,7 @@ export class TestSocket {
 
 /** Closes every socket, with no word to the actor. */
 function hangUp(record: ActorRecord, code: number, reason: string): void {
-  for (const hear of record.listeners) hear(create(wire.PostSchema, { code, reason }));
+  for (const hear of record.listeners) hear(create(wire.PostSchema, { code, reason }), true);
 }
 
 function outcome({ error, body }: wire.Reply | wire.Part): Uint8Array {

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"math"
+	"testing"
+)
+
+func (s *sim) tellOfNodes(count int) {
+	s.nodes = s.nodes[:count]
+	for _, m := range s.machines {
+		if m.node != nil {
+			m.node.Nodes = s.nodes
+		}
+	}
+}
+
+// a and b lose their lists of nodes with their disks, and c has slept since there were three.
+func TestBlankDisksWaitToHearWhoTheNodesAre(t *testing.T) {
+	s, l := withSpares(t, 5)
+	leaveBehind(s, l)
+	s.replaceDisk(a, nil)
+	s.replaceDisk(b, nil)
+	s.nodes = s.nodes[:3]
+	s.keepApart(a, b, c)
+	s.tellOfNodes(5)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("one member's disk was lost, yet a term was Suspect")
+	}
+}
+
+// To a, b and c this looks like a power cut, while the shard runs on at d and e.
+func TestThreeOldDisksDoNotStartASecondHistory(t *testing.T) {
+	s, l := withSpares(t, 5)
+	old := leaveBehind(s, l)
+	s.replaceDisk(a, old[a])
+	s.replaceDisk(b, old[b])
+	s.reach = always
+	s.keepApart(a, b, c)
+	s.wantWaiting(a, "the shard may be running on those nodes")
+	l.write(1)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("nothing was lost, yet a term was Suspect")
+	}
+}
+
+// The same, but an operator says that d and e are off.
+func TestOneHistoryIsLeftAfterAWrongVouch(t *testing.T) {
+	s, l := withSpares(t, 5)
+	old := leaveBehind(s, l)
+	s.replaceDisk(a, old[a])
+	s.replaceDisk(b, old[b])
+	s.keepApart(a, b, c)
+	l.mayLose = true
+	for _, i := range []int{a, b, c} {
+		s.machines[i].node.vouch()
+	}
+	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
+	clear(s.cut)
+	s.until("the loss is reported", func() bool { return l.losses > 0 })
+	s.converge()
+}
+
+// goOnWithoutTheLastToKnow leaves e as the only node to know that the shard had moved to c, d and e.
+// The others are wiped, and start it again without e.
+func goOnWithoutTheLastToKnow(s *sim, l *ledger) {
+	l.swap(a, d)
+	l.swap(b, e)
+	s.converge()
+	s.crash(e)
+	l.mayLose, l.suspects = true, 0
+	for i := range e {
+		s.replaceDisk(i, nil)
+	}
+	s.run(1) // the last packets name the members
+	for i := range e {
+		s.start(i)
+		s.machines[i].node.vouch()
+	}
+	s.until("the shard goes on", func() bool { return l.suspects > 0 })
+	l.write(1)
+	l.mayLose = false
+	s.isolate(c)
+	l.write(5)
+	if s.converge(); l.losses == 0 {
+		s.t.Fatal("e did not report what it had")
+	}
+}
+
+func TestMembersOfALostHistoryDoNotReturn(t *testing.T) {
+	goOnWithoutTheLastToKnow(withSpares(t, 5))
+}
+
+// The same, but earlier losses have raised the epoch that only e remembers.
+func TestHigherEpochOfALostHistoryDoesNotReturn(t *testing.T) {
+	s, l := withSpares(t, 5)
+	l.mayLose = true
+	for range 2 {
+		s.replaceDisk(a, nil)
+		s.replaceDisk(b, nil)
+		s.converge()
+	}
+	goOnWithoutTheLastToKnow(s, l)
+}
+
+// The members that c remembers are from a term above the one that blank disks would start in.
+func TestReplicasMoveAfterASecondLoss(t *testing.T) {
+	s, l := withSpares(t, 4)
+	s.machines[a].node.replicas[0].raiseTerm(1 << 19)
+	l.swap(c, d)
+	s.converge()
+	l.mayLose = true
+	for _, i := range []int{a, b, d} {
+		s.replaceDisk(i, nil)
+	}
+	s.converge()
+	if !s.members(0).Votes(addr(d)) {
+		l.swap(a, d)
+	}
+	for i := range d {
+		if !s.members(0).Has(addr(i)) {
+			l.swap(d, i)
+			return
+		}
+	}
+}
+
+// The shard goes on from the learner's log.
+func TestLearnerOutlivesItsVoters(t *testing.T) {
+	s, l := withSpares(t, 4)
+	l.reseat(l.terms[0], addr(c), addr(d))
+	s.until("d has lines", func() bool { return len(l.read(s.machines[d])) > 0 })
+	if s.members(0).Learner != addr(d) {
+		t.Fatal("d is a voter already")
+	}
+	l.mayLose = true
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, nil)
+	}
+	s.converge()
+	s.until("d votes", func() bool { return s.members(0).Votes(addr(d)) })
+	s.converge()
+}
+
+// As in TestOutsiderIsNotReadyUntilItKnowsTheMembers, but d hears everyone, and then loses what it has not synced.
+func TestOutsiderThatForgetsTheMembersStartsNothing(t *testing.T) {
+	s, l := withSpares(t, 6)
+	l.swap(c, d)
+	s.run(2)
+	oldA, oldD := s.copyDisk(a), s.copyDisk(d)
+	s.crash(b)
+	l.swap(b, e)
+	l.swap(d, f)
+	s.replaceDisk(d, oldD)
+	s.machines[d].stall[logLane] = math.MaxInt
+	s.start(d)
+	s.run(stallTicks - 1)
+	s.until("d is ready", func() bool { defer clear(s.machines[d].stall[:]); return s.ready(d) })
+	s.crash(d)
+	s.replaceDisk(a, oldA)
+	reunite(s, a, b, d)
+}
+
+// c has a whole snapshot from a, and is slow to install it. a and b are wiped meanwhile.
+func TestSnapshotThatIsBeingInstalledIsNotDenied(t *testing.T) {
+	s, l := settled(t)
+	s.replaceDisk(c, nil)
+	for m := s.machines[a]; m.node.log.Newest() < 3*tinyLimits.retainSegments; {
+		l.write(10)
+	}
+	s.start(c)
+	s.until("c installs a snapshot", func() bool { return s.machines[c].node.replicas[0].installing })
+	s.machines[c].stall[bulkLane] = s.now + 20*stepsPerTick
+	l.mayLose = true
+	s.replaceDisk(a, nil)
+	s.replaceDisk(b, nil)
+	if s.converge(); len(l.lines) < 10 {
+		t.Fatal("the shard went on without what c had")
+	}
+}
+
+// b pledges and restarts. Its new process has given no pledge, and could join the old epoch again.
+func TestPledgeFromBeforeARestartDoesNotCount(t *testing.T) {
+	s, _ := settled(t)
+	s.reach = always
+	s.powerOff(a, b, c)
+	s.startAll(a, b, c)
+	coordinator := s.machines[a].node.replicas[0]
+	s.until("a has b's pledge", func() bool { return coordinator.answers[addr(b)].pledge.epoch != 0 })
+	s.crash(b)
+	if s.run(10); coordinator.epoch() != 0 {
+		t.Fatal("a began an epoch on the word of a process that had gone")
+	}
+	s.converge()
+}
