@@ -15,7 +15,7 @@
 //   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short, and
 //     quorum.go lets it end without every datacenter.
 //   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
-//   - lost.go gives up on a datacenter that will not come back.
+//   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - list.go scans the bindings, for listings and backups.
@@ -59,8 +59,7 @@ type Directory struct {
 	remindedAt time.Duration
 	grantSeq   uint64
 
-	firstLife  []uint32 // by datacenter: the lives before it were declared lost
-	ownLossKey string
+	firstLife  []uint32    // Progress.FirstLives. By datacenter: the lives before it were declared lost
 	rejoining  timer.Timer // repeats the surveys
 	finishing  timer.Timer // ends the rejoin as soon as nothing is in its way
 	mustReopen bool        // see Outdated
@@ -106,6 +105,7 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	d.t.Every(renewEvery, d.renewAll)
 	d.t.Every(rejoinEvery, d.surveyLatecomers)
 	d.t.Every(trimEvery, d.trimChangeLog)
+	d.t.Every(renewEvery, d.surveyAfterLosses)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
 }
@@ -131,22 +131,29 @@ func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
 // Receive handles a frame from another datacenter.
 func (d *Directory) Receive(f wire.Frame) {
 	p := d.peer(f.From.DC())
-	if p == nil || d.gone() {
+	if p == nil {
 		return
+	}
+	d.learnLosses(declarationsIn(f.Body))
+	if d.gone() {
+		return
+	}
+	if f.FromLife >= d.firstLife[p.dc] {
+		p.spokeAt = d.t.Now
 	}
 	switch m := f.Body.(type) {
 	case *wire.Survey:
 		d.onSurvey(p, f.FromLife, m)
 	case *wire.Surveyed:
 		d.onSurveyed(p, m)
-	case *wire.Decided:
-		d.Learn(m.Binding) // whichever life tells of it, to whichever
+	case *wire.LossPoll:
+		d.onLossPoll(p, m)
+	case *wire.LossReport:
+		d.onLossReport(p, f.FromLife, m)
 	default:
 		switch {
 		case d.Admits(f):
 			d.receive(p, m)
-		case f.FromLife < d.firstLife[p.dc]:
-			d.tellLoss(p, p.dc)
 		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
 		case !d.Serving() && f.FromLife == p.seat.Life:
@@ -160,6 +167,8 @@ func (d *Directory) receive(p *peer, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.Consensus:
 		d.onConsensus(p, m)
+	case *wire.Decided:
+		d.Learn(m.Binding)
 	case *wire.Read:
 		d.onRead(p, m)
 	case *wire.ReadResult:
