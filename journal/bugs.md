@@ -332,6 +332,19 @@ A review found it. A leader now tells a peer no newer beat until that peer has a
 
 **Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
 
+## Found by reviewing the loss of a datacenter
+
+[The journal](declaring-a-loss.md) has the designs. The tests are in `internal/shard/declare_test.go` and `e2e/lost_test.go`.
+
+**`declare-lost` deadlocked with a rejoin.** A rejoining shard could not vote on the loss of the datacenter that it was waiting for. The simulator hid this: when a declaration
+did not pass, it filled the seat with an empty datacenter. It now requires the declaration to pass. Mutant: `directory_declaration_waits_for_a_rejoin`.
+
+**The target of a move never learned that it was the home,** if it missed the decision and the old home was then lost with its feed. The actor's alarms never rang. Mutant: `directory_no_survey_after_a_loss`.
+
+**An orphan failed as `unknown_actor_name`** when it was called from a datacenter that does not run its kind. Mutant: `directory_orphan_only_where_it_is_called`.
+
+**A lost datacenter's old disks could unseat its replacement,** by way of a datacenter that had met the replacement but had not learned of the declaration.
+Mutant: `directory_meets_a_replacement_without_its_declaration`. One old node could also overwrite the replacement's disks, if it started beside them: `TestANodeOfALostDatacenterStopsBesideItsReplacement`.
 ## Found by reviewing backups and generations
 
 **One tenant could make a backup unrestorable.** A home took an entry of 8 MiB, and the restore's route only 6 MiB. The refusal ended the restore for everyone, though `verify` had called the file whole.
