@@ -140,7 +140,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	w.each(w.Wipe, wiped)
 	w.each(w.Start, wiped)
 	w.until("its shards wait", func() bool {
-		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), "No shard of eu-central serves: each may have lost data")
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), "No shard of eu-central serves: each has lost data")
 	})
 	a.expect(503, wiped.URL, "GET /readyz", "")
 	w.until("its actor is known to be cut off", func() bool {
@@ -154,6 +154,15 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	a.expect(200, node, "PUT "+listing+"/counter/k", "")
 	if text := a.expect(200, node, "GET "+inspection+"counter/k", ""); !strings.Contains(string(text), `"state_lost":true`) {
 		t.Errorf("an actor that was taken from a lost home: %s", text)
+	}
+	var adopted httpapi.Inspection
+	w.must(json.Unmarshal(a.expect(200, node, "GET "+inspection+"counter/k", ""), &adopted))
+	older := &wire.Piece{Key: "default/counter/k", Id: adopted.ID, Last: true, Entries: []*wire.Entry{{Key: []byte("u"), Value: []byte("{}")}}}
+	a.expect(200, node, "POST /v1/admin/restore", string(wire.Marshal(&wire.Restore{
+		Shard: uint32(wire.ShardOf(older.Key, int(backedUp.Shards))), Backup: &wire.BackupHeader{Cluster: backedUp.Cluster, Taken: 1000}, Token: 2, Pieces: []*wire.Piece{older},
+	})), "Content-Type", "application/octet-stream")
+	if text := a.expect(200, node, "GET "+inspection+"counter/k", ""); !strings.Contains(string(text), `"state_as_of":"1970-01-01T00:00:01Z"`) {
+		t.Errorf("an actor that has yet to be told of its older state: %s", text)
 	}
 	a.expect(200, node, "PUT "+namespaces+"/late", "") // which the lost one does not confirm
 
