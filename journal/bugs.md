@@ -256,7 +256,7 @@ what had been committed since was lost with no report. Now a shard commits its m
 
 **A shard that went back to an earlier life served from it for good** (found by reviewing those fixes, like the next three). We had counted on other datacenters to tell a shard that its data is old. They do so in a `Grant`,
 and send none to a life that they have seen replaced. So three disks put back to before a rejoin, or a lost history that returned, lost edits with no report. Now a frame to a later life tells it:
-`TestAnEarlierLifeThatComesBackDiscardsItsState`. The first fix also took frames to a rejoining shard's own new life for that, and seeds 895 and 5962 at once showed state discarded for nothing.
+`TestAnEarlierLifeThatComesBackMarksItsStateAsOlder`. The first fix also took frames to a rejoining shard's own new life for that, and seeds 895 and 5962 at once showed state discarded for nothing.
 The second let a datacenter that was declared lost, but ran on, rejoin on seeing a frame to its replacement, which then discarded good state. So a life that was 64 or more ahead told it nothing.
 That has since given way to [a rule about disks](lives.md#a-lost-datacenter-that-is-switched-on-again): `TestALostLifeThatComesBackCostsItsReplacementNothing`.
 
@@ -325,6 +325,26 @@ That hurt only a client that uses several, with an operator's token or none. Now
 **An honest TypeScript host could make a `Save` that no node takes.** It counted only keys and values towards a call's 2 MiB, so 360,000 short keys passed. By the limits, a home ignores a `Save` of over about 210,000 of them,
 which leaves the actor stuck, and a node closes the connection at about 350,000, at every repeat. We did not run that on real nodes. The host now counts 16 bytes more for each key, as the Go host does, and the call fails as `too_large`.
 
+## Found while making a rejoin need fewer datacenters
+
+**A shard on old disks counted past its witnesses.** Its beat rose during a cut, so a cut that was longer than the rollback hid it: old state was served as current, and an actor that had moved ran in two datacenters.
+A review found it. A leader now tells a peer no newer beat until that peer has answered it. `TestARollbackIsReportedHoweverLongTheCut` and `TestARollbackLeavesOneCopy` failed first.
+
+**Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
+
+## Found by reviewing the loss of a datacenter
+
+[The journal](declaring-a-loss.md) has the designs. The tests are in `internal/shard/declare_test.go` and `e2e/lost_test.go`.
+
+**`declare-lost` deadlocked with a rejoin.** A rejoining shard could not vote on the loss of the datacenter that it was waiting for. The simulator hid this: when a declaration
+did not pass, it filled the seat with an empty datacenter. It now requires the declaration to pass. Mutant: `directory_declaration_waits_for_a_rejoin`.
+
+**The target of a move never learned that it was the home,** if it missed the decision and the old home was then lost with its feed. The actor's alarms never rang. Mutant: `directory_no_survey_after_a_loss`.
+
+**An orphan failed as `unknown_actor_name`** when it was called from a datacenter that does not run its kind. Mutant: `directory_orphan_only_where_it_is_called`.
+
+**A lost datacenter's old disks could unseat its replacement,** by way of a datacenter that had met the replacement but had not learned of the declaration.
+Mutant: `directory_meets_a_replacement_without_its_declaration`. One old node could also overwrite the replacement's disks, if it started beside them: `TestANodeOfALostDatacenterStopsBesideItsReplacement`.
 ## Found by reviewing backups and generations
 
 **One tenant could make a backup unrestorable.** A home took an entry of 8 MiB, and the restore's route only 6 MiB. The refusal ended the restore for everyone, though `verify` had called the file whole.
@@ -347,6 +367,13 @@ Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed fir
 
 **One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
 
+## Found while making a rejoin need fewer datacenters
+
+**A shard on old disks counted past its witnesses.** Its beat rose during a cut, so a cut that was longer than the rollback hid it: old state was served as current, and an actor that had moved ran in two datacenters.
+A review found it. A leader now tells a peer no newer beat until that peer has answered it. `TestARollbackIsReportedHoweverLongTheCut` and `TestARollbackLeavesOneCopy` failed first.
+
+**Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`
@@ -355,6 +382,14 @@ The other two had an HTTP client of their own. That also had no time limit, and 
 And `berth dev run` set `BERTH_URL` to a list, which no command could read. `TestACommandGoesToTheClusterThatIsNamed` failed first for each.
 
 **A `cluster.json` in the working folder was trusted unasked.** With no `--dir`, the empty path was joined to that name, so the authority that it names could vouch for any `--url`. `TestOnlyAClusterThatIsNamedIsTrusted` failed on the old code.
+
+## Found by a review of old disks
+
+**A rollback of one second erased every actor of the shard,** even one that had slept for a week. The state is now [kept, and each actor is told](older-state.md). `TestAShortRollbackSparesASleeper` failed first.
+
+**Hosts witnessed saves only on a shard with one replica.** Three disks that went back by less than half a second lost acknowledged writes unreported, though the host that made them was running. `TestAHostWitnessesTheLossOfOneSave`.
+
+**`berth status` forgot a loss** when the node that had found it restarted, or after an hour. The shard now keeps its losses on disk. `TestOlderStateIsKeptAndTheLossIsShown`.
 
 ## Found by reading the core as a newcomer
 

@@ -38,10 +38,11 @@ type actor struct {
 	sleepAfter time.Duration
 	timer      timer.Timer
 	due        time.Duration // of the timer
-	backupTime uint64        // while lost: that of the backup from which it has its state, if any
+	stateAsOf  uint64        // while lost: the time up to which its state is complete, if it has any
 
 	phase    phase
 	runaways uint8
+	restored bool // while lost: its state is from a backup
 	lost     bool // its state was lost, and no hook has dealt with that
 	garbled  bool // some of its state cannot be read, so it runs nothing
 	woken    bool // it has run a handler, or its hook for waking

@@ -31,7 +31,7 @@ type backlog struct {
 	receiptBytes int
 	alarmBytes   int
 	age          bool // the age must be saved
-	told         bool // the hook for lost state has heard of a backup
+	told         bool // the hook for lost state has heard that the state is older
 }
 
 func (b *backlog) size() int { return b.writes.size + b.sockets.size() + b.alarmBytes + b.receiptBytes }
@@ -67,7 +67,7 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 	if w.load.from, w.askAt = m.Next, 0; len(m.Next) == 0 {
 		a.phase, a.lastUsed = serving, s.now
 		if a.garbled = slices.ContainsFunc(w.load.own, garbled); !a.garbled {
-			a.loadLoss(m.Lost, w.load.own)
+			a.loadLoss(m, w.load.own)
 			s.loadReceipts(a, w.load.own)
 			a.loadSockets(w.load.own)
 			s.loadAlarms(a, w.load.own)

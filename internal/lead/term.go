@@ -49,7 +49,9 @@ type Config struct {
 	// Suspect says that it may have been: nobody can vouch for this replica's disk.
 	Suspect bool
 	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
-	Lost   bool
+	Lost bool
+	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
+	Epoch  uint64
 	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)
@@ -58,7 +60,7 @@ type Config struct {
 	Random   func() uint64
 	// Secret is up to 24 bytes that no host can guess. A shard that has none yet keeps these.
 	Secret []byte
-	// Wall reads the wall clock, which may be wrong or step. Only alarms and backups look at it.
+	// Wall reads the wall clock, which may be wrong or step. Only alarms, backups and the dating of losses look at it.
 	Wall func() time.Time
 	// Aside runs slow work on another thread, one piece at a time, or drops it. Of a Term the work may use only Scan, Stored and SendFromAside.
 	Aside func(work func())
@@ -98,6 +100,7 @@ type batch struct {
 	opened   time.Duration
 	proposed time.Duration
 	hurried  bool
+	hasSave  bool
 }
 
 // waiter is a function to call or else a frame to send, which is too common to be worth a closure.
@@ -211,6 +214,14 @@ func (t *Term) Confirm(fn func()) { t.await(t.batch(), waiter{fn: fn}) }
 // Hurry is for a write whose caller waits for several commits in a row. Its batch gathers only behind others that
 // were hurried. So a few such writes wait for nobody, and a flood of them is batched as any other writes are.
 func (t *Term) Hurry() { t.batch().hurried = true }
+
+// FirstSaveInBatch notes that the open batch has a host's Save, and reports whether it had none before.
+func (t *Term) FirstSaveInBatch() bool {
+	b := t.batch()
+	first := !b.hasSave
+	b.hasSave = true
+	return first
+}
 
 // await releases w once a batch has committed, or at once if that is nil.
 func (t *Term) await(b *batch, w waiter) {

@@ -30,10 +30,10 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	}
 	switch waiting := l.dir.Waiting(); {
 	case l.t.Now > a.expires: // its gateway has failed the request, and needs no answer
-	case waiting != nil:
-		a.tell(directory.Result{Err: wire.Errorf(wire.CodeUnavailable, "%v", waiting)})
-	case m.Op == wire.Op_DECLARE_LOST:
+	case m.Op == wire.Op_DECLARE_LOST: // even while the shard waits, since it may be waiting for that datacenter
 		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: l.dir.DeclareLost(m.Home)})
+	case waiting != nil:
+		a.tell(directory.Result{Err: &wire.Error{Code: wire.CodeUnavailable, Detail: waiting.Error(), CutOff: l.dir.CutOff()}})
 	default:
 		l.dir.Learn(m.Learned)
 		a.resolve()

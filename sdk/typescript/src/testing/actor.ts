@@ -123,7 +123,18 @@ export class TestActor<D extends ActorDefinition> {
     older.writeBigUInt64BE(BigInt(Math.floor(time)));
     record.entries.set(OLDER, fromArray(older));
     for (const [key, value] of entries) record.entries.set(key as Bytes, value as Bytes);
+    record.restored = true;
     return true;
+  }
+
+  /**
+   * Puts the home's disks back to the moment of a backup. The actor keeps what it had saved by then, less its
+   * connections. The next call or alarm runs `onStateLost`, which can read `stateAsOf`.
+   */
+  rollBack(to: TestBackup): void {
+    this.loseState();
+    this.restore(to);
+    this.#home.getOrCreate(this.#key).restored = false;
   }
 
   async destroy(): Promise<void> {
