@@ -93,6 +93,9 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	n := newNode(cfg, credentials, log)
+	if err := n.loadOrigins(cfg.Data); err != nil {
+		return err
+	}
 	if n.gate, err = auth.NewGate(cfg.Cluster.ID, cfg.Auth, n.namespaces); err != nil {
 		return err
 	}
@@ -135,13 +138,14 @@ func (n *node) listenAndRun(ctx context.Context, cfg *cluster.Config) error {
 	keeping.Go(func() { n.keepRoster(ctx, cfg.Data, quit) })
 	keeping.Go(func() { n.watchReach(ctx) })
 	keeping.Go(func() { n.balance(ctx, quit) })
+	keeping.Go(func() { n.keepOrigins(ctx, cfg.Data, quit) })
 	err = n.run(ctx, frames, web)
 	quit(nil)
 	keeping.Wait()
 	switch why := context.Cause(ctx); {
 	case errors.Is(why, errLeft):
 		n.log.Info("this node has left the cluster, as it was asked to: its folder may be deleted")
-	case errors.Is(why, errRemoved):
+	case errors.Is(why, errRemoved), errors.Is(why, errReplaced):
 		err = errors.Join(why, err)
 	}
 	return err

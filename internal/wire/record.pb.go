@@ -87,7 +87,9 @@ type Placement struct {
 	// The highest of any host that it has been placed on in this home.
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// If a draining host handed it over: the highest that there was to hand it to.
-	HandedTo      uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
+	HandedTo uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
+	// The number of the shard's last Loss when this was written. The actor's state has been marked for that one and all before.
+	LastLoss      uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *Placement) GetHostVersion() uint64 {
 func (x *Placement) GetHandedTo() uint64 {
 	if x != nil {
 		return x.HandedTo
+	}
+	return 0
+}
+
+func (x *Placement) GetLastLoss() uint32 {
+	if x != nil {
+		return x.LastLoss
 	}
 	return 0
 }
@@ -229,9 +238,13 @@ func (x *Session) GetDraining() bool {
 
 // Arrival notes a copy of state for a move that is not yet decided.
 type Arrival struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest page that has come, those before it that have not, and whether it is the copy's last.
+	HighestPage   uint64   `protobuf:"varint,40,opt,name=highest_page,json=highestPage,proto3" json:"highest_page,omitempty"`
+	MissingPages  []uint64 `protobuf:"varint,41,rep,packed,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
+	HasLastPage   bool     `protobuf:"varint,42,opt,name=has_last_page,json=hasLastPage,proto3" json:"has_last_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +293,153 @@ func (x *Arrival) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Arrival) GetHighestPage() uint64 {
+	if x != nil {
+		return x.HighestPage
+	}
+	return 0
+}
+
+func (x *Arrival) GetMissingPages() []uint64 {
+	if x != nil {
+		return x.MissingPages
+	}
+	return nil
+}
+
+func (x *Arrival) GetHasLastPage() bool {
+	if x != nil {
+		return x.HasLastPage
+	}
+	return false
+}
+
+// Losses lists the times that a shard has found that it had lost data, oldest first.
+type Losses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Losses        []*Loss                `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_berth_v1_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Losses) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Loss is one of those. Its times are on the leader's wall clock, in milliseconds since 1970.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The life in which it was found. Actors that came in this life or a later one are not affected.
+	Life    uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	FoundAt uint64 `protobuf:"varint,3,opt,name=found_at,json=foundAt,proto3" json:"found_at,omitempty"`
+	// The state that is left has every write that was acknowledged before this. 0 or 1 if nothing is known.
+	CompleteUntil uint64 `protobuf:"varint,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	// It has no write from after this.
+	WrittenUntil  uint64 `protobuf:"varint,5,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_berth_v1_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Loss) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Loss) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Loss) GetFoundAt() uint64 {
+	if x != nil {
+		return x.FoundAt
+	}
+	return 0
+}
+
+func (x *Loss) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
+func (x *Loss) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
 // Remains notes the state of a key's last destroyed actor, which is yet to be erased.
 type Remains struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +459,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +471,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +484,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Remains) GetId() string {
@@ -379,21 +539,41 @@ type Progress struct {
 	Seats []*Seat `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It may have lost data, and has not finished making up for that.
 	Rejoining bool `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
-	// Actors that came here in an earlier life than this have lost their state.
+	// Actors that came here in an earlier life than this have lost their state, or the last of it.
 	IntactSince uint32 `protobuf:"varint,5,opt,name=intact_since,json=intactSince,proto3" json:"intact_since,omitempty"`
 	// The last session number that it gave out in this life.
 	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	// While rejoining: a peer knew a life of this shard that it had forgotten.
-	Refused bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Someone has shown that it lost data, and that has yet to be reported.
+	LossWitnessed bool `protobuf:"varint,7,opt,name=loss_witnessed,json=lossWitnessed,proto3" json:"loss_witnessed,omitempty"`
+	// The last life that began with a report of lost data, or 0.
+	LossReportedIn uint32 `protobuf:"varint,20,opt,name=loss_reported_in,json=lossReportedIn,proto3" json:"loss_reported_in,omitempty"`
+	// The store's epoch at that report.
+	LossReportedEpoch uint64 `protobuf:"varint,25,opt,name=loss_reported_epoch,json=lossReportedEpoch,proto3" json:"loss_reported_epoch,omitempty"`
+	// While rejoining: an operator has vouched for its disks.
+	Vouched bool `protobuf:"varint,21,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// While rejoining: it serves its own actors on that operator's word.
+	ServesAsHome bool `protobuf:"varint,22,opt,name=serves_as_home,json=servesAsHome,proto3" json:"serves_as_home,omitempty"`
+	// Its change log is on disk from log_tail up to log_head, and perhaps beyond.
+	LogTail uint64 `protobuf:"varint,23,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
+	LogHead uint64 `protobuf:"varint,24,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
 	// What its beats are sealed with. No host is told it.
-	Secret        []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	// For each datacenter, the first life that has not been declared lost. These numbers only rise.
+	FirstLives []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	// What a Loss would say if it were found now. They stand still while the shard does not serve.
+	CompleteUntil uint64 `protobuf:"varint,40,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	WrittenUntil  uint64 `protobuf:"varint,41,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	// The value of complete_until at the first rejoin that found no loss, or 0. A witness that was away then may yet show one.
+	FirstGap uint64 `protobuf:"varint,42,opt,name=first_gap,json=firstGap,proto3" json:"first_gap,omitempty"`
+	// With loss_witnessed: the earliest time from which a witness has shown writes to be missing. 1 if that is not known.
+	MissingSince  uint64 `protobuf:"varint,43,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +585,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +598,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -463,11 +643,53 @@ func (x *Progress) GetSessions() uint32 {
 	return 0
 }
 
-func (x *Progress) GetRefused() bool {
+func (x *Progress) GetLossWitnessed() bool {
 	if x != nil {
-		return x.Refused
+		return x.LossWitnessed
 	}
 	return false
+}
+
+func (x *Progress) GetLossReportedIn() uint32 {
+	if x != nil {
+		return x.LossReportedIn
+	}
+	return 0
+}
+
+func (x *Progress) GetLossReportedEpoch() uint64 {
+	if x != nil {
+		return x.LossReportedEpoch
+	}
+	return 0
+}
+
+func (x *Progress) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *Progress) GetServesAsHome() bool {
+	if x != nil {
+		return x.ServesAsHome
+	}
+	return false
+}
+
+func (x *Progress) GetLogTail() uint64 {
+	if x != nil {
+		return x.LogTail
+	}
+	return 0
+}
+
+func (x *Progress) GetLogHead() uint64 {
+	if x != nil {
+		return x.LogHead
+	}
+	return 0
 }
 
 func (x *Progress) GetSecret() []byte {
@@ -475,6 +697,41 @@ func (x *Progress) GetSecret() []byte {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *Progress) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
+	}
+	return nil
+}
+
+func (x *Progress) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
+func (x *Progress) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
+func (x *Progress) GetFirstGap() uint64 {
+	if x != nil {
+		return x.FirstGap
+	}
+	return 0
+}
+
+func (x *Progress) GetMissingSince() uint64 {
+	if x != nil {
+		return x.MissingSince
+	}
+	return 0
 }
 
 // Seat is what is known of this shard in one datacenter.
@@ -487,14 +744,22 @@ type Seat struct {
 	// Rises twice a second while it serves, and with every save if it has one replica. If anyone has heard a later one than it has, it has lost data.
 	Beat uint64 `protobuf:"varint,3,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The first position of its feed that has not been applied here.
-	Applied       uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sum of Progress.first_lives at the start of the last survey of all its bindings. A higher sum calls for another survey.
+	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
+	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
+	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
+	// A position in its change log, as of which we had all of its feed. Our next survey of it starts there.
+	SurveySince uint64 `protobuf:"varint,21,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
+	// Set from when we begin to rejoin until it has answered our survey, which may be long after we have begun to serve.
+	Unsurveyed    *Unsurveyed `protobuf:"bytes,22,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +771,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +784,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -550,6 +815,95 @@ func (x *Seat) GetApplied() uint64 {
 	return 0
 }
 
+func (x *Seat) GetSurveyedLosses() uint64 {
+	if x != nil {
+		return x.SurveyedLosses
+	}
+	return 0
+}
+
+func (x *Seat) GetTold() uint64 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
+}
+
+func (x *Seat) GetSurveySince() uint64 {
+	if x != nil {
+		return x.SurveySince
+	}
+	return 0
+}
+
+func (x *Seat) GetUnsurveyed() *Unsurveyed {
+	if x != nil {
+		return x.Unsurveyed
+	}
+	return nil
+}
+
+// Unsurveyed is how far a shard had come, by its own disk, when it began a rejoin that a peer has yet to answer.
+type Unsurveyed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	LogHead       uint64                 `protobuf:"varint,2,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
+	CompleteUntil uint64                 `protobuf:"varint,40,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unsurveyed) Reset() {
+	*x = Unsurveyed{}
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unsurveyed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unsurveyed) ProtoMessage() {}
+
+func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
+func (*Unsurveyed) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Unsurveyed) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *Unsurveyed) GetLogHead() uint64 {
+	if x != nil {
+		return x.LogHead
+	}
+	return 0
+}
+
+func (x *Unsurveyed) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
 // History is the tokens of an actor's last moves and reschedules, oldest first.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -560,7 +914,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +926,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +939,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -603,25 +957,37 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\x85\x01\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xa2\x01\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1b\n" +
-	"\thanded_to\x18e \x01(\x04R\bhandedTo\"\x8a\x01\n" +
+	"\thanded_to\x18e \x01(\x04R\bhandedTo\x12\x1b\n" +
+	"\tlast_loss\x18( \x01(\rR\blastLoss\"\x8a\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"9\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\"\xa5\x01\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xa4\x01\n" +
+	"generation\x12!\n" +
+	"\fhighest_page\x18( \x01(\x04R\vhighestPage\x12#\n" +
+	"\rmissing_pages\x18) \x03(\x04R\fmissingPages\x12\"\n" +
+	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\"0\n" +
+	"\x06Losses\x12&\n" +
+	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\"\x99\x01\n" +
+	"\x04Loss\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\rR\x04life\x12\x19\n" +
+	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
+	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
+	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xa4\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +
@@ -631,21 +997,44 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xe7\x01\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xf3\x04\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
 	"\x05seats\x18\x03 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x1c\n" +
 	"\trejoining\x18\x04 \x01(\bR\trejoining\x12!\n" +
 	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
-	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x18\n" +
-	"\arefused\x18\a \x01(\bR\arefused\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"^\n" +
+	"\bsessions\x18\x06 \x01(\rR\bsessions\x12%\n" +
+	"\x0eloss_witnessed\x18\a \x01(\bR\rlossWitnessed\x12(\n" +
+	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12.\n" +
+	"\x13loss_reported_epoch\x18\x19 \x01(\x04R\x11lossReportedEpoch\x12\x18\n" +
+	"\avouched\x18\x15 \x01(\bR\avouched\x12$\n" +
+	"\x0eserves_as_home\x18\x16 \x01(\bR\fservesAsHome\x12\x19\n" +
+	"\blog_tail\x18\x17 \x01(\x04R\alogTail\x12\x19\n" +
+	"\blog_head\x18\x18 \x01(\x04R\alogHead\x12\x16\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\x12\x1f\n" +
+	"\vfirst_lives\x18\x1e \x03(\rR\n" +
+	"firstLives\x12%\n" +
+	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\x12#\n" +
+	"\rwritten_until\x18) \x01(\x04R\fwrittenUntil\x12\x1b\n" +
+	"\tfirst_gap\x18* \x01(\x04R\bfirstGap\x12#\n" +
+	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\"\xf4\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\"!\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12'\n" +
+	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\x12\x12\n" +
+	"\x04told\x18\x14 \x01(\x04R\x04told\x12!\n" +
+	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x124\n" +
+	"\n" +
+	"unsurveyed\x18\x16 \x01(\v2\x14.berth.v1.UnsurveyedR\n" +
+	"unsurveyed\"b\n" +
+	"\n" +
+	"Unsurveyed\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x19\n" +
+	"\blog_head\x18\x02 \x01(\x04R\alogHead\x12%\n" +
+	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\"!\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokensB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
@@ -661,26 +1050,31 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_berth_v1_record_proto_goTypes = []any{
-	(*Record)(nil),    // 0: berth.v1.Record
-	(*Placement)(nil), // 1: berth.v1.Placement
-	(*Session)(nil),   // 2: berth.v1.Session
-	(*Arrival)(nil),   // 3: berth.v1.Arrival
-	(*Remains)(nil),   // 4: berth.v1.Remains
-	(*Progress)(nil),  // 5: berth.v1.Progress
-	(*Seat)(nil),      // 6: berth.v1.Seat
-	(*History)(nil),   // 7: berth.v1.History
-	(*Binding)(nil),   // 8: berth.v1.Binding
+	(*Record)(nil),     // 0: berth.v1.Record
+	(*Placement)(nil),  // 1: berth.v1.Placement
+	(*Session)(nil),    // 2: berth.v1.Session
+	(*Arrival)(nil),    // 3: berth.v1.Arrival
+	(*Losses)(nil),     // 4: berth.v1.Losses
+	(*Loss)(nil),       // 5: berth.v1.Loss
+	(*Remains)(nil),    // 6: berth.v1.Remains
+	(*Progress)(nil),   // 7: berth.v1.Progress
+	(*Seat)(nil),       // 8: berth.v1.Seat
+	(*Unsurveyed)(nil), // 9: berth.v1.Unsurveyed
+	(*History)(nil),    // 10: berth.v1.History
+	(*Binding)(nil),    // 11: berth.v1.Binding
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	8, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
-	6, // 1: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	11, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	5,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
+	8,  // 2: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	9,  // 3: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -695,7 +1089,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
