@@ -68,7 +68,6 @@ type machine struct {
 	stall [laneCount]int // no task runs before this step
 	err   atomic.Pointer[error]
 
-	fast   bool // its clock gains 5%
 	frozen bool // its packets wait for it
 	dark   bool // while it is down it does not even refuse connections
 
@@ -123,7 +122,7 @@ func (s *sim) config(m *machine) Config {
 	fs := m.fs
 	return Config{
 		Dir: "data", ClusterID: "test", Self: addr(m.index), Nodes: s.nodes, Replicas: s.replicas, CacheBytes: 1 << 20, Log: slog.New(s.marks),
-		Now: func() time.Duration { return s.clock(m) },
+		Now: s.clock,
 		FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 			m.tearing.Lock()
 			defer m.tearing.Unlock()
@@ -166,12 +165,8 @@ func (s *sim) queue(m *machine, l lane, t task) {
 	}
 }
 
-func (s *sim) clock(m *machine) time.Duration {
-	elapsed := time.Duration(s.now) * tickInterval / stepsPerTick
-	if m.fast {
-		elapsed += elapsed / 20
-	}
-	return time.Hour + elapsed
+func (s *sim) clock() time.Duration {
+	return time.Hour + time.Duration(s.now)*tickInterval/stepsPerTick
 }
 
 // crash cuts a machine's power, which loses all that it has not synced.
@@ -300,7 +295,7 @@ func (s *sim) lookAround(m *machine) {
 	for _, other := range s.machines {
 		whole = whole && other.node != nil && !other.frozen
 		if other.node == nil && !other.dark && !s.cut[[2]int{m.index, other.index}] && !s.cut[[2]int{other.index, m.index}] {
-			m.node.refused(addr(other.index), s.clock(m))
+			m.node.refused(addr(other.index), s.clock())
 		}
 	}
 	m.node.inReach = s.reach == always || s.reach == whenWhole && whole

@@ -329,7 +329,7 @@ func TestEpochThatWasTakenOverDoesNotReturn(t *testing.T) {
 	s, l := settled(t)
 	returnAsAnotherGoes(s, l, func(i int) {
 		s.isolate(i)
-		s.afterStep = func() { s.machines[i].node.refused(addr(b), s.clock(s.machines[i])) }
+		s.afterStep = func() { s.machines[i].node.refused(addr(b), s.clock()) }
 	})
 	s.powerOff(b, c)
 	s.run(2)
