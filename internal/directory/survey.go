@@ -178,7 +178,9 @@ func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 	s.from, s.since = m.Next, m.NextPosition
 	s.done = m.Next == "" && (m.NextPosition == 0 || m.NextPosition >= s.first.LogEnd)
 	if !s.done {
-		from.feed.pullingUntil = d.t.Now + pullPatience
+		if from.seat.Applied < from.held.tail { // otherwise the feed may be pulled meanwhile, which keeps the lease alive
+			from.feed.pullingUntil = d.t.Now + pullPatience
+		}
 		d.askSurvey(from)
 		return
 	}
