@@ -60,7 +60,7 @@ The same number serves for a late answer, and for a shard that has saved for hou
 
 Each shard keeps a *change log* of the decisions that it learns, and each peer remembers a position in it, as of which it had all of that shard's feed. A survey reads from there.
 That is enough however old the asker's disk is: the position is on that disk, so everything before it was decided before the disk was written, and the disk has the asker's part in it.
-The log is trimmed like the feed. A survey that it no longer covers, as after a real loss, reads all bindings.
+The log is trimmed like the feed. A survey that it no longer covers, as after a real loss, reads all bindings. So does the one that survivors make in the background after a declared loss.
 
 - **Stamping each record with a beat** needs no log, but the answering shard still scans every record. At 40 million keys and a bounded page for each round trip, that is hundreds of round trips for each shard.
 - **Pulling the feeds** needs no new write. But a decision is only in its maker's feed, which may be the silent one's, and a rejoin clears the feed.
