@@ -134,11 +134,13 @@ func (d *Directory) Receive(f wire.Frame) {
 	if p == nil {
 		return
 	}
-	d.learnLosses(declarationsIn(f.Body))
+	if !d.fromLostLife(f) {
+		d.learnLosses(declarationsIn(f.Body))
+	}
 	if d.gone() {
 		return
 	}
-	if f.FromLife >= d.firstLife[p.dc] {
+	if !d.fromLostLife(f) {
 		p.spokeAt = d.t.Now
 	}
 	switch m := f.Body.(type) {

@@ -44,7 +44,14 @@ func declarationsIn(m wire.Message) []uint32 {
 	return nil
 }
 
-// learnLosses takes in the declarations that another datacenter knows of. Any life of any datacenter may tell of them.
+// fromLostLife reports whether a frame's sender has been declared lost. Its declarations are ignored: one that succeeded is on
+// a majority anyway, and one that only its own disk has could stop a datacenter that has long been serving again.
+func (d *Directory) fromLostLife(f wire.Frame) bool {
+	survey, _ := f.Body.(*wire.Survey)
+	return f.FromLife < d.firstLife[f.From.DC()] || d.buried(f.From.DC(), survey.GetBeat())
+}
+
+// learnLosses takes in the declarations that another datacenter knows of.
 func (d *Directory) learnLosses(firstLives []uint32) {
 	if len(firstLives) != len(d.firstLife) {
 		return

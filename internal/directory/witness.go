@@ -1,6 +1,10 @@
 package directory
 
-import "berth.dev/berth/internal/wire"
+import (
+	"cmp"
+
+	"berth.dev/berth/internal/wire"
+)
 
 // A disk cannot tell that it is old, but others can: they remember how far the shard had come when they last heard from it.
 // Whoever remembers more than the shard does is a witness of a loss.
@@ -11,6 +15,14 @@ func (d *Directory) witnessLoss() {
 		d.witnessLossSince(d.t.Progress.FirstGap)
 	} else {
 		d.witnessLossSince(d.t.Progress.CompleteUntil)
+	}
+}
+
+// NoteForgottenWrite saves that the shard lacks a write which it must once have committed. That does not show which rejoin
+// lost it, so the loss is dated at the first, unless a witness has given a date.
+func (d *Directory) NoteForgottenWrite() {
+	if progress := &d.t.Progress; !progress.LossWitnessed {
+		d.witnessLossSince(cmp.Or(progress.FirstGap, progress.CompleteUntil))
 	}
 }
 
@@ -94,6 +106,6 @@ func (d *Directory) checkWitness(p *peer, first *wire.Surveyed) {
 // proposes the successor of a live binding, and it saves its vote first. So if the actor is homed here, that vote was lost.
 func (d *Directory) checkForgottenChange(key string) {
 	if d.Owns(d.Binding(key)) {
-		d.witnessLoss()
+		d.NoteForgottenWrite()
 	}
 }

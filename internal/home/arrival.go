@@ -58,6 +58,20 @@ func notePage(arrival *wire.Arrival, m *wire.Copy) {
 	}
 }
 
+func names(b *wire.Binding, arrival *wire.Arrival) bool {
+	return b.Id == arrival.GetId() && b.Generation == arrival.GetGeneration()
+}
+
+func whole(arrival *wire.Arrival) bool { return arrival.HasLastPage && len(arrival.MissingPages) == 0 }
+
+// lacksCopy reports whether a new binding moves an actor here without all of its state, and no known loss explains that.
+// A move is proposed only once every page is durable here, so the disks have gone back. The old home may be the only
+// witness of that, and may be silent or lost. The actor would then start afresh without being told.
+func (h *Home) lacksCopy(b *wire.Binding) bool {
+	arrival, moved := h.arrivals[b.Key], b.Generation > 0
+	return h.dir.Owns(b) && moved && !h.stateLost(b) && (!names(b, arrival) || !whole(arrival))
+}
+
 // settleArrival keeps a copy if the key's next version names it, and otherwise erases it.
 func (h *Home) settleArrival(b *wire.Binding) {
 	arrival := h.arrivals[b.Key]
@@ -66,13 +80,12 @@ func (h *Home) settleArrival(b *wire.Binding) {
 	}
 	delete(h.arrivals, b.Key)
 	h.t.Delete(lead.Arrivals, b.Key)
-	if !h.dir.Owns(b) || b.Id != arrival.Id || b.Generation != arrival.Generation {
+	if !h.dir.Owns(b) || !names(b, arrival) {
 		h.eraseState(arrival.Id, arrival.Generation)
 		return
 	}
-	if !arrival.HasLastPage || len(arrival.MissingPages) > 0 {
-		// A move is proposed only once every page is durable here, so the disks have gone back to the middle of the copy.
-		// Some of the pages are no state that the actor ever had.
+	if !whole(arrival) {
+		// The disks have gone back to the middle of the copy. Some of the pages are no state that the actor ever had.
 		h.t.Note("erased a copy that had lost pages")
 		prefix := statePrefix(b.Id, b.Generation)
 		h.eraseState(b.Id, b.Generation)

@@ -127,6 +127,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 	a, last := h.placement(b)
 	asleep := a == nil
 	if asleep {
+		if h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
+			return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
+		}
 		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
@@ -252,6 +255,9 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	}
 	if !stays {
 		h.outboxes.Depart(next)
+	}
+	if !stays && h.lacksCopy(next) {
+		h.dir.NoteForgottenWrite()
 	}
 	h.settleArrival(next)
 	if c := h.changes[next.Key]; c != nil {

@@ -216,3 +216,45 @@ func TestALostLifeStopsAtADatacenterThatKnowsOnlyItsReplacement(t *testing.T) {
 		}
 	}
 }
+
+// c saves a declaration against a, and is lost before anyone hears of that. a comes back. Later c's old nodes are switched on.
+func TestALostLifeCannotDeclareALiveDatacenterLost(t *testing.T) {
+	for _, rejoins := range []bool{false, true} {
+		s := newBackupStage(t)
+		s.cut[dcA] = true
+		s.run(prologue)
+		s.askToDeclare(dcC, dcA)
+		s.run(4 * abroad)
+		s.cut[dcC] = true
+		s.askToDeclare(dcC, dcA)
+		if s.leaders[dcC].Lost() == 0 {
+			t.Fatal("c has not recorded the declaration")
+		}
+		s.cut[dcA] = false
+		s.run(prologue)
+		s.declareLost(dcB, dcC)
+
+		s.cut[dcC] = false
+		s.leadOn(t, dcC, s.disk(dcC), rejoins)
+		s.run(prologue)
+		if err := s.leaders[dcA].Waiting(); err != nil {
+			t.Fatalf("stopped by a lost life: a %v", err)
+		}
+		if s.leaders[dcC].Waiting() == nil {
+			t.Fatal("the lost life serves on")
+		}
+	}
+}
+
+// The others meet the first life of c's replacement, lose touch with it, and declare c lost before it has served.
+func TestAReplacementLeavesALifeThatWasDeclaredLost(t *testing.T) {
+	s := newBackupStage(t)
+	s.drops = func(f wire.Frame) bool { return f.To.DC() == dcC }
+	s.lead(t, dcC, true)
+	s.run(time.Second)
+	s.drops, s.cut[dcC] = nil, true
+	s.run(prologue)
+	s.declareLost(dcB, dcC)
+	s.cut[dcC] = false
+	s.wantCToServe()
+}

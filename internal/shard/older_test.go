@@ -187,22 +187,15 @@ func TestARollbackKeepsAnArrivalOnlyIfItIsWhole(t *testing.T) {
 	}
 	for pages := 1; pages <= savedPages; pages++ {
 		s := newMove()
-		countPages := func() (n int) {
-			s.leaders[1].t.Scan(lead.States, "", nil, func(_, value []byte) bool {
-				n += len(value) / wire.PageBytes
-				return true
-			})
-			return n
-		}
-		for countPages() < pages {
+		for s.pagesIn(1) < pages {
 			s.run(tick)
 		}
-		if countPages() != pages || s.leaders[1].dir.Binding(savedKey).Home == 1 {
+		if s.pagesIn(1) != pages || s.leaders[1].dir.Binding(savedKey).Home == 1 {
 			t.Fatalf("the test missed the moment at which %d pages had arrived", pages)
 		}
 		s.putBack(s.copyDisk(1))
 		woken := s.call(1).woken
-		if pages == savedPages && (countPages() != pages || markOf(woken.Entries) == 0) {
+		if pages == savedPages && (s.pagesIn(1) != pages || markOf(woken.Entries) == 0) {
 			t.Error("a whole copy is erased, or not marked")
 		} else if pages < savedPages && (len(woken.Entries) > 0 || !woken.Lost) {
 			t.Errorf("torn state: a host is given %d pages of %d", pages, savedPages)
@@ -302,4 +295,79 @@ func TestADiskThatReturnsLateDatesTheLossAtItsRejoin(t *testing.T) {
 	*s.leaders[0] = *Lead(cfg, s.now)
 	s.run(2 * prologue)
 	s.wantOlder(s.call(0).woken.Entries, 1, atRestart)
+}
+
+// e moves an actor to a, whose disks then go back by less than half a second. Only e has heard a later beat, and it is silent.
+func TestAMoveThatLostItsCopyIsALoss(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		pages        int  // that are on the old disk
+		decidedLater bool // than the rejoin
+	}{
+		{name: "no page"},
+		{name: "one page", pages: 1},
+		{name: "decided after the rejoin", decidedLater: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+			s.onRing = func(*host, *wire.Ring) {}
+			s.write(s.call(dcE), 1, savedPages)
+			s.run(s.now.Truncate(time.Second) + time.Second + 50*time.Millisecond - s.now) // just after a beat
+			s.drops = func(f wire.Frame) bool {
+				m, _ := f.Body.(*wire.Consensus)
+				_, feed := f.Body.(*wire.Feed)
+				return feed || c.decidedLater && m.GetKind() == wire.Consensus_VOTED
+			}
+			b := s.leaders[dcE].dir.Binding(savedKey)
+			s.send(wire.Frame{
+				From: wire.NodeAddr(dcE, gatewayNode), To: wire.LeaderAddr(dcE),
+				Body: &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: dcA, Token: 7},
+			})
+			for s.pagesIn(dcA) < c.pages {
+				s.run(tick)
+			}
+			old := s.copyDisk(dcA)
+			for !s.leaders[dcB].dir.InFlight(savedKey) {
+				s.run(tick)
+			}
+			s.cut[dcE] = true
+			s.drops = func(f wire.Frame) bool {
+				_, consensus := f.Body.(*wire.Consensus)
+				return c.decidedLater && consensus
+			}
+			s.leadOn(t, dcA, old.data, true)
+			s.run(prologue)
+			s.drops = nil
+			answered := false
+			s.onAnswer = func(m wire.Message) {
+				answer, _ := m.(*wire.Answer)
+				answered = answered || answer.GetSeq() == 1 && answer.GetGeneration() != 0
+			}
+			for range 10 { // some of these wait for the decision
+				s.send(wire.Frame{
+					From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA),
+					Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Version: b.Version + 1},
+				})
+				s.run(time.Second)
+			}
+			if answered {
+				t.Fatal("not told: the actor runs without its state, and no loss is reported")
+			}
+			s.declareLost(dcB, dcE)
+			s.run(prologue)
+			s.wantRejoined(dcA, true)
+			if woken := s.call(dcA).woken; len(woken.Entries) > 0 || !woken.Lost {
+				t.Errorf("not told: the actor has %d entries, and is told of a loss: %v", len(woken.Entries), woken.Lost)
+			}
+		})
+	}
+}
+
+// pagesIn counts the full pages of state in a datacenter's store.
+func (s *backupStage) pagesIn(dc wire.DC) (n int) {
+	s.leaders[dc].t.Scan(lead.States, "", nil, func(_, value []byte) bool {
+		n += len(value) / wire.PageBytes
+		return true
+	})
+	return n
 }
