@@ -442,3 +442,11 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 
 **After a wrong vouch, two histories with no member in common never met.** Each asked only its own members. Every poll now includes one other node, in turn.
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
+
+**A thawed leader dated its disk to the present,** so actors were told that their state was complete up to a time 4.5 s after the writes that it lacked. Its stamp never committed in its own epoch, but made its log the newest for the next.
+A stamp now has the time of the leader's last proof of leadership. Found by the audit: `TestALeaderThatThawsDoesNotDateItsDiskToThePresent`.
+
+**A clean stop broke the other voter's lease.** For five seconds a stopping node neither answered for its store nor refused connections, so with the third machine dark and a cut, the shard waited for the heal.
+The store now follows until the node exits. Found by the audit: `TestStoreThatHasHandedOverStillFollows`.
+
+**One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.

@@ -18,8 +18,8 @@ import (
 // Each placement has the number of the shard's last loss, which shows whether the state still needs a mark.
 
 const (
-	// stampEvery bounds how much earlier than necessary a loss is dated.
-	stampEvery = 500 * time.Millisecond
+	// stampEvery is as often as an idle leader proves its lead. A loss is dated at most twice that much too early.
+	stampEvery = 250 * time.Millisecond
 	// maxLosses is how many a shard lists. Beyond that the oldest two are merged, which only makes some state seem older.
 	maxLosses = 16
 	// timeLength is that of the mark's value.
@@ -42,11 +42,15 @@ func (h *Home) Losses() *wire.Losses { return h.losses }
 
 // stampProgress dates the disks. The caller saves Progress. A disk that has this stamp has every write that was
 // acknowledged before it, since batches commit in order.
+//
+// The date is that of the last proof of leadership, and not the present. A leader that has just thawed writes to its
+// own log too, and that log lacks whatever its successor has acknowledged meanwhile.
 func (h *Home) stampProgress() {
-	progress, now := &h.t.Progress, wire.Millis(h.t.Wall())
-	progress.WrittenUntil = now
-	if h.dir.Serving() { // else only an operator has vouched for the disks, and a witness may yet show a loss
-		progress.CompleteUntil = now
+	progress, now := &h.t.Progress, h.t.Wall()
+	progress.WrittenUntil = wire.Millis(now)
+	// Unless it serves, only an operator has vouched for the disks, and a witness may yet show a loss.
+	if h.dir.Serving() && h.t.Lease(lead.LongestLease) > 0 {
+		progress.CompleteUntil = wire.Millis(now.Add(-h.t.Unconfirmed()))
 	}
 }
 

@@ -173,6 +173,9 @@ func (t *Term) Every(period time.Duration, fn func()) {
 // The lease runs from the last moment at which no later leader can have begun.
 func (t *Term) Lease(length time.Duration) time.Duration { return max(0, t.confirmed+length-t.Now) }
 
+// Unconfirmed returns how long ago this leader was last sure that no later one had begun. It is huge until its first commit.
+func (t *Term) Unconfirmed() time.Duration { return t.Now - t.confirmed }
+
 // Inherited returns when every lease of the given length from earlier leaders will have lapsed.
 func (t *Term) Inherited(length time.Duration) time.Duration { return t.start + clock.Outlast(length) }
 

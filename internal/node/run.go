@@ -174,11 +174,22 @@ func (n *node) run(stop context.Context, frames, web net.Listener) error {
 	group.Go(func() error { n.chronicle(stop, ctx); return nil })
 	group.Go(func() error { n.dialAll(ctx); return nil })
 
-	storing, stopStore := context.WithCancel(ctx)
-	defer stopStore()
-	defer context.AfterFunc(stop, func() { n.giveNotice(server, stopStore) })()
-	err := n.store.Run(storing)
+	// The store follows its new leaders until the end. If it fell silent while this node still accepts
+	// connections, a voter that has only this one for company would lose its quorum and then its lease.
+	serving, stopServing := context.WithCancel(ctx)
+	defer stopServing()
+	defer context.AfterFunc(stop, func() { n.giveNotice(server, stopServing) })()
+	storing, stopStore := context.WithCancel(context.WithoutCancel(ctx))
+	stored := make(chan error, 1)
+	go func() {
+		stored <- n.store.Run(storing)
+		stopServing()
+	}()
+	<-serving.Done()
+	n.store.HandOver()
 	n.drain(ctx, server)
+	stopStore()
+	err := <-stored
 	halt()
 	for _, l := range n.leaders {
 		l.stop()

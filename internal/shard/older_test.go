@@ -303,3 +303,15 @@ func TestADiskThatReturnsLateDatesTheLossAtItsRejoin(t *testing.T) {
 	s.run(2 * prologue)
 	s.wantOlder(s.call(0).woken.Entries, 1, atRestart)
 }
+
+// A frozen leader thaws after the others have gone on without it, and writes to its own log. If their disks are lost, that log is the newest.
+func TestALeaderThatThawsDoesNotDateItsDiskToThePresent(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(time.Second)
+	frozenAt, l := s.wall(), s.leaders[0]
+	s.now += 5 * time.Second
+	l.Settle(s.now)
+	if complete := l.t.Progress.CompleteUntil; complete > frozenAt {
+		t.Fatalf("the disk claims to be complete until %d, though its leader froze at %d", complete, frozenAt)
+	}
+}

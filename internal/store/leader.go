@@ -143,7 +143,7 @@ func (r *replica) tickLeader() {
 		if to := r.successor(); to != nil { // or else all are overloaded, and an election would not help
 			r.handOver(to)
 		}
-	case r.node.stalled() && r.commit == r.applied.Index:
+	case r.node.stalled() && !r.node.hung() && r.commit == r.applied.Index:
 		// Unless both peers have synced what this node has not, nothing says that they would do better.
 	case !r.node.willing():
 		r.abdicate()

@@ -227,6 +227,9 @@ func (n *node) willing() bool { return !n.full && !n.stopping && !n.stalled() &&
 
 func (n *node) stalled() bool { return n.syncing > stallTicks }
 
+// hung reports whether one write has taken so long that the others should treat this node as dead.
+func (n *node) hung() bool { return n.syncing > absentTicks }
+
 func (n *node) cramped() bool { return n.cramping > crampTicks }
 
 func (n *node) vouch() { n.vouched = vouchTicks }

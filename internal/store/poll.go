@@ -59,6 +59,9 @@ type answer struct {
 func (r *replica) voidAnswers() { r.voidUntil, r.pollIn = r.node.Now(), 0 }
 
 func (r *replica) tickPoll() {
+	if r.node.hung() {
+		return // its questions would keep its lease alive, and no takeover could leave it out
+	}
 	r.pollIn--
 	if r.pollIn <= 0 || r.stuck > 0 || r.member() && !r.joined {
 		r.poll()

@@ -9,13 +9,16 @@ import (
 	"berth.dev/berth/internal/store/disk"
 )
 
-// Run drives the store until ctx ends, and then spends under a second handing its shards
-// to other nodes, for which Send and Receive must still work. It returns early if the
-// disk fails. Either way every term has been Deposed by then. Call it once.
+// Run drives the store until ctx ends, and then calls HandOver. It returns early if the disk fails.
+// Either way every term has been Deposed by then. Call it once.
 func (s *Store) Run(ctx context.Context) error {
 	s.running.Store(true)
 	s.wake()
-	s.keepTime(ctx)
+	defer context.AfterFunc(ctx, func() {
+		s.HandOver()
+		s.end()
+	})()
+	s.keepTime()
 
 	s.running.Store(false)
 	s.mu.Lock()
@@ -27,19 +30,25 @@ func (s *Store) Run(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) keepTime(ctx context.Context) {
+// HandOver spends under a second giving this node's shards to others, for which Send and Receive must still work.
+// The node leads nothing from then on, but goes on as a follower until Run ends.
+func (s *Store) HandOver() {
+	s.post(input{call: s.node.stop})
+	select {
+	case <-s.handedOver:
+	case <-time.After(stopTimeout):
+		s.noteHandedOver()
+	}
+}
+
+func (s *Store) keepTime() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	stop, deadline := ctx.Done(), (<-chan time.Time)(nil)
+	defer s.noteHandedOver() // if the disk has failed, there is nothing to wait for
 	for {
 		select {
 		case <-ticker.C:
 			s.post(input{call: func() { s.ticked = true }})
-		case <-stop:
-			stop, deadline = nil, time.After(stopTimeout)
-			s.post(input{call: s.node.stop})
-		case <-deadline:
-			return
 		case <-s.over:
 			return
 		}
@@ -104,7 +113,7 @@ func (s *Store) takeTurn() {
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
 	if n.stopped() {
-		s.end()
+		s.noteHandedOver()
 	}
 }
 

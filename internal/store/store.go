@@ -114,6 +114,9 @@ type Store struct {
 	wake, sync func()
 	over       chan struct{} // there is nothing more for Run to wait for
 
+	handedOver     chan struct{}
+	noteHandedOver func() // closes that
+
 	received atomic.Int64
 	running  atomic.Bool
 	settled  atomic.Bool
@@ -141,7 +144,8 @@ type input struct {
 
 // Open reads a node's disk. An empty or missing folder is a wiped disk, which its peers will fill.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{over: make(chan struct{}, 1)}
+	s := &Store{over: make(chan struct{}, 1), handedOver: make(chan struct{})}
+	s.noteHandedOver = sync.OnceFunc(func() { close(s.handedOver) })
 	cfg.FS = vfs.OnDiskFull(cmp.Or(cfg.FS, vfs.Default), s.awaitRoom)
 	if err := needRoomToOpen(cfg.FS, cfg.Dir); err != nil {
 		return nil, err

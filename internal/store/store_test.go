@@ -308,3 +308,19 @@ func TestAnotherDatacenterCannotTakeAShardOver(t *testing.T) {
 		t.Fatalf("the leader was told %+v", e)
 	}
 }
+
+// Its node may take seconds more to finish its requests, and the other voter's lease and quorum must outlast that.
+func TestStoreThatHasHandedOverStillFollows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRack(t, vfs.NewMem(), "", 3, 1, inBubble)
+		time.Sleep(10 * time.Second) // of the bubble's own clock
+		must(t, r.stop(2))
+		time.Sleep(10 * time.Second)
+		first := r.commit(0, rackEvent{}, put("key", "before"))
+		r.stores[first.machine].Load().HandOver()
+		second := r.commit(0, first, put("key", "after"))
+		if second.machine == first.machine {
+			t.Fatal("the shard was not handed over")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -337,4 +338,19 @@ func TestEpochThatWasTakenOverDoesNotReturn(t *testing.T) {
 	if s.converge(); l.losses > 0 {
 		t.Fatal("a loss was reported")
 	}
+}
+
+// a keeps running, so it would hold on to its lease, but nothing can commit on its disk.
+func TestVoterWhoseDiskHangsIsLeftOut(t *testing.T) {
+	s, l := settled(t)
+	s.reach = always
+	s.powerOff(c)
+	s.run(100)
+	s.machines[a].stall[logLane] = math.MaxInt
+	l.propose(l.terms[0], false)
+	s.run(1)
+	s.start(c)
+	s.wantWrite(l, 100)
+	s.machines[a].stall[logLane] = 0
+	s.converge()
 }
