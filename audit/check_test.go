@@ -193,6 +193,14 @@ var doctorings = []doctoring{
 		t.execute(restore, 0).Older = &olderState{Last: kept.Run, AsOf: t.now}
 		t.call(get)
 	}},
+	{"older state lacks every write", noLostEdits, func(t *tale) {
+		t.call(add)
+		t.fault(dataLoss, "east", "")
+		t.now += time.Second
+		t.state, t.generation = "", t.generation+1e9
+		t.execute(restore, 0).Older = &olderState{AsOf: t.now}
+		t.call(get)
+	}},
 	{"state_lost out of the blue", lossHasCause, func(t *tale) { o := t.ask(get); refuse(o, "state_lost", false); o.ID = "A" }},
 	{"a fault's error is final", properError, func(t *tale) { o := t.ask(add); refuse(o, "unavailable", false); o.Retryable = false }},
 	{"a slow answer", tenSeconds, func(t *tale) { t.ask(consistent).End += 11 * time.Second }},

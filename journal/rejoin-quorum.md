@@ -94,4 +94,6 @@ It has no scope that combines a quorum with a declared loss, and it does not mod
 ## What is left
 
 - A loss that only the silent datacenter witnessed is reported when that returns, and never if it is declared lost.
+- Such a late report reaches only the actors that the shard has then. One that moved away in between is never told, and one that came in between is told needlessly.
+  Refusing moves until everyone has answered would close the first, at the price of no moves while a datacenter is down. The alternative is to tell every datacenter of each loss, and compare it with the times of departure in each binding.
 - The saved marks are on a majority. If the one member of that majority which answers has also lost them, in the same moments, a forgotten destroy or move goes unnoticed until the silent datacenter returns.

@@ -297,6 +297,18 @@ func TestADiskThatReturnsLateDatesTheLossAtItsRejoin(t *testing.T) {
 	s.wantOlder(s.call(0).woken.Entries, 1, atRestart)
 }
 
+// A frozen leader thaws after the others have gone on without it, and writes to its own log. If their disks are lost, that log is the newest.
+func TestALeaderThatThawsDoesNotDateItsDiskToThePresent(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(time.Second)
+	frozenAt, l := s.wall(), s.leaders[0]
+	s.now += 5 * time.Second
+	l.Settle(s.now)
+	if complete := l.t.Progress.CompleteUntil; complete > frozenAt {
+		t.Fatalf("the disk claims to be complete until %d, though its leader froze at %d", complete, frozenAt)
+	}
+}
+
 // e moves an actor to a, whose disks then go back by less than half a second. Only e has heard a later beat, and it is silent.
 func TestAMoveThatLostItsCopyIsALoss(t *testing.T) {
 	for _, c := range []struct {

@@ -17,7 +17,7 @@ import (
 //   - A restore writes only for the key's live actor, in its home, while no host has it, and it has no state
 //     or only what a loss left it, of which it has not been told.
 //   - No handler sees that state before the hook for lost state has, together with its backup's time; nor does an older host than wrote it.
-//   - Under a hold, no actor without its state is given to a host.
+//   - Under a hold, no actor without its state, or with only what a loss left it, is given to a host.
 //   - Once a restore has finished, each of its actors that lives has state.
 
 // echoKey has the count too. It sorts before the ballast, and the count after.
@@ -141,7 +141,8 @@ func (w *world) inspectOperatorsWrite(g *group, op kv.Op, key, value []byte) {
 		lead.Decode(value, &p)
 		b := g.data.binding(name)
 		lost := b.StateLost || b.HomeLife < g.data.progress().IntactSince
-		if p.Session != 0 && lost && g.data.binding("/hold").GetHolds() && g.data.blank(statePrefix(b)) {
+		awaitsRestore := g.data.blank(statePrefix(b)) || g.data.leftByLoss(statePrefix(b))
+		if p.Session != 0 && lost && g.data.binding("/hold").GetHolds() && awaitsRestore {
 			w.failf("not held: %s wakes %s without its state", g.dc.name, b.Id)
 		}
 	}
