@@ -450,3 +450,6 @@ A stamp now has the time of the leader's last proof of leadership. Found by the 
 The store now follows until the node exits. Found by the audit: `TestStoreThatHasHandedOverStillFollows`.
 
 **One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.
+
+**A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
+Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.

@@ -221,8 +221,8 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 
 // beginLife saves that the shard serves, with beats and feed positions above all that it may have forgotten.
 func (d *Directory) beginLife(lostData bool) {
-	progress, start := &d.t.Progress, uint64(d.own().Life)<<lifeShift
-	progress.Tail, progress.Head, d.own().Beat = start, start, start
+	progress, start := &d.t.Progress, d.FirstBeat()
+	progress.Tail, progress.Head, d.own().Beat = start, start, max(start, d.own().Beat)
 	progress.Rejoining, progress.LossWitnessed, progress.Vouched, progress.ServesAsHome = false, false, false, false
 	d.t.Clear(lead.Feed)
 	for _, p := range d.peers {

@@ -24,7 +24,7 @@ func (d *Directory) serveIfVouched() {
 		return
 	}
 	d.t.Note("served on an operator's word")
-	d.t.Progress.ServesAsHome = true
+	d.t.Progress.ServesAsHome, d.own().Beat = true, d.FirstBeat() // so that hosts witness this life
 	d.t.SaveProgress()
 	d.openStoredVotes()
 	d.Rejoined(false)

@@ -42,10 +42,18 @@ func (d *Directory) Outdated() bool {
 
 // Witness takes in the highest of this shard's beats that a host has heard.
 func (d *Directory) Witness(beat uint64) {
-	if beat > d.own().Beat {
-		d.witnessLoss()
+	if beat <= d.own().Beat {
+		return
+	}
+	d.witnessLoss()
+	// A life that served on an operator's word is known only to its hosts. To take it again would repeat its terms and generations.
+	if life := uint32(beat >> lifeShift); !d.Serving() && life >= d.own().Life {
+		d.tryLife(life + 1)
 	}
 }
+
+// FirstBeat returns the beat at which the present life starts, which is above every beat of an earlier one.
+func (d *Directory) FirstBeat() uint64 { return uint64(d.own().Life) << lifeShift }
 
 // raiseBeat raises this shard's beat, for the next Renews to tell. A peer is told nothing new until it has shown this leader
 // what it has heard. Otherwise a shard on old disks could count past its witnesses while it is cut off from them.

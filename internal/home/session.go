@@ -97,6 +97,10 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	s.load = m.Load
 	h.heard(s)
 	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}
+	if !h.dir.Serving() {
+		lease.Beat = h.dir.FirstBeat()
+		lease.Seal = h.t.Seal(lease.Beat)
+	}
 	h.t.Once(lead.Sessions, lead.Number(s.number), func() {
 		// The session's expiry was set when the heartbeat came, and the host's clock started before that.
 		lease.Duration = int64(h.t.Lease(leaseLength))

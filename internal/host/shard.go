@@ -84,6 +84,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		s.onReply(m)
 	case *wire.Lease:
 		if s.heed(f.From, m.Term) {
+			s.witness(m.Beat, m.Seal)
 			s.onLease(m)
 		}
 	case *wire.Order:
@@ -96,9 +97,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		}
 	case *wire.Saved:
 		if s.heed(f.From, m.Term) {
-			if m.Beat > s.beat {
-				s.beat, s.seal = m.Beat, m.Seal
-			}
+			s.witness(m.Beat, m.Seal)
 			s.onSaved(m)
 		}
 	case *wire.Ring:
@@ -158,6 +157,13 @@ func (s *Shard) heed(from wire.Addr, term uint64) bool {
 	}
 	s.term, s.leader = term, from
 	return true
+}
+
+// witness keeps the highest beat, by which the shard can find out that its disks have gone back in time.
+func (s *Shard) witness(beat, seal uint64) {
+	if beat > s.beat {
+		s.beat, s.seal = beat, seal
+	}
 }
 
 func (s *Shard) onLease(m *wire.Lease) {

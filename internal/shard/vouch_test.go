@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -113,5 +114,23 @@ func TestAnOperatorsWordDoesNotWakeAnActorWhoseMoveWasProposed(t *testing.T) {
 	s.run(time.Second)
 	if s.wantRejoined(dcA, false); s.call(dcA) != nil || s.call(dcB) == nil {
 		t.Fatal("the actor does not run in b alone")
+	}
+}
+
+// No other datacenter hears of a life that serves on an operator's word, so only the hosts can keep it from being taken again.
+func TestALifeThatWasVouchedForAndForgottenIsNotRepeated(t *testing.T) {
+	s := newBackupStage(t)
+	old := maps.Clone(s.diskOf(dcA))
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	generation := s.call(dcA).woken.Generation
+
+	s.restartCutOff(old)
+	s.cut[dcA] = false
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, true)
+	if next := s.call(dcA).woken.Generation; next <= generation {
+		t.Fatalf("generation %d follows %d", next, generation)
 	}
 }

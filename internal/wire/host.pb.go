@@ -193,9 +193,12 @@ type Lease struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// A higher session than the host knew means that it was declared dead: it drops the shard's actors
 	// and their lease, and carries on in the new session. A lower one is ignored.
-	Session       uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	AskedAt       int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
-	Duration      int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
+	Session  uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	AskedAt  int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Duration int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
+	// As in Saved. They are set only while the shard serves on an operator's word, when no other datacenter knows of its life.
+	Beat          uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	Seal          uint64 `protobuf:"fixed64,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +257,20 @@ func (x *Lease) GetAskedAt() int64 {
 func (x *Lease) GetDuration() int64 {
 	if x != nil {
 		return x.Duration
+	}
+	return 0
+}
+
+func (x *Lease) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *Lease) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
 	}
 	return 0
 }
@@ -1221,12 +1238,14 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x18\n" +
 	"\apatient\x18\a \x01(\bR\apatient\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersion\"l\n" +
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\"\x94\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x1a\n" +
-	"\bduration\x18\x04 \x01(\x03R\bduration\"\xe0\x01\n" +
+	"\bduration\x18\x04 \x01(\x03R\bduration\x12\x12\n" +
+	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x12\n" +
+	"\x04seal\x18\x06 \x01(\x06R\x04seal\"\xe0\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.berth.v1.Order.KindR\x04kind\x12\x10\n" +

@@ -41,7 +41,7 @@ export class Shard {
   readonly #actors = new Map<string, Actor>(); // by ID
   #awake = 0;
   #leasedUntil = 0;
-  #witnessed = { beat: 0n, seal: 0n }; // the highest in any Saved
+  #witnessed = { beat: 0n, seal: 0n }; // the highest in any Saved or Lease
   #stage: "serving" | "draining" | "closed" = "serving";
   #drain: Drain | undefined;
 
@@ -115,6 +115,7 @@ export class Shard {
         this.#onRequest({ node: from, seq: m.seq, stream: m.stream, arrived: this.host.now() }, m);
         break;
       case "berth.v1.Lease":
+        if (m.beat > this.#witnessed.beat) this.#witnessed = m;
         this.#onLease(m);
         break;
       case "berth.v1.Order":
