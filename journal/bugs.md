@@ -455,3 +455,5 @@ The store now follows until the node exits. Found by the audit: `TestStoreThatHa
 A binding that names a copy which the disks lack now counts as a loss. Found by review: `TestAMoveThatLostItsCopyIsALoss`.
 
 **A lost datacenter's old disks could stop a live datacenter,** by telling of a declaration that had failed and that only they had saved. Found by review: `TestALostLifeCannotDeclareALiveDatacenterLost`.
+**A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
+Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
