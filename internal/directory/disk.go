@@ -15,7 +15,7 @@ func OriginOf(replica kv.Reader, dc wire.DC) *wire.Origin {
 	}
 	var progress wire.Progress
 	lead.Decode(value, &progress)
-	beat := progress.Seats[dc].Beat
+	beat := votingBeatOf(&progress, dc)
 	if beat == 0 {
 		return nil
 	}

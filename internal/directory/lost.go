@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -87,7 +88,15 @@ func (d *Directory) buried(dc wire.DC, beat uint64) bool {
 }
 
 // gone reports whether this shard's own data is buried. It then says nothing more to other datacenters.
-func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.own().Beat) }
+func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.votingBeat()) }
+
+func (d *Directory) votingBeat() uint64 { return votingBeatOf(&d.t.Progress, d.t.DC()) }
+
+// votingBeatOf returns a beat from the last life in which a shard was a voter. A life that served only on an operator's word
+// does not count, or a lost datacenter that is cut off could reach a life beyond its declaration, and unseat its replacement.
+func votingBeatOf(progress *wire.Progress, dc wire.DC) uint64 {
+	return cmp.Or(progress.BeatBeforeVouch, progress.Seats[dc].Beat)
+}
 
 // surveyAfterLosses surveys each peer that has not been surveyed since the last declaration, or repeats an unanswered question.
 //

@@ -224,6 +224,7 @@ func (d *Directory) beginLife(lostData bool) {
 	progress, start := &d.t.Progress, d.FirstBeat()
 	progress.Tail, progress.Head, d.own().Beat = start, start, max(start, d.own().Beat)
 	progress.Rejoining, progress.LossWitnessed, progress.Vouched, progress.ServesAsHome = false, false, false, false
+	progress.BeatBeforeVouch = 0
 	d.t.Clear(lead.Feed)
 	for _, p := range d.peers {
 		if p.answered() || d.lost(p) {

@@ -1,5 +1,7 @@
 package directory
 
+import "cmp"
+
 // A shard that restarts while its datacenter is cut off cannot rejoin, so it cannot tell whether its actors are still its own.
 // An operator who knows that its disks are current may vouch for them. The shard then serves as a home, as it would have
 // during the cut had it not restarted. It casts no vote and grants no lease until it has rejoined, so a wrong operator cannot
@@ -24,6 +26,7 @@ func (d *Directory) serveIfVouched() {
 		return
 	}
 	d.t.Note("served on an operator's word")
+	d.t.Progress.BeatBeforeVouch = cmp.Or(d.t.Progress.BeatBeforeVouch, d.own().Beat)
 	d.t.Progress.ServesAsHome, d.own().Beat = true, d.FirstBeat() // so that hosts witness this life
 	d.t.SaveProgress()
 	d.openStoredVotes()

@@ -36,7 +36,11 @@ func (s *backupStage) declareALost() memory {
 }
 
 // While it is cut off, a restarts so often that it asks for a later life than its replacement's.
-func TestALostLifeCannotCountPastItsReplacement(t *testing.T) {
+func TestALostLifeCannotCountPastItsReplacement(t *testing.T) { countPastReplacement(t, false) }
+
+func TestAnOperatorsWordDoesNotReviveALostLife(t *testing.T) { countPastReplacement(t, true) }
+
+func countPastReplacement(t *testing.T, vouched bool) {
 	s := newBackupStage(t)
 	old := s.declareALost()
 	s.wipe()
@@ -46,6 +50,10 @@ func TestALostLifeCannotCountPastItsReplacement(t *testing.T) {
 	for s.leaders[0].t.Life(0) <= replacement {
 		s.run(100 * time.Millisecond)
 		s.restart(0)
+	}
+	if vouched {
+		s.leaders[0].Vouch()
+		s.run(prologue)
 	}
 	s.cut[0] = false
 	s.run(prologue)

@@ -190,6 +190,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.LossReportedEpoch = m.LossReportedEpoch
 	r.Vouched = m.Vouched
 	r.ServesAsHome = m.ServesAsHome
+	r.BeatBeforeVouch = m.BeatBeforeVouch
 	r.LogTail = m.LogTail
 	r.LogHead = m.LogHead
 	r.CompleteUntil = m.CompleteUntil
@@ -817,6 +818,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.BeatBeforeVouch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatBeforeVouch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LossReportedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossReportedEpoch))
 		i--
@@ -1321,6 +1329,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.LossReportedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossReportedEpoch))
+	}
+	if m.BeatBeforeVouch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeatBeforeVouch))
 	}
 	if len(m.FirstLives) > 0 {
 		l = 0
@@ -2749,6 +2760,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LossReportedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatBeforeVouch", wireType)
+			}
+			m.BeatBeforeVouch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatBeforeVouch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
