@@ -356,14 +356,26 @@ paths:
       responses:
         "200": {description: A majority has decided it.}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin/override:
+  /v1/admin/vouch:
     post:
-      operationId: override
-      summary: Let this node's stuck shards go on without a missing node
+      operationId: vouch
+      summary: Vouch for the disks of this node's datacenter
       tags: [operator]
+      description: |
+        The operator promises that no disk of the datacenter is an old copy, and that its nodes which do not answer are off.
+        Shards that wait because nothing else can vouch for their disks then serve their own actors, even while the datacenter is cut off.
+        The node passes this on to the others of its datacenter, and it holds for about 15 s. The status shows when the shards serve.
       requestBody: {$ref: "#/components/requestBodies/Confirmation"}
       responses:
-        "200": {description: It no longer waits.}
+        "200":
+          description: Every node that answered has taken the operator's word.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [missing]
+                properties:
+                  missing: {type: array, items: {type: string}, description: The datacenter's nodes that did not answer.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/backup:
     post:
@@ -552,7 +564,7 @@ components:
             type: object
             required: [name]
             properties:
-              name: {type: string, description: Of the datacenter or node.}
+              name: {type: string, description: Of the datacenter.}
 
   parameters:
     namespace: {name: namespace, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: default}
@@ -889,4 +901,4 @@ components:
           description: With "no", the request never will take effect. With "maybe", it may have, or may yet.
         cut_off:
           type: boolean
-          description: With `unavailable`, the actor's home has been out of reach for seconds. Wait seconds before a retry, as after `no_majority`.
+          description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.

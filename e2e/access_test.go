@@ -70,7 +70,7 @@ var whoMayUseARoute = map[string]string{
 	"POST /v1/admin/restore":                                   operators,
 	"POST /v1/admin/restore/hold":                              operators,
 	"POST /v1/admin/restore/release":                           operators,
-	"POST /v1/admin/override":                                  operators,
+	"POST /v1/admin/vouch":                                     operators,
 	"POST /v1/admin/nodes":                                     operators,
 	"DELETE /v1/admin/nodes/{name}":                            operators,
 	"GET /v1/nodes":                                            whoMayConnect[wire.Hello_CLIENT],

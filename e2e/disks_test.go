@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/dev"
 )
@@ -19,24 +22,36 @@ func (w *world) waitsFor(node, missing dev.Process) {
 	})
 }
 
-// TestAnOldDiskCannotOutvoteTheTruth is the sequence in which plain Raft loses acknowledged writes.
+// TestAnOldDiskCannotOutvoteTheTruth is the sequence in which plain Raft loses acknowledged writes, and tells nobody.
 func TestAnOldDiskCannotOutvoteTheTruth(t *testing.T) {
-	w := start(t, 3)
-	c := w.counters(usEast)
-	nodes := w.processes("node", usEast)
+	w, c, nodes := startSmall(t)
 	a, b, behind := nodes[0], nodes[1], nodes[2]
-	w.each(w.Snapshot, b)
-	w.each(w.Kill, behind)
-	c.add(usEast)
-	w.each(w.Kill, a)
-	w.each(w.Rollback, b)
-	w.each(w.Start, b, behind)
-	w.waitsFor(b, a)
-	if got := w.once(usEast, "POST", "us-east-0/call/get", ""); !got.refused() {
-		t.Fatalf("two replicas that both lack the last write answered %s", got.Body)
+	leaveTheLastWritesOnlyWithA := func() {
+		w.each(w.Snapshot, b)
+		w.each(w.Kill, behind)
+		c.add(usEast)
+		w.each(w.Kill, a)
+		w.each(w.Rollback, b)
+		w.each(w.Start, b, behind)
 	}
+
+	// In a cut nothing can vouch for the two, so they wait, and nothing is lost.
+	w.isolate(usEast)
+	leaveTheLastWritesOnlyWithA()
+	w.refusesAtOnce(usEast, "POST", "us-east-0/call/get", "has no leader")
+	w.refusesAll(5*time.Second, slices.Collect(maps.Keys(c.last))[:6]...)
 	w.each(w.Start, a)
+	w.untilAllAnswer(usEast)
+	w.must(w.Heal(w.ctx))
 	c.add(usEast)
+	w.reportsNoLoss(usEast)
+
+	// With the other datacenters in reach they go on without it, but only after each actor has been told of the loss.
+	w.ready(nodes...)
+	w.untilThreeVoters()
+	leaveTheLastWritesOnlyWithA()
+	c.restarted(usEast)
+	w.untilReported(usEast, saysDataLost)
 }
 
 func TestAnEmptyOrCorruptDiskIsRebuilt(t *testing.T) {
@@ -107,22 +122,6 @@ func TestAHomeThatLosesEveryCopySaysSo(t *testing.T) {
 			w.do(409, euWest, "POST", "gone/call/add", "", "Berth-Actor-Id", gone.ID)
 		})
 	}
-}
-
-func TestAnOverrideFreesAStuckShard(t *testing.T) {
-	w := start(t, 3)
-	c := w.counters(usEast)
-	nodes := w.processes("node", usEast)
-	w.each(w.Kill, nodes[2], nodes[1])
-	w.each(w.Start, nodes[1])
-	w.waitsFor(nodes[1], nodes[2])
-	if out, err := w.berth("no\n", "override", nodes[1].Name); err == nil || !strings.Contains(out, "are lost") {
-		t.Fatalf("with no confirmation: %v, %s", err, out)
-	}
-	if out, err := w.berth(nodes[1].Name+"\n", "override", nodes[1].Name); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	c.add(usEast)
 }
 
 func TestTwoDatacentersAreLostAndOneIsReplaced(t *testing.T) {

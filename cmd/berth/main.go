@@ -32,7 +32,6 @@ type commands struct {
 	DC        dcCmd        `cmd:"" name:"dc" help:"Act on a whole datacenter."`
 	Backup    backupCmd    `cmd:"" help:"Back up a datacenter's actor state while it serves."`
 	Restore   restoreCmd   `cmd:"" help:"Give actors that have lost their state that of a backup."`
-	Override  overrideCmd  `cmd:"" help:"Let a node's stuck shards go on without a missing node, at a risk."`
 	Host      hostCmd      `cmd:"" help:"Host the example counter and the benchmark's actor."`
 
 	Completion completionCmd `cmd:"" help:"Print what makes a shell complete these commands."`

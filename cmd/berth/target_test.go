@@ -37,7 +37,7 @@ func TestACommandGoesToTheClusterThatIsNamed(t *testing.T) {
 	for line, inFolder := range map[string]string{
 		"namespace list":                "us-east-node-1",
 		"node remove eu-west-node-3":    "eu-west-node-2",
-		"override eu-west-node-3 --yes": "eu-west-node-3",
+		"dc vouch eu-west --yes":        "eu-west-node-2",
 		"dc declare-lost us-east --yes": "eu-west-node-2",
 	} {
 		for url, want := range map[string]string{"": inFolder, elsewhere: "elsewhere", "127.0.0.1:1," + elsewhere: "elsewhere"} {
@@ -49,8 +49,12 @@ func TestACommandGoesToTheClusterThatIsNamed(t *testing.T) {
 			}
 			if err != nil {
 				t.Errorf("BERTH_URL=%s berth %s: %v", url, line, err)
-			} else if got := <-asked; got != want {
-				t.Errorf("BERTH_URL=%s berth %s asked %s, want %s", url, line, got, want)
+				continue
+			}
+			for more := true; more; more = len(asked) > 0 { // a command may ask several times
+				if got := <-asked; got != want {
+					t.Errorf("BERTH_URL=%s berth %s asked %s, want %s", url, line, got, want)
+				}
 			}
 		}
 	}

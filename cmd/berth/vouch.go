@@ -15,6 +15,7 @@ import (
 
 type dcCmd struct {
 	DeclareLost declareLostCmd `cmd:"" help:"Vouch that a datacenter is off for good, so that others take over its actors."`
+	Vouch       vouchCmd       `cmd:"" help:"Vouch for a datacenter's disks, so that it serves when nothing else can vouch for them."`
 }
 
 // vouchFlags say which node to tell, and whether to ask first.
@@ -41,20 +42,31 @@ If you have a backup, run "berth restore hold" first, or its actors may start af
 	return c.session().DeclareLost(ctx, c.DC)
 }
 
-type overrideCmd struct {
-	Name string `arg:"" name:"node" help:"The node whose /readyz says that it waits for another."`
+type vouchCmd struct {
+	DC string `arg:"" name:"dc" help:"The datacenter whose shards wait."`
 	vouchFlags
 }
 
-func (c *overrideCmd) Run(ctx context.Context) error {
-	const risk = `%[1]s will stop waiting for the missing node, and go on with the one that answers.
-If a disk has gone back in time and only the missing node has the last writes, they are lost. Bindings
-are recovered from the other datacenters, which must all answer. Actors whose state is known to be lost are
-told so, but a loss of the last second or so of edits may go unnoticed. If you can, start the missing node instead.`
-	if err := c.confirm(c.Name, risk); err != nil {
+func (*vouchCmd) Help() string {
+	return `A disk cannot tell whether it is an old copy. After a restart, a node that kept running or the other datacenters
+vouch for it. If neither can, as after a power cut during a partition, the shards wait, and "berth status" says so.
+This command gives your word instead. It asks a node of that datacenter, which tells the others there, so it works
+while the datacenter is cut off. It returns once every shard serves, or says what still blocks one.`
+}
+
+func (c *vouchCmd) Run(ctx context.Context) error {
+	const risk = `You promise two things that Berth cannot check:
+
+  1. No disk of %[1]s is an old copy, such as a snapshot or a backup that was put back.
+  2. Every node of %[1]s that does not answer is off, and is not running out of reach.
+
+If either is false, %[1]s may serve the past: destroyed actors may answer, an actor may run in two
+places, and acknowledged writes may be lost. That can be found out only after the links are restored
+or the missing nodes return. If you can restore the links or start those nodes, do that instead.`
+	if err := c.confirm(c.DC, risk); err != nil {
 		return err
 	}
-	return c.session().Override(ctx, c.Name)
+	return c.session().Vouch(ctx, c.DC)
 }
 
 // confirm says what the risk is, and has the operator type the name that it is about.

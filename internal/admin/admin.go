@@ -1,5 +1,6 @@
 // Package admin lets one node look at the whole cluster: it lists actors, inspects one, and gathers the status.
-// It also defines namespaces, and keeps the node told of them; adds and removes nodes; and passes on the questions of backups and restores.
+// It also defines namespaces, and keeps the node told of them; adds and removes nodes; and passes on an operator's vouch,
+// and the questions of backups and restores.
 //
 // Each of those is a few questions to shards' leaders or to other nodes, asked from the
 // caller's own goroutine and repeated until they are answered, so none of it passes through a gateway or slows one.
@@ -42,6 +43,8 @@ type Config struct {
 	Submit func(*wire.Request, func(*wire.Reply))
 	// Report describes the node. It may take a moment.
 	Report func() *wire.Report
+	// Vouch gives the node's store and leaders an operator's word for their disks. It does not block.
+	Vouch func()
 }
 
 // Admin is safe for concurrent use.
@@ -69,7 +72,7 @@ func New(cfg Config) *Admin {
 // Takes reports whether a message is for an Admin.
 func Takes(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
+	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
 		*wire.Amended, *wire.Introduced:
 		return true
 	}
@@ -80,6 +83,8 @@ func Takes(m wire.Message) bool {
 func (a *Admin) Receive(f wire.Frame) {
 	if _, ok := f.Body.(*wire.Poll); ok {
 		offer(a.polls, f)
+	} else if _, ok := f.Body.(*wire.Vouch); ok {
+		a.onVouch(f)
 	} else if m, ok := f.Body.(*wire.Namespaces); ok && m.Seq == 0 {
 		a.cfg.Namespaces.Learn(m.Namespaces...)
 	} else if answers, ok := a.asked.Load(f.Body.(answer).GetSeq()); ok {

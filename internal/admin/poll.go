@@ -67,7 +67,7 @@ func (a *Admin) Run(ctx context.Context) {
 			return
 		case f := <-a.polls:
 			report := a.cfg.Report()
-			report.Seq = f.Body.(*wire.Poll).Seq
+			report.Seq = f.Body.(answer).GetSeq()
 			a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: f.From, Via: f.Via, Body: report})
 		}
 	}

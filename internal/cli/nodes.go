@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -52,40 +51,4 @@ func (s *Session) ListNodes(ctx context.Context) error {
 		t.add(n.Name, n.DC, n.State, n.Standing, n.Replicas, count(now.Shards, func(s status.Shard) bool { return s.Leader == n.Name }))
 	}
 	return t.print(s.Out)
-}
-
-// Override has a node stop waiting for a missing one. Only that node can be asked.
-func (s *Session) Override(ctx context.Context, name string) error {
-	if s.url() == "" {
-		manifest, err := s.manifest()
-		if err != nil {
-			return fmt.Errorf("name the node's address with --url, or its cluster's folder with --dir: %w", err)
-		}
-		node, _ := manifest.Find(name)
-		if s.URL = node.URL; s.URL == "" {
-			return fmt.Errorf("%s lists no node named %q", s.dir(), name)
-		}
-	}
-	return s.vouch(ctx, httpapi.OverridePath, name, "%s no longer waits.")
-}
-
-// DeclareLost has the other datacenters take over one's actors.
-func (s *Session) DeclareLost(ctx context.Context, dc string) error {
-	s.except = dc
-	return s.vouch(ctx, httpapi.DeclareLostPath, dc, "%s is declared lost.")
-}
-
-func (s *Session) vouch(ctx context.Context, path, name, done string) error {
-	confirmation := httpapi.Confirmation{Name: name}
-	body, err := json.Marshal(confirmation)
-	if err != nil {
-		return err
-	}
-	_, _, err = s.do(ctx, request{method: http.MethodPost, path: path, body: body})
-	if p, ok := errors.AsType[*Problem](err); ok && p.inDoubt() {
-		return fmt.Errorf("some shards may have gone ahead, so run this again: %w", repeatable(err))
-	} else if err != nil {
-		return err
-	}
-	return s.report(confirmation, done, name)
 }

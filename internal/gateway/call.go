@@ -10,6 +10,10 @@ func (r *request) forwarded() bool { return r.Op == wire.Op_CALL && r.Version !=
 
 // fits reports whether a cached route may be tried for a request.
 func (g *Gateway) fits(r *request, route *route) bool {
+	// With no leader to renew its lease, a host would hold the call unanswered, and so turn a sure "no" into a "maybe".
+	if g.View().Leaderless(route.home, g.Shard) {
+		return false
+	}
 	return (r.pin == "" || r.pin == string(route.id[:])) &&
 		(route.host != 0 || !r.forwarded() && !g.View().CutOff(route.home))
 }

@@ -55,6 +55,8 @@ type Config struct {
 	Note func(event string)
 	// Allow is optional. It counts a request against its namespace's rate, or refuses it.
 	Allow func(now time.Duration, namespace string) *wire.Error
+	// StoreReady is optional. It says what this node's replicas wait for, so that a refusal can tell its caller.
+	StoreReady func() error
 	// Trace is optional. It may start a span for a valid request that has a Trace, and replace that with the span's own.
 	Trace func(*wire.Request) Span
 }
@@ -261,6 +263,8 @@ func (g *Gateway) Reconsider(now time.Duration) {
 		} else if _, via := g.path(r.blocked); via != 0 {
 			g.Note("found a way for a blocked request")
 			g.again(r)
+		} else if g.leaderless(r.blocked) {
+			g.again(r) // which refuses it
 		}
 	}
 }

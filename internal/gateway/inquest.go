@@ -11,7 +11,7 @@ func (g *Gateway) inquire(r *request, b *wire.Binding) {
 		return &wire.Ask{Seq: seq, Op: wire.Op_INQUEST, Key: r.Key, IdempotencyKey: r.IdempotencyKey, Learned: b}
 	}
 	for dc := range wire.DC(len(g.Cluster.Datacenters)) {
-		if dc != g.Self.DC() && !g.View().CutOff(dc) {
+		if dc != g.Self.DC() && !g.View().CutOff(dc) && !g.View().Leaderless(dc, g.Shard) {
 			r.unheard |= 1 << dc
 			g.transmit(wire.LeaderAddr(dc), ask())
 		}

@@ -29,6 +29,13 @@ func (g *Gateway) next(r *request) uint64 {
 
 // send makes an attempt and waits for its answer. If it cannot leave, the request backs off.
 func (g *Gateway) send(r *request, to wire.Addr, m wire.Message, wait time.Duration) {
+	if g.leaderless(to) {
+		err := g.noLeader(to)
+		err.CutOff = true
+		g.Note("refused for a shard with no leader")
+		g.fail(r, err)
+		return
+	}
 	r.leader, r.via = g.path(to)
 	if r.via == 0 && to.IsLeader() {
 		g.block(r, to)
@@ -51,8 +58,28 @@ func (g *Gateway) send(r *request, to wire.Addr, m wire.Message, wait time.Durat
 func (g *Gateway) block(r *request, leader wire.Addr) {
 	g.routes.drop(r.Key)
 	r.blocked, r.lastErr = leader, wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", g.describe(leader))
+	if leader.DC() == g.Self.DC() {
+		r.lastErr = g.noLeader(leader)
+	}
 	g.waitFor(r, leader)
 	g.timers.Set(&r.timer, min(r.deadline, g.now+patience))
+}
+
+// leaderless reports whether an address is that of a shard's leader, and the shard has had none for seconds.
+func (g *Gateway) leaderless(to wire.Addr) bool {
+	return to.IsLeader() && g.View().Leaderless(to.DC(), g.Shard)
+}
+
+// noLeader is the error for a shard that has no leader. If the shard is in this datacenter, it also says why.
+func (g *Gateway) noLeader(leader wire.Addr) *wire.Error {
+	err := wire.Errorf(wire.CodeUnavailable, "%s has no leader", g.describe(leader))
+	if leader.DC() != g.Self.DC() || g.StoreReady == nil {
+		return err
+	}
+	if why := g.StoreReady(); why != nil {
+		err.Detail += ": " + why.Error()
+	}
+	return err
 }
 
 func (g *Gateway) describe(to wire.Addr) string {
@@ -133,6 +160,10 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	if err.Maybe && r.acts {
 		r.mayHaveActed()
 	}
+	if err.CutOff {
+		g.passOnRefusal(r, err)
+		return
+	}
 	switch err.Code {
 	case wire.CodeStaleRoute:
 		g.Note("retried a stale route")
@@ -150,6 +181,17 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	default:
 		g.fail(r, err)
 	}
+}
+
+// passOnRefusal ends a request whose shard, here or at its home, has said that it cannot serve soon.
+func (g *Gateway) passOnRefusal(r *request, err *wire.Error) {
+	// The actor may have left that home, so the next request must ask where it is.
+	g.routes.drop(r.Key)
+	// A host cannot renew its lease with such a shard. It would hold other calls unanswered, and leave them in doubt.
+	if r.host != 0 {
+		g.routes.dropHost(r.host)
+	}
+	g.fail(r, err)
 }
 
 // reachable fails a request, instead of keeping it waiting, if a datacenter that it needs is cut off.

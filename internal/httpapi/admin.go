@@ -12,37 +12,48 @@ import (
 const (
 	StatusPath      = "/v1/admin/status"
 	DeclareLostPath = "/v1/admin/declare-lost"
-	OverridePath    = "/v1/admin/override"
+	VouchPath       = "/v1/admin/vouch"
 
 	consolePath = "/console"
 )
 
-// Confirmation names what an operator vouches for: the datacenter that is lost, or the node that is to go on alone.
+// Confirmation names the datacenter that an operator declares lost, or whose disks they vouch for.
 type Confirmation struct {
 	Name string `json:"name"`
 }
 
-// confirmed serves a route whose body is a Confirmation.
-func confirmed(act func(h *handler, name string) *wire.Error) serveFunc {
-	return func(h *handler, w http.ResponseWriter, r *http.Request, _ target) {
-		var c Confirmation
-		err := readOptions(w, r, &c)
-		if err == nil {
-			err = act(h, c.Name)
-		}
-		if err != nil {
-			refuse(w, err)
-		} else {
-			ok(w, r)
-		}
+// Vouched is the answer to a vouch.
+type Vouched struct {
+	// Missing lists the datacenter's nodes that did not answer.
+	Missing []string `json:"missing"`
+}
+
+func (h *handler) serveDeclareLost(w http.ResponseWriter, r *http.Request, _ target) {
+	var c Confirmation
+	err := readOptions(w, r, &c)
+	if err == nil {
+		err = h.submit(&wire.Request{Op: wire.Op_DECLARE_LOST, Home: c.Name}).Error
 	}
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	ok(w, r)
 }
 
-func (h *handler) declareLost(dc string) *wire.Error {
-	return h.submit(&wire.Request{Op: wire.Op_DECLARE_LOST, Home: dc}).Error
+func (h *handler) serveVouch(w http.ResponseWriter, r *http.Request, _ target) {
+	var c Confirmation
+	var missing []string
+	err := readOptions(w, r, &c)
+	if err == nil {
+		missing, err = h.backend.Vouch(r.Context(), c.Name)
+	}
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	write(w, http.StatusOK, "application/json", marshal(Vouched{Missing: append([]string{}, missing...)}))
 }
-
-func (h *handler) override(node string) *wire.Error { return h.backend.Override(node) }
 
 func (h *handler) serveStatus(w http.ResponseWriter, r *http.Request, _ target) {
 	if r.URL.RawQuery != "" {

@@ -40,7 +40,10 @@ func (b *hostileBackend) Namespaces() *namespace.Set { return b.namespaces }
 func (b *hostileBackend) Neighbours() []cluster.Node {
 	return []cluster.Node{{URL: "http://localhost"}}
 }
-func (b *hostileBackend) Override(string) *wire.Error            { return b.refuse(operated) }
+func (b *hostileBackend) Advice() string { return "" }
+func (b *hostileBackend) Vouch(context.Context, string) ([]string, *wire.Error) {
+	return nil, b.refuse(operated)
+}
 func (b *hostileBackend) Hold(context.Context, bool) *wire.Error { return b.refuse(operated) }
 
 func (b *hostileBackend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error) {

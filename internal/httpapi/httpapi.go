@@ -30,8 +30,11 @@ type Backend interface {
 	Stream(req *wire.Request, done func(reply *wire.Reply, flow func(*wire.Flow)), receive func(*wire.Part))
 	// Ready says why the node should get no traffic, if it should not.
 	Ready() error
-	// Override has the node, whose name must be given, stop waiting for a missing replica.
-	Override(name string) *wire.Error
+	// Advice says what an operator can do while the node is not Ready.
+	Advice() string
+	// Vouch gives an operator's word for the disks of a datacenter, which must be the node's own, to each of that datacenter's
+	// nodes. It returns those that did not answer.
+	Vouch(ctx context.Context, dc string) (missing []string, _ *wire.Error)
 
 	// Namespaces returns those that the node knows of.
 	Namespaces() *namespace.Set
@@ -112,7 +115,7 @@ func (h *handler) serveAlive(w http.ResponseWriter, r *http.Request, _ target) {
 
 func (h *handler) serveReady(w http.ResponseWriter, r *http.Request, _ target) {
 	if err := h.backend.Ready(); err != nil {
-		refuse(w, wire.Errorf(wire.CodeUnavailable, "%v", err))
+		refuse(w, wire.Errorf(wire.CodeUnavailable, "%v. %s", err, h.backend.Advice()))
 		return
 	}
 	ok(w, r)

@@ -51,7 +51,9 @@ func (*backend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error)
 
 func (b *backend) Ready() error { return b.notReady }
 
-func (b *backend) Override(string) *wire.Error { return nil }
+func (b *backend) Advice() string { return "" }
+
+func (b *backend) Vouch(context.Context, string) ([]string, *wire.Error) { return nil, nil }
 
 func (b *backend) Submit(req *wire.Request, done func(*wire.Reply)) {
 	b.got = req

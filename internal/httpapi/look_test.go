@@ -118,7 +118,7 @@ func TestWhoSeesAnOpenNamespacesStateWithNoToken(t *testing.T) {
 
 func TestEvenTheConsoleNeedsATokenForAnOperatorsRoutes(t *testing.T) {
 	for target, method := range map[string]string{
-		StatusPath: http.MethodGet, "/debug/pprof/heap": http.MethodGet, DeclareLostPath: http.MethodPost, OverridePath: http.MethodPost,
+		StatusPath: http.MethodGet, "/debug/pprof/heap": http.MethodGet, DeclareLostPath: http.MethodPost, VouchPath: http.MethodPost,
 	} {
 		own := func(r *http.Request) { r.Method, r.Header["Origin"] = method, []string{"http://" + r.Host} }
 		if got := new(backend).get(target, own).Code; got != http.StatusUnauthorized {

@@ -15,7 +15,7 @@ const (
 	statusEvery = 200 * time.Millisecond
 	// A link is down once it has missed three statuses.
 	doubtAfter = 700 * time.Millisecond
-	// Requests wait this long for a datacenter to come back before they are refused at once.
+	// Requests wait this long for a datacenter to come back, or for a shard to elect a leader, before they are refused at once.
 	cutAfter = 3 * time.Second
 	maxHops  = 3
 	// When links come or go, every node tells every other, and a survey may try every pair of nodes.
@@ -32,6 +32,8 @@ type Mesh struct {
 	links   map[wire.Addr]link // to the nodes that have been heard of late
 	leads   []uint64
 	reached []time.Duration // when each datacenter last had a way to it
+	// leaderlessSince has the shards that are known to have no leader, and when this node first saw that.
+	leaderlessSince map[group]time.Duration
 
 	stale      bool // a new View is needed at once
 	relinked   bool // links have changed, but no leader, and nothing near by is lost
@@ -39,6 +41,12 @@ type Mesh struct {
 	view       *View
 	status     *wire.Status
 	nextStatus time.Duration
+}
+
+// group names one shard in one datacenter.
+type group struct {
+	dc    wire.DC
+	shard wire.Shard
 }
 
 type link struct {
@@ -49,7 +57,7 @@ type link struct {
 // New returns a Mesh that has heard nobody yet.
 func New(c *cluster.Cluster, self wire.Addr, now time.Duration) *Mesh {
 	m := &Mesh{
-		self: self, links: map[wire.Addr]link{},
+		self: self, links: map[wire.Addr]link{}, leaderlessSince: map[group]time.Duration{},
 		leads: make([]uint64, c.Shards), reached: slices.Repeat([]time.Duration{now}, len(c.Datacenters)),
 	}
 	m.Regroup(c)
@@ -149,6 +157,8 @@ func (m *Mesh) survey(now time.Duration) *View {
 		d.cutOff = now-m.reached[dc] > cutAfter
 		for shard := range m.leads {
 			d.leaders = append(d.leaders, m.leader(v, wire.DC(dc), wire.Shard(shard)))
+			leaderlessFor := m.timeWithoutLeader(now, v, group{wire.DC(dc), wire.Shard(shard)})
+			d.leaderless = append(d.leaderless, leaderlessFor > cutAfter)
 		}
 	}
 	return v
@@ -192,10 +202,7 @@ func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard) wire.Addr {
 		if v.Via(node) == 0 {
 			continue
 		}
-		leads := m.links[node].status.GetLeads()
-		if node == m.self {
-			leads = m.leads
-		}
+		leads := m.leadsOf(node)
 		if leads != nil && leads[shard] > newest {
 			leader, newest = node, leads[shard]
 		}
@@ -210,4 +217,45 @@ func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard) wire.Addr {
 		return reachable
 	}
 	return leader
+}
+
+// leadsOf returns the term in which a node leads each shard, or nil if that node is not heard directly.
+func (m *Mesh) leadsOf(node wire.Addr) []uint64 {
+	if node == m.self {
+		return m.leads
+	}
+	return m.links[node].status.GetLeads()
+}
+
+// timeWithoutLeader updates and returns how long a shard has been known to have no leader.
+//
+// It counts from the first survey that found none, and not from the last that found one. Otherwise a node that has just
+// thawed, and has yet to hear from its peers, would refuse every request although the shard is well.
+func (m *Mesh) timeWithoutLeader(now time.Duration, v *View, g group) time.Duration {
+	if !m.knownLeaderless(v, g) {
+		delete(m.leaderlessSince, g)
+		return 0
+	}
+	since, known := m.leaderlessSince[g]
+	if !known {
+		since = now
+		m.leaderlessSince[g] = now
+	}
+	return now - since
+}
+
+// knownLeaderless reports whether some of a datacenter's nodes can be reached, and each of those says that it does not lead a shard.
+func (m *Mesh) knownLeaderless(v *View, g group) bool {
+	reachable := false
+	for _, node := range m.guesses[g.dc][g.shard] {
+		if v.Via(node) == 0 {
+			continue
+		}
+		leads := m.leadsOf(node)
+		if leads == nil || leads[g.shard] != 0 {
+			return false
+		}
+		reachable = true
+	}
+	return reachable
 }

@@ -81,3 +81,20 @@ func TestALargeClusterGathersNewsOfLinks(t *testing.T) {
 		t.Fatalf("announced %d times, and then %v", announced, status)
 	}
 }
+
+// A node that is heard only by way of others may be the leader.
+func TestAShardBeyondARelayIsNotTakenForLeaderless(t *testing.T) {
+	c := &cluster.Cluster{Shards: 1, Datacenters: make([]cluster.Datacenter, 3)}
+	for dc := range c.Datacenters {
+		c.Datacenters[dc].Nodes = make([]cluster.Node, 1)
+	}
+	self, relay, beyond := c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]
+	m := New(c, self, 0)
+	for now := statusEvery; now < 2*cutAfter; now += statusEvery {
+		m.Heard(now, relay, &wire.Status{Leads: []uint64{0}, Hears: []uint32{uint32(self), uint32(beyond)}})
+		m.Settle(now)
+	}
+	if v := m.View(); !v.Leaderless(relay.DC(), 0) || v.Leaderless(beyond.DC(), 0) {
+		t.Errorf("leaderless: the neighbour %v, and the one beyond it %v", v.Leaderless(relay.DC(), 0), v.Leaderless(beyond.DC(), 0))
+	}
+}

@@ -15,9 +15,10 @@ type View struct {
 }
 
 type datacenter struct {
-	via     []wire.Addr // by node
-	leaders []wire.Addr // by shard
-	cutOff  bool
+	via        []wire.Addr // by node
+	leaders    []wire.Addr // by shard
+	leaderless []bool      // by shard
+	cutOff     bool
 }
 
 // Cluster returns the cluster with the nodes that it has now.
@@ -46,6 +47,11 @@ func (v *View) Leader(dc wire.DC, shard wire.Shard) wire.Addr {
 // CutOff reports whether there has been no way to a datacenter for some seconds.
 func (v *View) CutOff(dc wire.DC) bool { return v.datacenters[dc].cutOff }
 
+// Leaderless reports whether a shard has had no leader in a datacenter for some seconds, which is far longer than an election takes.
+func (v *View) Leaderless(dc wire.DC, shard wire.Shard) bool {
+	return v.datacenters[dc].leaderless[shard]
+}
+
 // Next returns the node that should have a frame next, which may be this one, or 0 to drop it.
 func (v *View) Next(f wire.Frame) wire.Addr {
 	if f.Hops == 0 && f.Via != 0 && (v.Via(f.Via) == f.Via || f.Ordered()) {
@@ -63,6 +69,6 @@ func (v *View) Next(f wire.Frame) wire.Addr {
 
 func (v *View) equal(other *View) bool {
 	return v.cluster == other.cluster && slices.EqualFunc(v.datacenters, other.datacenters, func(a, b datacenter) bool {
-		return a.cutOff == b.cutOff && slices.Equal(a.via, b.via) && slices.Equal(a.leaders, b.leaders)
+		return a.cutOff == b.cutOff && slices.Equal(a.via, b.via) && slices.Equal(a.leaders, b.leaders) && slices.Equal(a.leaderless, b.leaderless)
 	})
 }

@@ -3,14 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/status"
-	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -23,20 +21,7 @@ func (n *node) Submit(request *wire.Request, done func(*wire.Reply)) {
 		go n.submitToAll(request, done)
 		return
 	}
-	if err := n.store.Ready(); errors.Is(err, store.ErrFull) {
-		done = blaming(err, done)
-	}
 	n.lanes[wire.ShardOf(request.Key, len(n.lanes))].submit(request, done)
-}
-
-// blaming adds a likely cause to a gateway's error, which can say only that a shard was not to be found.
-func blaming(cause error, done func(*wire.Reply)) func(*wire.Reply) {
-	return func(reply *wire.Reply) {
-		if reply.Error.GetCode() == wire.CodeUnavailable {
-			reply.Error.Detail += "; " + cause.Error()
-		}
-		done(reply)
-	}
 }
 
 // submitToAll puts a request to every shard, and answers with an error if any of them does.
@@ -64,16 +49,6 @@ func (n *node) Stream(request *wire.Request, done func(*wire.Reply, func(*wire.F
 	l.stream(request, caller, func(reply *wire.Reply) {
 		done(reply, func(m *wire.Flow) { l.flow(caller.ID, m) })
 	})
-}
-
-// Override lets this node's replicas go on without a peer that they wait for. See store.Store.Override.
-func (n *node) Override(name string) *wire.Error {
-	if own := n.cluster.Node(n.self).Name; name != own {
-		return wire.Errorf(wire.CodeBadRequest, "this node is %s, not %.64q", own, name)
-	}
-	n.log.Warn("an operator has overridden the wait for missing replicas")
-	n.store.Override()
-	return nil
 }
 
 // Gate implements httpapi.Connector.

@@ -145,6 +145,9 @@ func (l *leader) takeTurn() {
 	}
 	if l.core != nil {
 		l.core.Regroup(l.node.nodes())
+		if l.node.vouched(now) {
+			l.core.Vouch()
+		}
 		if len(letters) >= backlog {
 			l.prefetch(now, letters)
 		}

@@ -12,7 +12,7 @@
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
 //   - The other nodes: dial.go, roster.go, introduce.go, balance.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and vitals.go for /metrics; report.go and omens.go for the status;
-//     chronicle.go for the log.
+//     chronicle.go for the log. operator.go has the advice of /readyz, and takes an operator's vouch.
 package node
 
 import (
@@ -79,6 +79,8 @@ type node struct {
 
 	notice   time.Duration // see cluster.Config
 	stopping atomic.Bool
+
+	vouchedUntil atomic.Int64 // on clock.Now
 }
 
 func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger) *node {
@@ -94,7 +96,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.view.Store(n.mesh.View())
 	n.started, n.admin = time.Now(), admin.New(admin.Config{
 		Cluster: n.cluster, Self: n.self, View: n.view.Load, Transmit: n.transmit, Submit: n.Submit, Report: n.report,
-		Namespaces: n.namespaces,
+		Namespaces: n.namespaces, Vouch: n.takeVouch,
 	})
 	n.senders = newSenders(n.cluster.Shards)
 	for shard := range n.cluster.Shards {

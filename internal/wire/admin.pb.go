@@ -468,6 +468,52 @@ func (x *Poll) GetSeq() uint64 {
 	return 0
 }
 
+// Vouch passes on an operator's word that no disk of the datacenter is an old copy, and that the nodes which do not answer are off.
+// A node takes it only from a node of its own datacenter, and answers with a Report.
+type Vouch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Vouch) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Report is what one node knows at first hand.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -495,7 +541,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	mi := &file_berth_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +553,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	mi := &file_berth_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +566,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -640,7 +686,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +698,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +711,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkReport) GetNode() uint32 {
@@ -698,7 +744,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +756,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +769,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderReport) GetShard() uint32 {
@@ -778,7 +824,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +836,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +849,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -869,7 +915,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +927,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +940,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tally) GetOp() Op {
@@ -945,7 +991,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1003,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1016,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1063,6 +1109,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
+	"\x05Vouch\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xaa\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1128,7 +1176,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),         // 0: berth.v1.List
 	(*Listed)(nil),       // 1: berth.v1.Listed
@@ -1136,29 +1184,30 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Inspect)(nil),      // 3: berth.v1.Inspect
 	(*Inspected)(nil),    // 4: berth.v1.Inspected
 	(*Poll)(nil),         // 5: berth.v1.Poll
-	(*Report)(nil),       // 6: berth.v1.Report
-	(*LinkReport)(nil),   // 7: berth.v1.LinkReport
-	(*LeaderReport)(nil), // 8: berth.v1.LeaderReport
-	(*HostReport)(nil),   // 9: berth.v1.HostReport
-	(*Tally)(nil),        // 10: berth.v1.Tally
-	(*Omens)(nil),        // 11: berth.v1.Omens
-	(*Error)(nil),        // 12: berth.v1.Error
-	(*Entry)(nil),        // 13: berth.v1.Entry
-	(*Members)(nil),      // 14: berth.v1.Members
-	(Op)(0),              // 15: berth.v1.Op
+	(*Vouch)(nil),        // 6: berth.v1.Vouch
+	(*Report)(nil),       // 7: berth.v1.Report
+	(*LinkReport)(nil),   // 8: berth.v1.LinkReport
+	(*LeaderReport)(nil), // 9: berth.v1.LeaderReport
+	(*HostReport)(nil),   // 10: berth.v1.HostReport
+	(*Tally)(nil),        // 11: berth.v1.Tally
+	(*Omens)(nil),        // 12: berth.v1.Omens
+	(*Error)(nil),        // 13: berth.v1.Error
+	(*Entry)(nil),        // 14: berth.v1.Entry
+	(*Members)(nil),      // 15: berth.v1.Members
+	(Op)(0),              // 16: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	12, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	13, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	12, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	13, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	7,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	8,  // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	9,  // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	10, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	14, // 8: berth.v1.Report.members:type_name -> berth.v1.Members
-	11, // 9: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	15, // 10: berth.v1.Tally.op:type_name -> berth.v1.Op
+	13, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	14, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	8,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	9,  // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	10, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	11, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	15, // 8: berth.v1.Report.members:type_name -> berth.v1.Members
+	12, // 9: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	16, // 10: berth.v1.Tally.op:type_name -> berth.v1.Op
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1180,7 +1229,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

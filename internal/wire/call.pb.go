@@ -524,7 +524,7 @@ type Error struct {
 	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The request may have taken effect, or may yet. Otherwise it never will.
 	Maybe bool `protobuf:"varint,3,opt,name=maybe,proto3" json:"maybe,omitempty"`
-	// A datacenter that the request needs has been out of reach for seconds, so a prompt retry would be wasted.
+	// A datacenter that the request needs has been out of reach for seconds, or its shard cannot serve soon. A prompt retry would be wasted.
 	CutOff bool `protobuf:"varint,130,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The gateway is short of room for all requests of this shard, and not only for this key or its host.
 	Full          bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`

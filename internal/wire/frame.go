@@ -66,7 +66,7 @@ var kinds = [...]func() Message{
 	60: of[Follow], 61: of[Push], 62: of[Sweep],
 	70: of[Part], 71: of[Flow],
 	80: of[Ring],
-	90: of[List], 91: of[Listed], 92: of[Inspect], 93: of[Inspected], 94: of[Poll], 95: of[Report],
+	90: of[List], 91: of[Listed], 92: of[Inspect], 93: of[Inspected], 94: of[Poll], 95: of[Report], 96: of[Vouch],
 	120: of[Roster], 121: of[Amend], 122: of[Amended], 123: of[Introduce], 124: of[Introduced],
 	110: of[Sealed],
 	100: of[Refresh], 101: of[Define], 102: of[Defined], 103: of[Census], 104: of[Namespaces],

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/status"
+)
+
+const (
+	// A vouch holds for about 15 s, and a shard that starts at the end of that waits a few more for old leases to lapse.
+	vouchWait = 25 * time.Second
+	pollEvery = 250 * time.Millisecond
+)
+
+// DeclareLost has the other datacenters take over one's actors.
+func (s *Session) DeclareLost(ctx context.Context, dc string) error {
+	s.except = dc
+	confirmation := httpapi.Confirmation{Name: dc}
+	body, err := json.Marshal(confirmation)
+	if err != nil {
+		return err
+	}
+	_, _, err = s.do(ctx, request{method: http.MethodPost, path: httpapi.DeclareLostPath, body: body})
+	if p, ok := errors.AsType[*Problem](err); ok && p.inDoubt() {
+		return fmt.Errorf("some shards may have gone ahead, so run this again: %w", repeatable(err))
+	} else if err != nil {
+		return err
+	}
+	return s.report(confirmation, "%s is declared lost.", dc)
+}
+
+// Vouch gives an operator's word for a datacenter's disks, and waits until that datacenter serves. Only its own nodes can be asked.
+func (s *Session) Vouch(ctx context.Context, dc string) error {
+	if s.url() == "" {
+		s.DC = dc
+	}
+	body, err := json.Marshal(httpapi.Confirmation{Name: dc})
+	if err != nil {
+		return err
+	}
+	var vouched httpapi.Vouched
+	_, err = s.decode(ctx, request{method: http.MethodPost, path: httpapi.VouchPath, body: body}, &vouched)
+	if err != nil {
+		return err
+	}
+	if len(vouched.Missing) > 0 {
+		fmt.Fprintf(s.Notes, "These nodes did not answer, and are taken to be off: %s.\n", strings.Join(vouched.Missing, ", "))
+	}
+	if err := s.awaitServing(ctx, dc, vouchWait); err != nil {
+		return err
+	}
+	return s.report(vouched, "Every shard of %s serves.", dc)
+}
+
+// awaitServing polls until every shard of a datacenter serves. If the time runs out, it prints what is still wrong there.
+func (s *Session) awaitServing(ctx context.Context, dc string, limit time.Duration) error {
+	deadline := time.Now().Add(limit)
+	for {
+		cluster, err := s.Cluster(ctx)
+		if err != nil {
+			return fmt.Errorf("the nodes have taken your word, but their status is unknown: %w", err)
+		}
+		waiting := count(cluster.Shards, func(shard status.Shard) bool { return shard.DC == dc && shard.State != status.Serving })
+		if waiting == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			cluster.Problems = slices.DeleteFunc(cluster.Problems, func(p status.Problem) bool { return p.DC != dc })
+			printProblems(s.Notes, &cluster)
+			return fmt.Errorf("%d of the shards of %s still do not serve, so %w", waiting, dc, unhealthy{})
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollEvery):
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// pass lets time go by as a node does. A node of the other datacenter is heard meanwhile, and leads the shard there in the given term, if any.
+func (s *stage) pass(d time.Duration, termThere uint64) {
+	for end := s.now + d; s.now < end; s.now += 100 * time.Millisecond {
+		s.mesh.Heard(s.now, wire.NodeAddr(there, 0), &wire.Status{Hears: []uint32{uint32(self)}, Leads: []uint64{termThere}})
+		changed, _ := s.mesh.Settle(s.now)
+		if changed {
+			s.g.Reconsider(s.now)
+		}
+		s.g.Tick(s.now)
+	}
+}
+
+// callerIsRefused expects one reply, which says that the request had no effect and that a prompt retry would be wasted.
+func (s *stage) callerIsRefused(why string) {
+	s.Helper()
+	if len(s.replies) == 1 && (!s.replies[0].Error.GetCutOff() || !strings.Contains(s.replies[0].Error.Detail, why)) {
+		s.Errorf("the caller got %v, want a lasting refusal that says %q", s.replies[0], why)
+	}
+	s.callerGets(outcome{code: wire.CodeUnavailable})
+}
+
+func TestAnElectionIsWaitedFor(t *testing.T) {
+	s := newStage(t)
+	s.mesh.Lead(0, 0)
+	s.pass(time.Second, 1)
+	s.submit(call())
+	s.pass(1500*time.Millisecond, 1)
+	s.mesh.Lead(0, 2)
+	s.pass(100*time.Millisecond, 1)
+	s.leaderAnswers(runs(x, host1, 1))
+	s.hostReplies(host1, nil)
+	s.callerGets(outcome{id: x})
+}
+
+func TestAShardThatStaysWithoutALeaderIsRefusedAtOnce(t *testing.T) {
+	s := newStage(t)
+	s.g.StoreReady = func() error { return errors.New("it waits for a node") }
+	s.submit(call())
+	s.leaderAnswers(runs(x, host1, 1))
+	s.hostReplies(host1, nil)
+	s.callerGets(outcome{id: x})
+
+	s.mesh.Lead(0, 0)
+	s.pass(500*time.Millisecond, 1)
+	s.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key})
+	s.pass(2800*time.Millisecond, 1)
+	s.callerIsRefused("has no leader: it waits for a node")
+
+	s.submit(call()) // whose route to a host is still cached
+	s.callerIsRefused("has no leader: it waits for a node")
+
+	s.mesh.Lead(0, 2)
+	s.pass(100*time.Millisecond, 1)
+	s.submit(call())
+	s.hostReplies(host1, nil)
+	s.callerGets(outcome{id: x})
+}
+
+func TestAThawedGatewayWaitsToHearOfALeader(t *testing.T) {
+	s := newStage(t)
+	s.mesh.Lead(0, 0)
+	s.wait(time.Minute)
+	s.submit(call())
+	if len(s.replies) != 0 {
+		t.Fatalf("the caller got %v", s.replies[0])
+	}
+}
+
+func TestAHomeWithNoLeaderIsRefusedAtOnce(t *testing.T) {
+	s := newStage(t)
+	s.pass(4*time.Second, 0)
+	homedThere := func() *wire.Answer {
+		return &wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}}
+	}
+	s.submit(&wire.Request{Op: wire.Op_DESTROY, Key: key})
+	s.leaderAnswers(homedThere())
+	s.callerIsRefused("shard in there has no leader")
+
+	// A call goes to a gateway of the home, which knows why.
+	s.submit(call())
+	s.leaderAnswers(homedThere())
+	s.hostReplies(wire.NodeAddr(there, 0), &wire.Error{Code: wire.CodeUnavailable, Detail: "its own reason", CutOff: true})
+	s.callerIsRefused("its own reason")
+}
+
+func TestALeaderThatCannotServeSoonIsNotAskedAgain(t *testing.T) {
+	s := newStage(t)
+	s.submit(call())
+	s.leaderAnswers(&wire.Answer{Error: &wire.Error{Code: wire.CodeUnavailable, Detail: "waits to hear from yonder", CutOff: true}})
+	s.callerIsRefused("waits to hear from yonder")
+}
