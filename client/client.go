@@ -7,8 +7,8 @@
 // a retry reaches the next actor of the same key only if the last saved nothing of it.
 // A connect is not quite such a request: see [Ref.Connect].
 //
-// While a datacenter that a request needs is cut off, the request is tried only three times:
-// at once, about two seconds later, and when a fifth of its time is left.
+// While a datacenter that a request needs is cut off, or its shard cannot serve soon, the request
+// is tried only three times: at once, about two seconds later, and when a fifth of its time is left.
 //
 // Overload is the exception: a client retries about one request in ten for that, and
 // fails the rest at once with [ErrOverloaded], so that it does not add to the load.

@@ -94,12 +94,12 @@ func TestTheCommandLine(t *testing.T) {
 	w.run(0, "actor get counter far --dc ap-northeast")
 	w.run(5, "actor get counter far")
 
-	// A node that starts while a peer is down cannot tell whether its disk is old.
+	// Two nodes of three are down, and then only one.
 	w.must(w.Heal(w.ctx))
 	w.must(w.Kill(w.ctx, "us-east-node-2"))
 	w.statusOnce(euWest, "No shard of us-east serves: each waits for us-east-node-1 and us-east-node-2")
 	w.must(w.Start(w.ctx, "us-east-node-2"))
-	w.statusOnce(euWest, "No shard of us-east serves: each waits for us-east-node-1, which us-east-node-2")
+	w.statusOnce(euWest, "us-east-node-1 does not answer: it is down, frozen or cut off. Every shard of us-east runs on two voters")
 	w.must(w.Start(w.ctx, "us-east-node-1"))
 	w.statusOnce(usEast)
 }

@@ -43,7 +43,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} in {{ $labels.dc }} does not answer.'
-          description: Start it again, on its own disk if it still has one. Until it is ready, restart no other node there. If this fires for every node, Prometheus's token may have expired.
+          description: Start it again, on its own disk if it still has one. Until it is ready, shards stop whenever another node there is down too. If this fires for every node, Prometheus's token may have expired.
 
       - alert: BerthNodeNotReady
         expr: berth_ready == 0
@@ -59,7 +59,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} shards of {{ $labels.dc }} do not serve.'
-          description: '`berth status` says which node or datacenter each waits for.'
+          description: '`berth status` says which node or datacenter each waits for, and what to do.'
 
       - alert: BerthLeadersFlapping
         expr: sum by (dc) (increase(berth_elections_won_total[15m])) > 10 * sum by (dc) (berth_shards_led > 0)
@@ -75,7 +75,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.peer }} is {{ $value | humanize }} entries behind.'
-          description: If that does not fall, look at its disk. Until it has caught up, restart no other node of {{ $labels.dc }}.
+          description: If that does not fall, look at its disk. Until it has caught up, avoid restarting another node of {{ $labels.dc }}.
 
       - alert: BerthStateLost
         # A node that has just started may have counted it before it was first scraped.

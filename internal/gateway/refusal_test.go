@@ -53,7 +53,7 @@ func TestAShardThatStaysWithoutALeaderIsRefusedAtOnce(t *testing.T) {
 
 	s.mesh.Lead(0, 0)
 	s.pass(500*time.Millisecond, 1)
-	s.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key})
+	s.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key + "2"})
 	s.pass(2800*time.Millisecond, 1)
 	s.callerIsRefused("has no leader: it waits for a node")
 

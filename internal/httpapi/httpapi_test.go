@@ -51,7 +51,7 @@ func (*backend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error)
 
 func (b *backend) Ready() error { return b.notReady }
 
-func (b *backend) Advice() string { return "" }
+func (b *backend) Advice() string { return "Wait." }
 
 func (b *backend) Vouch(context.Context, string) ([]string, *wire.Error) { return nil, nil }
 
@@ -247,7 +247,7 @@ func TestProbes(t *testing.T) {
 		}
 	}
 	b.notReady = errors.New("catching up")
-	if p := problemIn(t, b.do(t, "GET /readyz", "")); p.Status != 503 || p.Detail != "catching up" {
+	if p := problemIn(t, b.do(t, "GET /readyz", "")); p.Status != 503 || p.Detail != "catching up. Wait." {
 		t.Errorf("got %+v", p)
 	}
 }

@@ -126,6 +126,9 @@ func (a *assembly) shard(dc wire.DC, number wire.Shard) Shard {
 	if learner := wire.Addr(a.members(dc, number).Learner); a.cluster.Has(learner) && len(replicas) > 0 {
 		s.Learner = a.cluster.Node(learner).Name
 	}
+	if absent := wire.Addr(a.members(dc, number).Absent); slices.Contains(replicas, absent) {
+		s.Suspended = a.cluster.Node(absent).Name
+	}
 	for _, node := range replicas {
 		for _, l := range a.reports[node].GetLeaders() {
 			if l.Shard == uint32(number) && l.Term > s.Term { // the reports are not from one moment
@@ -138,7 +141,7 @@ func (a *assembly) shard(dc wire.DC, number wire.Shard) Shard {
 		s.State = Unknown
 	case s.Leader == "":
 		s.State = Leaderless
-		s.Waiting, _ = a.whyLeaderless(replicas)
+		s.Waiting, _ = a.whyLeaderless(dc, replicas)
 	case s.Waiting != "":
 		s.State = Waiting
 	default:

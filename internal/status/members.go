@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"berth.dev/berth/internal/balance"
 	"berth.dev/berth/internal/cluster"
@@ -65,12 +66,45 @@ func (a *assembly) rebalancing(dc wire.DC) bool {
 	return next || slices.ContainsFunc(shards, balance.Moving)
 }
 
+// onTwoVoters begins a sentence about the shards that have suspended a node. It is empty if none has.
+func (a *assembly) onTwoVoters(node wire.Addr) string {
+	var numbers []string
+	for _, s := range a.Shards {
+		if s.Suspended == a.cluster.Node(node).Name && s.State != Leaderless {
+			numbers = append(numbers, strconv.Itoa(s.Shard))
+		}
+	}
+	switch dc := a.dcName(node.DC()); len(numbers) {
+	case 0:
+		return ""
+	case a.cluster.Shards:
+		return fmt.Sprintf("Every shard of %s runs on two voters", dc)
+	case 1:
+		return fmt.Sprintf("Shard %s of %s runs on two voters", numbers[0], dc)
+	default:
+		return fmt.Sprintf("Shards %s of %s run on two voters", list(numbers), dc)
+	}
+}
+
+// diagnoseSuspensions is for nodes that are back, and have yet to vote again. reportMissing speaks of those that are still away.
+func (a *assembly) diagnoseSuspensions(dc wire.DC) {
+	for _, node := range a.cluster.NodesOf(dc) {
+		shards := a.onTwoVoters(node)
+		if shards != "" && a.answered(node) {
+			a.report(Warning, a.dcName(dc), fmt.Sprintf("%s until %s has caught up.", shards, a.cluster.Node(node).Name),
+				"This passes by itself, if its disk has room. Until it is ready, a restart of another node stops those shards for some seconds.")
+		}
+	}
+}
+
 // diagnoseMoves says which replica is on its way where, and what a leaving node waits for.
 func (a *assembly) diagnoseMoves(dc wire.DC) {
 	for _, s := range a.Shards {
-		if s.DC == a.dcName(dc) && s.Learner != "" {
-			a.report(Warning, s.DC, fmt.Sprintf("Shard %d of %s is being copied to %s, which will take the place of %s.", s.Shard, s.DC, s.Learner, s.Replicas[len(s.Replicas)-1]), passes)
+		if s.DC != a.dcName(dc) || s.Learner == "" || s.Learner == s.Suspended {
+			continue
 		}
+		replaced := cmp.Or(s.Suspended, s.Replicas[len(s.Replicas)-1])
+		a.report(Warning, s.DC, fmt.Sprintf("Shard %d of %s is being copied to %s, which will take the place of %s.", s.Shard, s.DC, s.Learner, replaced), passes)
 	}
 	for _, node := range a.cluster.NodesOf(dc) {
 		if a.cluster.Node(node).Standing != cluster.Leaving {
@@ -105,13 +139,17 @@ func (a *assembly) reportMissing(node wire.Addr) {
 		a.report(Warning, dc, summary+" It holds no replica, so nothing waits for it.", fmt.Sprintf("Start it, or if it is gone for good, run `berth node remove %s`.", name))
 		return
 	}
-	advice := "Start it again, on its own disk if it still has one. Until it is ready, restart no other node of " + dc + "."
+	advice := "Start it again, on its own disk if it still has one. Until it is ready, shards stop whenever another node of " + dc + " is down too."
 	switch {
 	case a.spares(node.DC()) < 3:
 	case a.cluster.Node(node).Standing == cluster.Leaving:
-		advice = "Until they have been rebuilt on the others, restart no other node of " + dc + "."
+		advice = "Until they have been rebuilt on the others, shards stop whenever another node of " + dc + " is down too."
 	default:
 		advice += fmt.Sprintf(" Once it has been silent for %v, its %d replicas are rebuilt on the others.", a.cluster.RebuildAfter(), a.holds(node))
 	}
-	a.report(Warning, dc, summary+" Its shards have no replica to spare.", advice)
+	effect := "Its shards have no replica to spare."
+	if shards := a.onTwoVoters(node); shards != "" {
+		effect = shards + ", with no replica to spare."
+	}
+	a.report(Warning, dc, summary+" "+effect, advice)
 }

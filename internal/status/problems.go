@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,7 @@ func (a *assembly) diagnose() {
 		if a.reached(dc) {
 			a.diagnoseShards(dc)
 			a.diagnoseNodes(dc)
+			a.diagnoseSuspensions(dc)
 			a.diagnoseMoves(dc)
 			a.diagnoseHosts(dc)
 			a.diagnoseOmens(dc)
@@ -110,9 +112,9 @@ func (a *assembly) diagnoseShards(dc wire.DC) {
 		if s.DC != a.dcName(dc) || s.State == Serving {
 			continue
 		}
-		w := wait{s.Waiting, a.waitingAdvice(s.Waiting)}
+		w := wait{s.Waiting, a.waitingAdvice(dc, s.Waiting)}
 		if s.State == Leaderless {
-			w.why, w.advice = a.whyLeaderless(a.voters(dc, wire.Shard(s.Shard)))
+			w.why, w.advice = a.whyLeaderless(dc, a.voters(dc, wire.Shard(s.Shard)))
 		}
 		if shards[w] == nil {
 			waits = append(waits, w)
@@ -134,7 +136,7 @@ func (a *assembly) diagnoseShards(dc wire.DC) {
 }
 
 // waitingAdvice is for a shard that has a leader, which says why it does not serve.
-func (a *assembly) waitingAdvice(why string) string {
+func (a *assembly) waitingAdvice(dc wire.DC, why string) string {
 	if strings.Contains(why, "was declared lost") {
 		return "This does not pass. Its actors' state can come back only from a backup."
 	}
@@ -147,7 +149,7 @@ func (a *assembly) waitingAdvice(why string) string {
 	if len(awaited) == 0 {
 		return passes
 	}
-	return fmt.Sprintf("Bring %s back. Only a datacenter that is off for good may be declared lost instead.", list(awaited))
+	return fmt.Sprintf("Bring %s back. Only a datacenter that is off for good may be declared lost instead. ", list(awaited)) + a.vouchAdvice(dc)
 }
 
 func mentions(sentence, name string) bool {
@@ -155,24 +157,66 @@ func mentions(sentence, name string) bool {
 }
 
 // whyLeaderless says what a shard with no leader waits for, as the rest of a sentence about it.
-func (a *assembly) whyLeaderless(replicas []wire.Addr) (why, advice string) {
-	missing := a.names(a.missing(replicas))
+func (a *assembly) whyLeaderless(dc wire.DC, replicas []wire.Addr) (why, advice string) {
+	missing, nodes := a.names(a.missing(replicas)), a.cluster.NodesOf(dc)
 	if len(missing) > len(replicas)/2 {
 		a.blame(missing...)
-		return fmt.Sprintf("waits for %s, which %s down, frozen or cut off, since a leader needs most of the %d replicas", list(missing), are(missing), len(replicas)),
-			fmt.Sprintf("Start %s, each on its own disk, or mend the network in between. Wipe no disk.", list(missing))
+		advice = fmt.Sprintf("Start %s, each on its own disk if it has one, or mend the network in between. Wipe no disk.", list(missing))
+		if answering := len(nodes) - len(a.missing(nodes)); answering >= 2 { // one node cannot go on alone, whoever vouches for it
+			advice += " " + a.vouchAdvice(dc)
+		}
+		return fmt.Sprintf("waits for %s, which %s down, frozen or cut off, since a leader needs most of the %d replicas", list(missing), are(missing), len(replicas)), advice
 	}
 	if full := slices.DeleteFunc(slices.Sorted(slices.Values(replicas)), func(node wire.Addr) bool { return !a.reports[node].GetDiskFull() }); len(full)+len(missing) > len(replicas)/2 {
 		return "waits for room on the disk of " + list(a.names(full)), "Make room there."
 	}
 	for _, node := range slices.Sorted(slices.Values(replicas)) {
-		name, awaited := a.cluster.Node(node).Name, a.awaited(node)
-		if len(awaited) > 0 {
-			a.blame(append(awaited, name)...)
-			return fmt.Sprintf("waits for %s, which %s must hear from before it can trust its own disk", list(awaited), name), overrideAdvice(name, awaited)
+		if why := a.whyUnvouched(node); why != "" {
+			a.blame(a.names(a.missing(nodes))...)
+			a.blame(a.cluster.Node(node).Name)
+			return why, a.unvouchedAdvice(dc)
 		}
 	}
 	return "is electing a leader", passes
+}
+
+// unvouched matches what a store says while nothing vouches for one of its replicas, and captures the part that fits any shard.
+var unvouched = regexp.MustCompile(`^shard \d+ (waits\b.*, since [^(]*[^( ])`)
+
+// whyUnvouched returns the reason that a node's store gives for not trusting its disk, or nothing.
+func (a *assembly) whyUnvouched(node wire.Addr) string {
+	report := a.reports[node]
+	match := unvouched.FindStringSubmatch(report.GetWaiting())
+	if match == nil || !report.StoreWaits {
+		return ""
+	}
+	return match[1]
+}
+
+// unvouchedAdvice is for shards whose disks nothing vouches for. It names the remedies that risk nothing first.
+func (a *assembly) unvouchedAdvice(dc wire.DC) string {
+	var remedies []string
+	if missing := a.names(a.missing(a.cluster.NodesOf(dc))); len(missing) > 0 {
+		remedies = append(remedies, fmt.Sprintf("Start %s, on the same disk if there still is one.", list(missing)))
+	}
+	reached := 0
+	for other := range wire.DC(len(a.cluster.Datacenters)) {
+		if a.reached(other) {
+			reached++
+		}
+	}
+	if reached < a.cluster.Majority() {
+		remedies = append(remedies, "Restore the links to the other datacenters, which can vouch for the disks: the shards then serve by themselves.")
+	}
+	if len(remedies) == 0 {
+		return passes
+	}
+	return strings.Join(append(remedies, a.vouchAdvice(dc)), " ")
+}
+
+func (a *assembly) vouchAdvice(dc wire.DC) string {
+	return fmt.Sprintf("If that must wait, `berth dc vouch %[1]s` lets %[1]s serve its own actors from the disks that are there. "+
+		"It is safe only if none of them is an old copy, and every node that does not answer is off.", a.dcName(dc))
 }
 
 func (a *assembly) blame(nodes ...string) {
@@ -181,25 +225,12 @@ func (a *assembly) blame(nodes ...string) {
 	}
 }
 
-// awaited lists the nodes that did not answer, and that a node's store names in saying why it is not ready.
-func (a *assembly) awaited(node wire.Addr) []string {
-	report := a.reports[node]
-	if !report.GetStoreWaits() {
-		return nil
-	}
-	return slices.DeleteFunc(a.names(a.missing(a.cluster.NodesOf(node.DC()))), func(name string) bool { return !mentions(report.Waiting, name) })
-}
-
-func overrideAdvice(node string, awaited []string) string {
-	return fmt.Sprintf("Start %s. If that cannot be done, `berth override %s` goes on without, at the risk of losing the last writes.", list(awaited), node)
-}
-
 func (a *assembly) diagnoseNodes(dc wire.DC) {
 	nodes := a.cluster.NodesOf(dc)
 	for i, node := range nodes {
 		name, report := a.cluster.Node(node).Name, a.reports[node]
 		notReady := fmt.Sprintf("%s is not ready: %s.", name, report.GetWaiting())
-		switch awaited := a.awaited(node); {
+		switch {
 		case report == nil && a.blamed[name]:
 			continue
 		case report == nil:
@@ -208,8 +239,6 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 		case report.DiskFull:
 			a.report(Error, a.dcName(dc), notReady, "Make room on its disk, but delete none of its own files. It then carries on by itself.")
 		case a.blamed[name]:
-		case len(awaited) > 0:
-			a.report(Warning, a.dcName(dc), notReady, overrideAdvice(name, awaited))
 		case report.StoreWaits && !a.anyLeaderless(dc):
 			a.report(Warning, a.dcName(dc), notReady, passes)
 		}

@@ -102,7 +102,9 @@ type Shard struct {
 	Term     uint64   `json:"term,omitempty"`
 	Replicas []string `json:"replicas"`
 	Learner  string   `json:"learner"`
-	Waiting  string   `json:"waiting,omitempty"`
+	// Suspended is one of Replicas that fell silent, and does not vote until it has caught up.
+	Suspended string `json:"suspended,omitempty"`
+	Waiting   string `json:"waiting,omitempty"`
 }
 
 // Host is one host process.

@@ -84,6 +84,18 @@ func (s *scene) apply(t *testing.T, line string) {
 			if r.Members = slices.Repeat([]*wire.Members{m}, s.cluster.Shards); learner != "" {
 				m.Learner, r.Members = uint32(s.named(learner)[0]), r.Members[:1]
 			}
+		case "suspended": // by every shard that it holds
+			r.Members = nil
+			for shard := range wire.Shard(s.cluster.Shards) {
+				m := &wire.Members{Term: 1}
+				for _, voter := range s.cluster.Replicas(node.DC(), shard) {
+					m.Voters = append(m.Voters, uint32(voter))
+					if voter == s.named(rest)[0] {
+						m.Absent = uint32(voter)
+					}
+				}
+				r.Members = append(r.Members, m)
+			}
 		case "runs":
 			r.Version = rest
 		default:

@@ -439,8 +439,10 @@ type Members struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The preferred leader is first. While there is a learner or a fourth voter, the last is the one to go.
-	Voters        []uint32 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learner       uint32   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	Voters  []uint32 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learner uint32   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	// One of the voters that is suspended for being silent, and is in no quorum until it has caught up.
+	Absent        uint32 `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *Members) GetLearner() uint32 {
 	return 0
 }
 
+func (x *Members) GetAbsent() uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
 var File_berth_v1_roster_proto protoreflect.FileDescriptor
 
 const file_berth_v1_roster_proto_rawDesc = "" +
@@ -539,12 +548,13 @@ const file_berth_v1_roster_proto_rawDesc = "" +
 	"Introduced\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12$\n" +
 	"\x05seats\x18\x02 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\rR\x04lost\"e\n" +
+	"\x04lost\x18\x03 \x01(\rR\x04lost\"}\n" +
 	"\aMembers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\rR\alearnerB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\alearner\x18\x04 \x01(\rR\alearner\x12\x16\n" +
+	"\x06absent\x18\x05 \x01(\rR\x06absentB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_roster_proto_rawDescOnce sync.Once

@@ -158,6 +158,7 @@ func (m *Members) CloneVT() *Members {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.Learner = m.Learner
+	r.Absent = m.Absent
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -538,6 +539,11 @@ func (m *Members) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Absent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Absent))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Learner != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Learner))
 		i--
@@ -726,6 +732,9 @@ func (m *Members) SizeVT() (n int) {
 	}
 	if m.Learner != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Learner))
+	}
+	if m.Absent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Absent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1759,6 +1768,25 @@ func (m *Members) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Learner |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)
+			}
+			m.Absent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Absent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -60,7 +60,7 @@ export class BerthError extends Error {
   readonly executed: "no" | "maybe";
   /** The only actor that it can have reached. To repeat it safely, pin it to this, with the same idempotency key. */
   readonly actorId: string | undefined;
-  /** A datacenter that it needs has been out of reach for seconds, so a prompt retry would be wasted. */
+  /** A datacenter or a shard that it needs has been out of service for seconds, so a prompt retry would be wasted. */
   readonly cutOff: boolean;
 
   constructor(code: ErrorCode, detail: string, options: BerthErrorOptions = {}) {
