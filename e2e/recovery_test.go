@@ -20,6 +20,7 @@ import (
 	"berth.dev/berth/client"
 	"berth.dev/berth/internal/dev"
 	"berth.dev/berth/internal/status"
+	"berth.dev/berth/internal/wire"
 )
 
 // These tests follow the table of outcomes under P7 in docs/guarantees.md. They log how long each recovery took, and do not
@@ -149,6 +150,7 @@ func TestAPowerCutAfterWhichOneMachineIsMissing(t *testing.T) {
 	c.add(usEast)
 	w.each(w.Kill, w.processes("", usEast)...)
 	w.each(w.Rollback, nodes[0], nodes[1])
+	time.Sleep(wire.MaxFrameAge) // or the heal would deliver what was sent into the cut
 	w.must(w.Heal(w.ctx))
 	w.each(w.Start, nodes[0], nodes[1], hosts[0])
 	w.timed("serves after the second power cut", func() {

@@ -75,7 +75,7 @@ func (s *Session) awaitServing(ctx context.Context, dc string, limit time.Durati
 		if time.Now().After(deadline) {
 			cluster.Problems = slices.DeleteFunc(cluster.Problems, func(p status.Problem) bool { return p.DC != dc })
 			printProblems(s.Notes, &cluster)
-			return fmt.Errorf("%d of the shards of %s still do not serve, so %w", waiting, dc, unhealthy{})
+			return fmt.Errorf("%w: %d of the shards of %s still wait", unhealthy{}, waiting, dc)
 		}
 		select {
 		case <-ctx.Done():
