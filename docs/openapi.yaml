@@ -825,7 +825,7 @@ components:
               term: {type: integer}
               replicas: {type: array, items: {type: string}, description: "The nodes that hold it, its preferred leader first."}
               learner: {type: string, description: "The node that it is being copied to, in place of the last of those; or empty."}
-              suspended: {type: string, description: "One of its replicas that fell silent, and does not vote until it has caught up. A learner takes that one's place."}
+              suspended: {type: string, description: "One of its replicas that fell silent, and does not vote until it has caught up. A learner takes its place. Usually empty."}
               waiting: {type: string, description: Why it does not serve.}
         hosts:
           description: Those that are connected to a node that answered.

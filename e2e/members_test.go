@@ -121,7 +121,7 @@ func TestEmptyDisksDoNotRestartAShardThatMoved(t *testing.T) {
 	w.each(w.Pause, fourth, fifth)
 	w.each(w.Wipe, founders...)
 	w.each(w.Start, founders...)
-	w.waitsFor(founders[0], dev.Process{Name: "most datacenters"})
+	w.waitsFor(founders[0], dev.Process{Name: "too few other datacenters"})
 	w.must(w.Heal(w.ctx))
 	for _, founder := range founders {
 		w.waitsFor(founder, fourth)

@@ -103,7 +103,7 @@ type Shard struct {
 	Replicas []string `json:"replicas"`
 	Learner  string   `json:"learner"`
 	// Suspended is one of Replicas that fell silent, and does not vote until it has caught up.
-	Suspended string `json:"suspended,omitempty"`
+	Suspended string `json:"suspended"`
 	Waiting   string `json:"waiting,omitempty"`
 }
 
