@@ -29,7 +29,7 @@ import (
 // Phrases of `berth status`.
 const (
 	saysTwoVoters = "on two voters"
-	saysDataLost  = "had lost data"
+	saysDataLost  = "lost data in"
 	saysVouch     = "berth dc vouch " + usEast
 )
 
