@@ -26,7 +26,7 @@ func (n *node) Vouch(ctx context.Context, dc string) (missing []string, _ *wire.
 func (n *node) takeVouch() {
 	n.log.Warn("an operator has vouched for this datacenter's disks")
 	n.vouchedUntil.Store(int64(clock.Now() + vouchLasts))
-	n.store.Override()
+	n.store.Vouch()
 	for _, l := range n.leaders {
 		l.task.Wake()
 	}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/store"
+	"berth.dev/berth/internal/wire"
+)
+
+func TestANewNodeIsUnfitUntilItIsKnownAbroad(t *testing.T) {
+	nodes := []cluster.Node{{}, {}, {}, {Name: "a4", Added: true}}
+	cfg := &cluster.Config{Name: "a4", Data: t.TempDir(), Cluster: cluster.Cluster{ID: "test", Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: nodes}}}}
+	storage := storeConfig(cfg, slog.New(slog.DiscardHandler))
+	storage.FS, storage.Send = vfs.NewMem(), func(wire.Addr, *wire.Replication) bool { return false }
+	n := newNode(cfg, nil, storage.Log)
+	var err error
+	if n.store, err = store.Open(storage); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- n.store.Run(ctx) }()
+	defer func() {
+		stop()
+		if err := errors.Join(<-stopped, n.store.Close()); err != nil {
+			t.Error(err)
+		}
+	}()
+	for tick := time.Tick(10 * time.Millisecond); !n.store.Willing(); {
+		<-tick
+	}
+	if n.fit() {
+		t.Error("a node that no other datacenter knows of is given replicas")
+	}
+	if n.roster.unaware.Store(nil); !n.fit() {
+		t.Error("a node that has been introduced is unfit")
+	}
+	if err := cfg.SaveIntroduced(); err != nil || newNode(cfg, nil, storage.Log).roster.unaware.Load() != nil {
+		t.Errorf("a spare that restarts must reach every datacenter again (%v)", err)
+	}
+}
+
+func TestANodeIsIntroducedOnlyOnceNoDatacenterCanMissIt(t *testing.T) {
+	const e = 4
+	follower, leader, bereft := &wire.Status{Leads: []uint64{0}}, &wire.Status{Leads: []uint64{1}}, &wire.Status{Leads: []uint64{1}, Lost: 1 << e}
+	for name, c := range map[string]struct {
+		neighbours []*wire.Status // in the second datacenter and onward
+		unaware    []wire.DC
+	}{
+		"all are neighbours":        {[]*wire.Status{leader, follower, leader, follower}, nil},
+		"none is":                   {nil, []wire.DC{1, 2, 3, e}},
+		"e is cut off":              {[]*wire.Status{leader, leader, leader}, []wire.DC{e}},
+		"nobody can say":            {[]*wire.Status{follower, follower, follower}, []wire.DC{e}},
+		"e is lost":                 {[]*wire.Status{bereft, follower, bereft}, nil},
+		"d has met e's replacement": {[]*wire.Status{bereft, bereft, leader}, []wire.DC{e}},
+	} {
+		neighbours := map[wire.Addr]*wire.Status{}
+		for i, status := range c.neighbours {
+			neighbours[wire.NodeAddr(wire.DC(i+1), 0)] = status
+		}
+		if got := unawareOf(wire.NodeAddr(0, 3), 5, neighbours); !slices.Equal(got, c.unaware) {
+			t.Errorf("%s: unaware are %v, want %v", name, got, c.unaware)
+		}
+	}
+}
