@@ -30,6 +30,7 @@ func TestAnOldDiskCannotOutvoteTheTruth(t *testing.T) {
 		w.each(w.Snapshot, b)
 		w.each(w.Kill, behind)
 		c.add(usEast)
+		time.Sleep(time.Second) // longer than the window in which a write has no witness
 		w.each(w.Kill, a)
 		w.each(w.Rollback, b)
 		w.each(w.Start, b, behind)
