@@ -190,7 +190,11 @@ func (l *leader) publishWaiting() {
 		l.lost.Store(l.core.Lost())
 		l.holding.Store(l.core.Holding())
 	}
-	l.waiting.Store(waiting)
+	// A handover in the middle of a rejoin would start its wait for old leases again, and add 3 s to a power cut.
+	before := l.waiting.Swap(waiting)
+	if (before == nil) != (waiting == nil) {
+		l.node.store.SetRecovering(l.shard, waiting != nil)
+	}
 }
 
 // onEvent begins a term, ends it, or tells it of a commit.

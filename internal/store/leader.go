@@ -27,6 +27,7 @@ type leadership struct {
 	handover   int // ticks left of a handover, or 0
 	steady     int // ticks for which the preferred leader has kept up
 	lastCommit uint64
+	recovering bool // see Store.SetRecovering
 }
 
 func (r *replica) leading() bool { return r.leader == r.node.Self }
@@ -130,7 +131,7 @@ func (r *replica) tickLeader() {
 	})
 	committed := r.lastCommit
 	r.lastCommit = r.commit
-	if r.steady++; preferred == nil {
+	if r.steady++; preferred == nil || r.recovering {
 		r.steady = 0
 	}
 

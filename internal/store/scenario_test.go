@@ -163,6 +163,22 @@ func TestFailoverAndReturn(t *testing.T) {
 }
 
 // A node that has just started may be slow, so the leader that it deposes must not need its vote.
+func TestRecoveringLeaderKeepsItsShard(t *testing.T) {
+	s, l := settled(t)
+	s.crash(a)
+	s.until("another leads", func() bool { return l.leader() == b || l.leader() == c })
+	leader := l.leader()
+	r := s.machines[leader].node.replicas[0]
+	r.recovering = true
+	s.start(a)
+	s.run(4 * steadyTicks)
+	if l.leader() != leader {
+		t.Fatal("the shard was handed over in the middle of a recovery")
+	}
+	r.recovering = false
+	s.until("a leads again", func() bool { return l.leader() == a })
+}
+
 func TestRejoinNeedsNoMoreOfTheNewcomer(t *testing.T) {
 	s, l := settled(t)
 	before, r := l.latest, s.machines[a].node.replicas[0]

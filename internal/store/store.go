@@ -228,6 +228,12 @@ func (s *Store) SetInReach(inReach bool) { s.post(input{call: func() { s.node.in
 // that wait for them, or for other datacenters, go on from the disks that are there, and are Suspect.
 func (s *Store) Vouch() { s.post(input{call: s.node.vouch}) }
 
+// SetRecovering says whether the caller, as a shard's leader, is in a recovery that another leader would have to begin again.
+// Meanwhile the shard is not handed over to its preferred leader.
+func (s *Store) SetRecovering(shard wire.Shard, recovering bool) {
+	s.post(input{call: func() { s.node.replicas[shard].recovering = recovering }})
+}
+
 // Willing reports whether the disk has room and keeps up, and the store is not stopping.
 func (s *Store) Willing() bool { return s.willing.Load() }
 
