@@ -230,6 +230,7 @@ func (w *world) neverAnswers(ctx context.Context, node dev.Process, key, past st
 }
 
 func TestAllDisksGoBack(t *testing.T) {
+	t.Parallel()
 	for name, partition := range map[string]time.Duration{"in a partition": 15 * time.Second, "with no partition": 0} {
 		t.Run(name, func(t *testing.T) {
 			w, c, nodes := startSmall(t)
@@ -311,9 +312,20 @@ func TestADatacenterThatCannotServeSaysWhyAndCanBeVouchedFor(t *testing.T) {
 		}
 	})
 	c.add(usEast)
+	w.untilReported(usEast, "on an operator's word")
 
 	w.must(w.Heal(w.ctx))
 	w.do(http.StatusCreated, usEast, "PUT", "after-the-heal", "")
+	c.add(euWest)
+
+	// With two datacenters away the shards get leaders, but too few answers to rejoin. The earlier vouch no longer counts.
+	w.must(w.Cut(w.ctx, []string{usWest, apNortheast}, nil, false))
+	w.each(w.Kill, nodes...)
+	w.each(w.Start, nodes...)
+	for _, dc := range []string{usEast, euWest} {
+		w.refusesAtOnce(dc, "POST", "us-east-0/call/get", "shard in us-east may have lost data, and waits to hear from")
+	}
+	w.must(w.Heal(w.ctx))
 	c.add(euWest)
 	w.reportsNoLoss(usEast)
 }

@@ -37,6 +37,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Keeping generations below 2^53](generations.md)
 - [Metrics, traces and logs](observing.md)
 - [Following the operator's page](following-the-page.md)
+- [What callers and operators see while a shard waits](waiting-shards.md)
 
 **Knowing that it is right**
 

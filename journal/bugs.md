@@ -347,6 +347,12 @@ Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed fir
 
 **One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
 
+## Found by timing recoveries on real processes
+
+**Requests for a shard with no leader hung for 9.5 s,** and did not say why. They are now refused once it has had none for 3 s: `TestAShardThatStaysWithoutALeaderIsRefusedAtOnce`, and [the design](waiting-shards.md).
+
+**A handover restarted a rejoin,** so a power cut with one machine missing took 10.3 s instead of 7.3. `TestAPowerCutAfterWhichOneMachineIsMissing` logged that, and `TestRecoveringLeaderKeepsItsShard` guards the fix.
+
 ## Found by reading the command line
 
 **Three commands that cannot be undone could go to the wrong cluster.** With `BERTH_URL` naming a real cluster and `berth dev` running in the same folder, `berth node remove`, `berth override` and `berth dc declare-lost`

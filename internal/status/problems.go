@@ -149,7 +149,11 @@ func (a *assembly) waitingAdvice(dc wire.DC, why string) string {
 	if len(awaited) == 0 {
 		return passes
 	}
-	return fmt.Sprintf("Bring %s back. Only a datacenter that is off for good may be declared lost instead. ", list(awaited)) + a.vouchAdvice(dc)
+	advice := fmt.Sprintf("Bring %s back. Only a datacenter that is off for good may be declared lost instead.", list(awaited))
+	if strings.HasPrefix(why, "may have lost data") { // nobody can vouch for disks that are known to have
+		advice += " " + a.vouchAdvice(dc)
+	}
+	return advice
 }
 
 func mentions(sentence, name string) bool {

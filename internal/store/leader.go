@@ -27,7 +27,6 @@ type leadership struct {
 	handover   int // ticks left of a handover, or 0
 	steady     int // ticks for which the preferred leader has kept up
 	lastCommit uint64
-	recovering bool // see Store.SetRecovering
 }
 
 func (r *replica) leading() bool { return r.leader == r.node.Self }

@@ -20,6 +20,8 @@ type tenure struct {
 	spent     uint64 // no term up to this one may be Elected again; it is the Raft term that an Elected one runs in
 	admitted  uint64 // the term in which this replica last proposed a lossEntry
 
+	recovering bool // see Store.SetRecovering
+
 	waiting []kv.Batch // of the Elected term, and not yet taken by Raft
 }
 
