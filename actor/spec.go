@@ -50,8 +50,8 @@ type Spec[S any] struct {
 	// Its failure is logged, and does not stop the destroy. If the destroy itself fails, the actor lives on
 	// with what the hook saved, and the hook runs again at the next. It is skipped if no host of the kind is alive.
 	OnDestroy func(ctx *Context, state *S) error
-	// OnStateLost runs before the next call of an actor whose home lost every copy of its state.
-	// The state is empty, or an older one if an operator has restored a backup: see [Context.BackupTime].
+	// OnStateLost runs once, before the next call or alarm of an actor whose home has lost its state, or may have lost the
+	// last writes to it. The state is empty, or an older one without its connections: see [Context.StateAsOf].
 	// The hook may mend it, or do nothing to go on from there. If it is nil or fails, the call fails with state_lost.
 	OnStateLost func(ctx *Context, state *S) error
 
@@ -162,8 +162,10 @@ func withState[S any](method Method[S], zero []byte) handler {
 	if reflect.TypeFor[S]().Size() == 0 {
 		return func(ctx *Context, body []byte) ([]byte, error) { return method(ctx, new(S), body) }
 	}
+	mapFields := mapFieldsOf(reflect.TypeFor[S](), nil)
 	return func(ctx *Context, body []byte) ([]byte, error) {
-		state := new(S)
+		watch := watchState[S](ctx, mapFields)
+		state := &watch.state
 		before, saved := ctx.get(stateKey)
 		if !saved {
 			before = zero
@@ -181,6 +183,7 @@ func withState[S any](method Method[S], zero []byte) handler {
 		if !bytes.Equal(before, after) {
 			ctx.put(stateKey, after)
 		}
+		watch.start()
 		return reply, nil
 	}
 }

@@ -17,8 +17,17 @@ func Kind() actor.Kind {
 	return actor.Spec[state]{
 		Name:        "counter",
 		Methods:     actor.Methods[state]{"add": add, "get": get},
-		OnStateLost: func(*actor.Context, *state) error { return nil }, // start afresh
+		OnStateLost: startAfresh,
 	}
+}
+
+// startAfresh counts from zero again, even if the disks have left an older count: one that went back a little could be
+// taken for the true one. Only a count that an operator has chosen to restore is kept.
+func startAfresh(ctx *actor.Context, s *state) error {
+	if _, restored := ctx.BackupTime(); !restored {
+		s.Count = 0
+	}
+	return nil
 }
 
 func add(_ *actor.Context, s *state, _ []byte) ([]byte, error) {

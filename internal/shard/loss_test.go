@@ -11,15 +11,15 @@ import (
 )
 
 // The store vouches for the old data, as it does when a node that an override left out wins an election.
-func TestAnEarlierLifeThatComesBackDiscardsItsState(t *testing.T) {
+func TestAnEarlierLifeThatComesBackMarksItsStateAsOlder(t *testing.T) {
 	s := newBackupStage(t)
 	old := maps.Clone(s.leaders[0].t.Reader.(memory))
 	s.wipe()
 	s.write(s.call(0), 2, 1)
 	s.leadOn(t, 0, old, false)
 	s.run(2 * prologue)
-	if _, bundle := s.backUp(0, func() {}); bundle != nil || s.leaders[0].Waiting() != nil {
-		t.Fatalf("out of date: life %d has the state of the first, or does not serve", s.leaders[0].t.Life(0))
+	if s.leaders[0].Waiting() != nil || markOf(s.call(0).woken.Entries) == 0 {
+		t.Fatalf("out of date: life %d takes the state of the first for current, or does not serve", s.leaders[0].t.Life(0))
 	}
 }
 
@@ -27,11 +27,28 @@ func TestAnEarlierLifeThatComesBackDiscardsItsState(t *testing.T) {
 func (s *backupStage) declareALost() memory {
 	s.cut[0] = true
 	s.run(prologue)
-	for s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: 0}).(*wire.Answer).Error.GetMaybe() {
-		s.run(time.Second)
-	}
+	s.declareLost(1, 0)
 	s.cut[0] = false
 	return s.leaders[0].t.Reader.(memory)
+}
+
+// While it is cut off, a restarts so often that it asks for a later life than its replacement's.
+func TestALostLifeCannotCountPastItsReplacement(t *testing.T) {
+	s := newBackupStage(t)
+	old := s.declareALost()
+	s.wipe()
+	replacement := s.leaders[1].t.Life(0)
+	s.cut[0] = true
+	s.leadOn(t, 0, old, true)
+	for s.leaders[0].t.Life(0) <= replacement {
+		s.run(100 * time.Millisecond)
+		s.restart(0)
+	}
+	s.cut[0] = false
+	s.run(prologue)
+	if life := s.leaders[1].t.Life(0); life != replacement || s.leaders[0].Waiting() == nil {
+		t.Fatalf("the replacement is unseated: b has met life %d after %d", life, replacement)
+	}
 }
 
 // a's old nodes get their links back for a while, in place of its replacement's. They rejoin at once if there is only one.
@@ -50,8 +67,8 @@ func TestALostLifeThatComesBackCostsItsReplacementNothing(t *testing.T) {
 		oldWaits := s.leaders[0].Waiting()
 		s.leadOn(t, 0, replacement, false)
 		s.run(2 * prologue)
-		if _, bundle := s.backUp(0, func() {}); bundle == nil {
-			t.Fatal("the replacement has discarded its state")
+		if _, bundle := s.backUp(0, func() {}); bundle == nil || markOf(bundle.Actors[0].Entries) != 0 {
+			t.Fatal("the replacement has discarded its state, or takes it for older")
 		}
 		if oldWaits == nil {
 			t.Fatal("the lost life served on")
@@ -75,9 +92,7 @@ func TestADeclarationCoversALifeThatItsMakerHadNotMet(t *testing.T) {
 	s := newBackupStage(t)
 	s.cut[2] = true
 	s.run(prologue)
-	for s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: 2}).(*wire.Answer).Error.GetMaybe() {
-		s.run(time.Second)
-	}
+	s.declareLost(1, 2)
 	s.leaders[1].Receive(s.now, wire.Frame{From: wire.NodeAddr(2, leaderNode), FromLife: 1, Body: &wire.Survey{Nonce: 1, Round: 1}})
 	if s.wipe(); s.leaders[0].Waiting() != nil {
 		t.Fatal(s.leaders[0].Waiting())
@@ -87,13 +102,10 @@ func TestADeclarationCoversALifeThatItsMakerHadNotMet(t *testing.T) {
 	s.wantCToServe()
 }
 
-// a is cut off just as b proposes, so the claim is still in flight when c's replacement surveys b.
+// a is cut off just as b declares the loss, so only b knows of it when c's replacement starts.
 func TestAReplacementOutlivesADeclarationInFlight(t *testing.T) {
 	s := newBackupStage(t)
-	s.cut[2] = true
-	s.run(prologue)
-	s.cut[0] = true
-	s.ask(1, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: 2})
+	s.declareAloneAtB()
 	s.run(prologue)
 	s.cut[2] = false
 	s.lead(t, 2, true)
@@ -112,9 +124,8 @@ func (s *backupStage) wantCToServe() {
 func TestADeclarationOutlastsTheDatacenterThatDecidedIt(t *testing.T) {
 	s := newStage(t, 3)
 	s.cut[2] = true
-	loss := &wire.Binding{Key: "/lost/c", Version: 1, Destroyed: true, Home: 2, HomeLife: 1}
-	s.leaders[1].dir.Learn(loss)
-	if s.run(5 * time.Second); s.leaders[0].dir.Binding(loss.Key) == nil {
+	s.leaders[1].Receive(s.now, wire.Frame{From: wire.NodeAddr(2, leaderNode), Body: &wire.LossPoll{FirstLives: []uint32{0, 0, 1}}})
+	if s.run(5 * time.Second); s.leaders[0].Lost() == 0 {
 		t.Fatal("out of date: b keeps a declaration to itself, since another decided it")
 	}
 }
