@@ -838,6 +838,7 @@ components:
               learner: {type: string, description: "The node that it is being copied to, in place of the last of those; or empty."}
               suspended: {type: string, description: "One of its replicas that fell silent, and does not vote until it has caught up. A learner takes its place. Usually empty."}
               waiting: {type: string, description: Why it does not serve.}
+              vouched: {type: boolean, description: "It serves its own actors on an operator's word, and has no vote until it has heard from the other datacenters."}
         hosts:
           description: Those that are connected to a node that answered.
           type: array

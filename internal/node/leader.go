@@ -64,6 +64,7 @@ type leader struct {
 	term    atomic.Uint64 // 0 unless this node leads
 	lost    atomic.Uint32 // see shard.Leader.Lost
 	holding atomic.Bool   // and Holding
+	vouched atomic.Bool   // and Vouched
 	losses  atomic.Pointer[wire.Losses]
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
@@ -190,6 +191,7 @@ func (l *leader) publishWaiting() {
 		}
 		l.lost.Store(l.core.Lost())
 		l.holding.Store(l.core.Holding())
+		l.vouched.Store(l.core.Vouched())
 		l.losses.Store(l.core.Losses())
 	}
 	// A handover in the middle of a rejoin would start its wait for old leases again, and add 3 s to a power cut.

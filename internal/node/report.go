@@ -45,7 +45,7 @@ func (n *node) report() *wire.Report {
 	for _, l := range n.leaders {
 		if term := l.term.Load(); term != 0 {
 			led := &wire.LeaderReport{Shard: uint32(l.shard), Term: term, Lost: l.lost.Load(), Holding: l.holding.Load()}
-			led.Losses = l.losses.Load().GetLosses()
+			led.Losses, led.Vouched = l.losses.Load().GetLosses(), l.vouched.Load()
 			if err := l.waiting.Load(); err != nil {
 				led.Waiting = (*err).Error()
 			}

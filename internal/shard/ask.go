@@ -33,7 +33,9 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	case m.Op == wire.Op_DECLARE_LOST: // even while the shard waits, since it may be waiting for that datacenter
 		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: l.dir.DeclareLost(m.Home)})
 	case waiting != nil:
-		a.tell(directory.Result{Err: &wire.Error{Code: wire.CodeUnavailable, Detail: waiting.Error(), CutOff: l.dir.CutOff()}})
+		refusal := wire.Errorf(wire.CodeUnavailable, "the key's shard in %s %v", l.t.Cluster.Datacenters[l.t.DC()].Name, waiting)
+		refusal.CutOff = l.dir.CutOff()
+		a.tell(directory.Result{Err: refusal})
 	default:
 		l.dir.Learn(m.Learned)
 		a.resolve()

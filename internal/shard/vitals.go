@@ -19,6 +19,9 @@ func (l *Leader) Vitals() *Vitals {
 // Waiting says why the shard does not serve yet, or returns nil if it does.
 func (l *Leader) Waiting() error { return l.dir.Waiting() }
 
+// Vouched reports whether the shard serves its own actors on an operator's word, and has yet to rejoin.
+func (l *Leader) Vouched() bool { return l.dir.ServingAsHome() && !l.dir.Serving() }
+
 // Pending counts what the leader has under way or awake. With no actors and no requests it falls to 0.
 func (l *Leader) Pending() int { return l.dir.Pending() + l.home.Pending() }
 

@@ -132,7 +132,7 @@ func (a *assembly) shard(dc wire.DC, number wire.Shard) Shard {
 	for _, node := range replicas {
 		for _, l := range a.reports[node].GetLeaders() {
 			if l.Shard == uint32(number) && l.Term > s.Term { // the reports are not from one moment
-				s.Leader, s.Term, s.Waiting = a.cluster.Node(node).Name, l.Term, l.Waiting
+				s.Leader, s.Term, s.Waiting, s.Vouched = a.cluster.Node(node).Name, l.Term, l.Waiting, l.Vouched
 			}
 		}
 	}

@@ -23,6 +23,7 @@ func (a *assembly) diagnose() {
 	for dc := range wire.DC(len(a.Datacenters)) {
 		if a.reached(dc) {
 			a.diagnoseShards(dc)
+			a.diagnoseVouched(dc)
 			a.diagnoseNodes(dc)
 			a.diagnoseSuspensions(dc)
 			a.diagnoseMoves(dc)
@@ -94,7 +95,7 @@ func (a *assembly) nearest(dc string) (trip float64) {
 func (a *assembly) diagnoseVoters() {
 	voters := make([]int, a.cluster.Shards)
 	for _, s := range a.Shards {
-		if s.State == Serving {
+		if s.State == Serving && !s.Vouched {
 			voters[s.Shard]++
 		}
 	}
@@ -133,6 +134,15 @@ func (a *assembly) diagnoseShards(dc wire.DC) {
 			subject = fmt.Sprintf("Shards %s of %s do not serve: each", list(numbers), a.dcName(dc))
 		}
 		a.report(Error, a.dcName(dc), subject+" "+w.why+".", w.advice)
+	}
+}
+
+// diagnoseVouched reminds the operator that nothing has yet confirmed their word.
+func (a *assembly) diagnoseVouched(dc wire.DC) {
+	name := a.dcName(dc)
+	if slices.ContainsFunc(a.Shards, func(s Shard) bool { return s.DC == name && s.Vouched }) {
+		a.report(Warning, name, name+" serves its own actors on an operator's word. The other datacenters have yet to confirm that its disks are current.",
+			"Bring the other datacenters back in reach. Until then, a restart may need another vouch.")
 	}
 }
 

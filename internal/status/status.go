@@ -105,6 +105,8 @@ type Shard struct {
 	// Suspended is one of Replicas that fell silent, and does not vote until it has caught up.
 	Suspended string `json:"suspended"`
 	Waiting   string `json:"waiting,omitempty"`
+	// Vouched is true while it serves its own actors on an operator's word, and has no vote among the datacenters.
+	Vouched bool `json:"vouched"`
 }
 
 // Host is one host process.

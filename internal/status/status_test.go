@@ -102,6 +102,8 @@ func (s *scene) apply(t *testing.T, line string) {
 				}
 				r.Members = append(r.Members, m)
 			}
+		case "vouched":
+			r.Leaders[0].Vouched = true
 		case "runs":
 			r.Version = rest
 		default:

@@ -746,8 +746,10 @@ type LeaderReport struct {
 	// A bit for each datacenter that has been declared lost.
 	Lost uint32 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Actors that have lost their state wait for a restore.
-	Holding       bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
-	Losses        []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	Holding bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
+	Losses  []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	// It serves its own actors on an operator's word, and has yet to rejoin.
+	Vouched       bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +824,13 @@ func (x *LeaderReport) GetLosses() []*Loss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *LeaderReport) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
 }
 
 // HostReport is about a host that is connected to the reporter, as of its last heartbeat.
@@ -1143,14 +1152,15 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xa8\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xc2\x01\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\rR\x04lost\x12\x18\n" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
-	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\"\xb7\x01\n" +
+	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x18\n" +
+	"\avouched\x182 \x01(\bR\avouched\"\xb7\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
