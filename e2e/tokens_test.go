@@ -310,6 +310,8 @@ func (w *world) cutOffAndRestart() {
 	if out, err := w.berth("", "namespace", "create", "meanwhile"); err != nil || !strings.Contains(out, euWest) {
 		w.Errorf("creating a namespace without eu-west: %v: %s", err, out)
 	}
+	w.untilAllAnswer(euWest)
+	w.succeed("dc", "vouch", euWest, "--yes") // nothing else can, in the cut
 	add("2")
 	listed := func(text string) func() bool {
 		return func() bool {

@@ -62,7 +62,10 @@ func (c *vouchCmd) Run(ctx context.Context) error {
 
 If either is false, %[1]s may serve the past: destroyed actors may answer, an actor may run in two
 places, and acknowledged writes may be lost. That can be found out only after the links are restored
-or the missing nodes return. If you can restore the links or start those nodes, do that instead.`
+or the missing nodes return.
+
+Even if both are true, writes that only the missing nodes have are lost for good. If the other disks
+are empty, that is all the state. If you can restore the links or start those nodes, do that instead.`
 	if err := c.confirm(c.DC, risk); err != nil {
 		return err
 	}

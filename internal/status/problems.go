@@ -231,7 +231,7 @@ func (a *assembly) unvouchedAdvice(dc wire.DC) string {
 
 func (a *assembly) vouchAdvice(dc wire.DC) string {
 	return fmt.Sprintf("If that must wait, `berth dc vouch %[1]s` lets %[1]s serve its own actors from the disks that are there. "+
-		"It is safe only if none of them is an old copy, and every node that does not answer is off.", a.dcName(dc))
+		"It is safe only if none of them is an old copy, and every node that does not answer is off. Writes that only such nodes have are lost.", a.dcName(dc))
 }
 
 func (a *assembly) blame(nodes ...string) {

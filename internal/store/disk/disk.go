@@ -206,7 +206,8 @@ func (d *Disk) check(owner Owner) error {
 		return fmt.Errorf("%s has format %d, and this version of Berth reads up to %d: run the version that last used it, or a later one",
 			d.dir, d.Format, format)
 	case d.Format < oldestFormat:
-		return fmt.Errorf("%s has format %d, and this version of Berth reads from %d on: run each release between on it in turn",
+		return fmt.Errorf("%s has format %d, and this version of Berth reads from %d on. Nothing in it has been changed: "+
+			"run the version that last used it, and then, if there are any, run each release between on it in turn",
 			d.dir, d.Format, oldestFormat)
 	case err != nil:
 		return fmt.Errorf("%s: %w", d.Path("label"), err)
