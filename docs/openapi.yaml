@@ -362,14 +362,26 @@ paths:
       responses:
         "200": {description: A majority has saved it.}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin/override:
+  /v1/admin/vouch:
     post:
-      operationId: override
-      summary: Let this node's stuck shards go on without a missing node
+      operationId: vouch
+      summary: Vouch for the disks of this node's datacenter
       tags: [operator]
+      description: |
+        The operator promises that no disk of the datacenter is an old copy, and that its nodes which do not answer are off.
+        Shards that wait because nothing else can vouch for their disks then serve their own actors, even while the datacenter is cut off.
+        The node passes this on to the others of its datacenter, and it holds for about 15 s. The status shows when the shards serve.
       requestBody: {$ref: "#/components/requestBodies/Confirmation"}
       responses:
-        "200": {description: It no longer waits.}
+        "200":
+          description: Every node that answered has taken the operator's word.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [missing]
+                properties:
+                  missing: {type: array, items: {type: string}, description: The datacenter's nodes that did not answer.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/backup:
     post:
@@ -558,7 +570,7 @@ components:
             type: object
             required: [name]
             properties:
-              name: {type: string, description: Of the datacenter or node.}
+              name: {type: string, description: Of the datacenter.}
 
   parameters:
     namespace: {name: namespace, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: default}
@@ -824,7 +836,9 @@ components:
               term: {type: integer}
               replicas: {type: array, items: {type: string}, description: "The nodes that hold it, its preferred leader first."}
               learner: {type: string, description: "The node that it is being copied to, in place of the last of those; or empty."}
+              suspended: {type: string, description: "One of its replicas that fell silent, and does not vote until it has caught up. A learner takes its place. Usually empty."}
               waiting: {type: string, description: Why it does not serve.}
+              vouched: {type: boolean, description: "It serves its own actors on an operator's word, and has no vote until it has heard from the other datacenters."}
         hosts:
           description: Those that are connected to a node that answered.
           type: array
@@ -900,7 +914,7 @@ components:
           description: With "no", the request never will take effect. With "maybe", it may have, or may yet.
         cut_off:
           type: boolean
-          description: With `unavailable`, the actor's home has been out of reach for seconds. Wait seconds before a retry, as after `no_majority`.
+          description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.
         stream_opened:
           type: boolean
           description: The call streams, and failed after its handler could start but before its first part. A retry would be a second run.
