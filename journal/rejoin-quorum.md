@@ -70,7 +70,7 @@ The log costs each datacenter one more small, sequential write for each create, 
 ## The operator's word
 
 A shard that is cut off cannot rejoin. If an operator vouches for its disks, it serves as a home, once the old leases have lapsed, and goes on surveying. It does not vote, so a wrong operator cannot make two decisions.
-Actors whose destroy or move it had proposed stay stopped. The word is ignored for an empty disk, and once any witness has shown a loss. When the cut heals, the rejoin ends without stopping any actor.
+Actors whose destroy or move it had proposed stay stopped. The word is ignored for an empty disk, and once any witness has shown a loss. When the cut heals, the rejoin ends without stopping any actor, unless it ends before the last datacenter has answered and some actor is marked.
 
 ## Evidence
 
@@ -94,6 +94,6 @@ It has no scope that combines a quorum with a declared loss, and it does not mod
 ## What is left
 
 - A loss that only the silent datacenter witnessed is reported when that returns, and never if it is declared lost.
-- Such a late report reaches only the actors that the shard has then. One that moved away in between is never told, and one that came in between is told needlessly.
-  Refusing moves until everyone has answered would close the first, at the price of no moves while a datacenter is down. The alternative is to tell every datacenter of each loss, and compare it with the times of departure in each binding.
+- Such a late report reaches only the actors that the shard has then. A review showed that one which moved away in between was never told, so such moves are now refused. One that came in between is told needlessly.
+  The price is that after a restart no actor can leave while another datacenter is down. The alternative is to tell every datacenter of each loss, and compare it with the times of departure in each binding.
 - The saved marks are on a majority. If the one member of that majority which answers has also lost them, in the same moments, a forgotten destroy or move goes unnoticed until the silent datacenter returns.

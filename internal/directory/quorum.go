@@ -68,6 +68,17 @@ func (d *Directory) actorsInDoubt(inFlight map[string][]*wire.Vote) (keys []stri
 	return slices.Compact(keys)
 }
 
+// NeedEveryWitness returns an error while a datacenter that was silent during the last rejoin has yet to answer. It may
+// show a loss, and an actor that had moved away by then could not be told that its state is older.
+func (d *Directory) NeedEveryWitness() *wire.Error {
+	for _, p := range d.peers {
+		if p.unsurveyed() && !d.lost(p) {
+			return wire.Errorf(wire.CodeUnavailable, "no actor can leave %s until %s has confirmed that its restart lost nothing", d.name(d.t.DC()), d.name(p.dc))
+		}
+	}
+	return nil
+}
+
 // surveyLatecomers goes on asking the datacenters that were silent when the rejoin ended.
 func (d *Directory) surveyLatecomers() {
 	for _, p := range d.peers {

@@ -124,6 +124,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
 	}
+	if err := h.dir.NeedEveryWitness(); err != nil {
+		return err
+	}
 	if h.halfReplaced(c.Binding) {
 		return errHeld()
 	}
