@@ -35,6 +35,9 @@ var (
 	ErrUnauthenticated = &Error{Code: wire.CodeUnauthenticated}
 	ErrForbidden       = &Error{Code: wire.CodeForbidden}
 
+	// The request would have taken its namespace or its actor past a quota. The detail says which, and how to raise it.
+	ErrQuotaExceeded = &Error{Code: wire.CodeQuotaExceeded}
+
 	// The call reached its actor and failed there.
 	ErrActor        = &Error{Code: wire.CodeActorError}
 	ErrActorPanic   = &Error{Code: wire.CodeActorPanic}

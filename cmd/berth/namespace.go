@@ -15,13 +15,13 @@ type namespaceCmd struct {
 	Set    namespaceArgs `cmd:"" help:"Change a namespace's limits or origins."`
 	Get    struct {
 		Name string `arg:"" help:"The namespace."`
-	} `cmd:"" help:"Show one namespace."`
+	} `cmd:"" aliases:"show" help:"Show one namespace, and how much of its quotas it has used."`
 	List struct{} `cmd:"" help:"List the namespaces."`
 }
 
 type namespaceArgs struct {
 	Name   string            `arg:"" help:"The namespace."`
-	Limit  map[string]uint32 `placeholder:"NAME=N" help:"A limit at each node, such as requests_per_second=1000. 0 is the node's default."`
+	Limit  map[string]uint64 `placeholder:"NAME=N" help:"A limit at each node, such as requests_per_second=1000, or a quota: actors, keys, state_bytes or actor_bytes. 0 is the default."`
 	Origin []string          `placeholder:"ORIGIN" help:"The web pages that may use it, such as https://app.example.com. These replace the last; 'none' leaves none."`
 }
 

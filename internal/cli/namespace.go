@@ -17,13 +17,13 @@ import (
 // namespace is httpapi.Namespace with its limits by name, so that only the node need know which there are.
 type namespace struct {
 	httpapi.Namespace
-	Limits map[string]uint32 `json:"limits,omitempty"`
+	Limits map[string]uint64 `json:"limits,omitempty"`
 }
 
 // NamespaceChange is what to set. Whatever it leaves out stays as it is.
 type NamespaceChange struct {
 	Name   string
-	Limit  map[string]uint32
+	Limit  map[string]uint64
 	Origin []string
 }
 
@@ -45,7 +45,7 @@ func (s *Session) SetNamespace(ctx context.Context, c NamespaceChange) error {
 
 func (s *Session) putNamespace(ctx context.Context, n namespace, c NamespaceChange) error {
 	if n.Limits == nil {
-		n.Limits = map[string]uint32{}
+		n.Limits = map[string]uint64{}
 	}
 	if maps.Copy(n.Limits, c.Limit); len(c.Origin) > 0 {
 		n.Origins = slices.DeleteFunc(c.Origin, func(origin string) bool { return origin == "none" })
@@ -88,13 +88,22 @@ func (s *Session) printNamespaces(answer any, all ...namespace) error {
 	if s.JSON {
 		return s.printJSON(answer)
 	}
-	t := table{{"NAMESPACE", "VERSION", "LIMITS", "ORIGINS"}}
+	t := table{{"NAMESPACE", "VERSION", "LIMITS", "ORIGINS", "ACTORS", "KEYS", "STATE BYTES"}}
 	for _, n := range all {
 		var limits []string
 		for _, name := range slices.Sorted(maps.Keys(n.Limits)) {
 			limits = append(limits, fmt.Sprintf("%s=%d", name, n.Limits[name]))
 		}
-		t.add(n.Name, n.Version, cmp.Or(strings.Join(limits, ","), "-"), cmp.Or(strings.Join(n.Origins, ","), "-"))
+		t.add(n.Name, n.Version, cmp.Or(strings.Join(limits, ","), "-"), cmp.Or(strings.Join(n.Origins, ","), "-"),
+			n.used("actors", n.Usage.Actors), n.used("keys", n.Usage.Keys), n.used("state_bytes", n.Usage.StateBytes))
 	}
 	return t.print(s.Out)
+}
+
+// used shows a count beside its quota, if it has one.
+func (n *namespace) used(quota string, count int64) string {
+	if limit, ok := n.Quotas[quota]; ok {
+		return fmt.Sprintf("%d/%d", count, limit)
+	}
+	return fmt.Sprint(count)
 }

@@ -65,6 +65,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 		stored.VacatedAt = uint64(d.t.Age().Milliseconds())
 	}
 	d.t.Put(lead.Bindings, b.Key, stored)
+	d.countBinding(old, b)
 	d.logChange(b)
 	d.cache.drop(b.Key)
 	if old == nil {

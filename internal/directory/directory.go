@@ -18,6 +18,7 @@
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
+//   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
 //   - list.go scans the bindings, for listings and backups.
 //
 // A datacenter's place in the cluster is its seat. Whoever has the seat begins a new life whenever it may have lost data,

@@ -117,6 +117,10 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
+	if err := d.needRoom(q.Key, record.Binding); err != nil {
+		q.fail(err)
+		return
+	}
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
 		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: q.Home, HomeLife: d.t.Life(q.Home),

@@ -72,6 +72,7 @@ func (d *Directory) openVersion(key string, record *wire.Record, saved *wire.Vot
 		v = &version{key: key, record: record, instance: consensus.New(&d.consensus, saved), saved: saved != nil}
 		v.hung.Fire = func() { d.recover(v) }
 		d.open[key] = v
+		d.countCreating(v, 1)
 		d.watch(v)
 	}
 	return v
@@ -99,6 +100,7 @@ func (d *Directory) closeVersion(key string) []*Query {
 		return nil
 	}
 	delete(d.open, key)
+	d.countCreating(v, -1)
 	d.t.Timers.Stop(&v.hung)
 	if v.saved {
 		d.t.Delete(lead.Votes, key)

@@ -48,6 +48,11 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 
 // notePage records that a page has come. No more can be missing than the old home has unanswered.
 func notePage(arrival *wire.Arrival, m *wire.Copy) {
+	if m.Page > arrival.HighestPage || slices.Contains(arrival.MissingPages, m.Page) { // else it is a duplicate
+		size := wire.SizeOf(m.Entries)
+		arrival.StateBytes += size.State
+		arrival.ReceiptBytes += size.Receipts
+	}
 	for page := arrival.HighestPage + 1; page < m.Page; page++ {
 		arrival.MissingPages = append(arrival.MissingPages, page)
 	}
@@ -80,6 +85,7 @@ func (h *Home) settleArrival(b *wire.Binding) {
 		h.t.Then(func() { delete(h.erasing, prefix) })
 		return
 	}
+	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})
 	h.outboxes.Arrive(b)
 	if h.listAlarm(b) {
 		h.t.Note("took over an alarm")

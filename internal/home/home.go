@@ -14,6 +14,7 @@
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
+//   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
 //   - inspect.go, backup.go and restore.go are for operators.
 package home
 
@@ -42,6 +43,8 @@ type Home struct {
 	loader   loader
 	ringer   ringer
 	outboxes *outbox.Outboxes
+	auditor  auditor
+	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
 	losses  *wire.Losses    // replaced and never changed, since other threads read it
 	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
@@ -58,6 +61,7 @@ type actor struct {
 	saved      uint64 // the last Save taken in this term
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	load       *load
+	size       wire.Size // as in its placement
 }
 
 // Route is where calls to an actor go.
@@ -73,10 +77,11 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		t: t, dir: dir, alone: len(t.Cluster.Replicas(t.DC(), t.Shard)) == 1,
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
-		remains: map[string]*remains{}, erasing: map[string]bool{},
+		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
+	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	if dir.ServingAsHome() {
 		h.loadSessions()
 	}
@@ -140,10 +145,13 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 			return Route{}, err
 		}
 		h.t.Note("woke an actor")
-		h.erasePartial(b)
-		a = &actor{binding: b, generation: last.generation + 1, session: s}
+		erased := h.erasePartial(b)
+		if erased {
+			last.size = wire.Size{}
+		}
+		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
 		h.awake[b.Key] = a
-		h.putPlacement(b.Key, &wire.Placement{Generation: a.generation, Session: s.number, HostVersion: s.version})
+		h.putPlacement(b.Key, &wire.Placement{Generation: a.generation, Session: s.number, HostVersion: s.version}, a.size)
 		h.t.Hurry()
 		blank := last.generation == 0 // no generation has had the chance to save anything
 		h.t.Then(func() { h.sendState(a, nil, blank) })
@@ -155,7 +163,10 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 func (h *Home) Cold(key string) bool { return h.awake[key] == nil }
 
 // past is what an actor's next placement must go on from. See wire.Placement.
-type past struct{ generation, hostVersion, handedTo uint64 }
+type past struct {
+	generation, hostVersion, handedTo uint64
+	size                              wire.Size
+}
 
 // placement returns a live actor of this home if it is awake, and its past either way.
 func (h *Home) placement(b *wire.Binding) (*actor, past) {
@@ -166,16 +177,18 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 		s := h.sessions[p.Session]
 		if s == nil {
 			generation := max(p.Generation, directory.GenerationFloor(b, h.t.Life(h.t.DC())))
-			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo}
+			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size()}
 		}
-		a = &actor{binding: b, generation: p.Generation, session: s}
+		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size()}
 		h.awake[b.Key] = a
 	}
-	return a, past{generation: a.generation, hostVersion: a.session.version}
+	return a, past{generation: a.generation, hostVersion: a.session.version, size: a.size}
 }
 
 // putPlacement must follow markIfOlder, since the placement records that the actor's state needs no mark.
-func (h *Home) putPlacement(key string, p *wire.Placement) {
+// The size is the one that the actor is already charged for.
+func (h *Home) putPlacement(key string, p *wire.Placement, size wire.Size) {
+	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
 	p.LastLoss = lastLoss(h.losses)
 	h.t.Put(lead.Placements, key, p)
 }
@@ -213,7 +226,7 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	if a.session.draining {
 		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
 	}
-	h.putPlacement(m.Key, asleep)
+	h.putPlacement(m.Key, asleep, a.size)
 	h.order(wire.Order_EVICT, a)
 	h.t.Then(func() { h.retireRoute(a.binding) })
 	if c := h.changes[m.Key]; c != nil && c.stage == stopping {
@@ -243,6 +256,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 			delete(h.awake, old.Key)
 		}
 		h.t.Delete(lead.Placements, old.Key)
+		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)

@@ -137,7 +137,7 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 		return
 	}
 	p.Session = 0 // it ended with the rejoin
-	h.putPlacement(b.Key, &p)
+	h.putPlacement(b.Key, &p, p.Size())
 	if h.blank(b) { // a host tells an actor that has nothing without any mark
 		return
 	}

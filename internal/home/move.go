@@ -48,7 +48,8 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
 	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target)}
-	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion})
+	_, last := h.placement(c.Binding)
+	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
 	h.t.Then(func() {
 		if h.changes[c.Binding.Key] == c {
 			h.sendPage(c) // out of turn: most actors have only the one

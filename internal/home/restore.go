@@ -39,8 +39,9 @@ func (r *Restore) asOf() uint64 {
 
 // incoming is a restore's part of a change.
 type incoming struct {
-	waiting *Restore // the page that has yet to be answered
-	pages   uint32   // how many have been written
+	waiting *Restore  // the page that has yet to be answered
+	pages   uint32    // how many have been written
+	size    wire.Size // of those
 	due     []*wire.Entry
 
 	asOf      uint64 // the time up to which the backup's state is complete
@@ -153,6 +154,9 @@ func (h *Home) fill(c *change) {
 	in.pages++
 	h.t.Put(lead.States, restorationKey(b), &wire.Restoration{Token: r.Token, Partial: !r.Last, Replacing: in.replacing && !r.Last})
 	h.writeEntries(b.Id, b.Generation, r.Entries)
+	h.auditor.allow(b.Key, weigh(r.Entries))
+	in.size = in.size.Plus(wire.SizeOf(r.Entries))
+	h.resizeAsleep(b.Key, in.size)
 	if i := slices.IndexFunc(r.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }); i >= 0 {
 		in.due = r.Entries[i : i+1]
 	}
@@ -164,7 +168,7 @@ func (h *Home) fill(c *change) {
 	h.t.Note("restored an actor")
 	h.saveAlarm(b, in.due)
 	if _, last := h.placement(b); last.hostVersion < r.HostVersion {
-		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion})
+		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)
 	}
 	h.afterWrites(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
 }
@@ -189,12 +193,14 @@ func isPartial(key, value []byte) bool {
 	return note.Partial
 }
 
-// erasePartial must come before anything reads an actor's state to run it or to move it.
-func (h *Home) erasePartial(b *wire.Binding) {
-	if h.stateLost(b) && h.restoration(b).Partial {
+// erasePartial must come before anything reads an actor's state to run it or to move it. It reports whether it erased any.
+func (h *Home) erasePartial(b *wire.Binding) bool {
+	partial := h.stateLost(b) && h.restoration(b).Partial
+	if partial {
 		h.t.Note("erased a partial restore")
 		h.eraseForRestore(b)
 	}
+	return partial
 }
 
 // eraseForRestore erases all that a restore can write.
@@ -202,6 +208,7 @@ func (h *Home) eraseForRestore(b *wire.Binding) {
 	h.unlistAlarm(b)
 	h.t.Erase(lead.States, restorationKey(b), statePrefix(b.Id, b.Generation+1))
 	h.t.Delete(lead.States, restorationKey(b))
+	h.resizeAsleep(b.Key, wire.Size{})
 }
 
 // halfReplaced reports whether a restore has erased an actor's older state, and has not finished.

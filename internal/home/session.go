@@ -100,6 +100,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	h.t.Once(lead.Sessions, lead.Number(s.number), func() {
 		// The session's expiry was set when the heartbeat came, and the host's clock started before that.
 		lease.Duration = int64(h.t.Lease(leaseLength))
+		lease.Quotas = h.quotas(s)
 		f := h.t.Frame(host, lease)
 		f.Lazy = m.Patient
 		h.t.Transmit(f)

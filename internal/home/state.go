@@ -48,7 +48,12 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	}
 	a.patient = m.Patient
 	// The first Save of a term may repeat the last of the term before, which changes nothing.
+	before := a.size
 	if m.Seq > a.saved {
+		fits := h.resize(a, m)
+		if !fits {
+			return // its host repeats it, and it is taken once there is room
+		}
 		a.saved = m.Seq
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
@@ -63,6 +68,9 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		Beat: h.t.Progress.Seats[h.t.DC()].Beat, Replied: !h.alone,
 	}
 	saved.Seal = h.t.Seal(saved.Beat)
+	if a.size != before {
+		saved.Quota = h.quota(wire.NamespaceOf(m.Key))
+	}
 	arrived := h.t.Now
 	h.t.Then(func() {
 		if saved.Replied {

@@ -31,8 +31,9 @@ type actor struct {
 	receipts   *receipts
 	sockets    *sockets
 	work       *work
-	watch      Watch  // on what its last handler may still change
-	saved      uint64 // the last Save acknowledged
+	size       wire.Size // with every finished call's writes
+	watch      Watch     // on what its last handler may still change
+	saved      uint64    // the last Save acknowledged
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration

@@ -38,7 +38,7 @@ type receipts struct {
 	born  time.Duration               // when, on this host's clock, the actor's age was 0
 	live  [len(receiptLife)][]receipt // oldest first, and a slot's together
 	index map[digest]receipt          // of those, if they are many
-	spent []uint64                    // slots that have expired, and are still on disk
+	spent []spentSlot                 // slots that have expired, and are still on disk
 	next  uint64                      // higher than any slot's number
 }
 
@@ -47,6 +47,12 @@ type receipt struct {
 	key     digest
 	slot    uint64
 	expires time.Duration
+	size    int64 // of its slot
+}
+
+type spentSlot struct {
+	number uint64
+	size   int64
 }
 
 // digest stands for an idempotency key without its fingerprint. No caller can find two with the same.
@@ -131,7 +137,7 @@ func (s *Shard) dropReceipts(a *actor, by time.Duration) {
 				delete(r.index, live[0].key)
 			}
 			if len(live) == 1 || live[1].slot != live[0].slot {
-				r.spent = append(r.spent, live[0].slot)
+				r.spent = append(r.spent, spentSlot{live[0].slot, live[0].size})
 			}
 		}
 		if len(live) == 0 {

@@ -187,6 +187,9 @@ func (s *Shard) settle(c *Call, reply []byte, err *wire.Error) {
 	case err == nil && !c.Hook && c.wrote() && s.receipts+s.receiptsElsewhere+a.receipts.count() >= maxReceipts:
 		err = wire.Errorf(wire.CodeOverloaded, "this actor's host remembers too many recent writes")
 	}
+	if err == nil {
+		err = s.chargeGrowth(c)
+	}
 	s.settleLocals(a, err != nil)
 	if c.Event() != nil {
 		reply, err = c.settleEvent(err)

@@ -48,6 +48,8 @@ type Shard struct {
 
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
+
+	quotas map[string]*quota // by namespace
 }
 
 type callKey struct {
@@ -68,6 +70,7 @@ func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 		outcalls: make(map[uint64]*outcall),
 		locals:   make(map[*actor][]*local),
 		alarms:   make(map[*actor]alarms),
+		quotas:   make(map[string]*quota),
 	}
 }
 
@@ -84,6 +87,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		s.onReply(m)
 	case *wire.Lease:
 		if s.heed(f.From, m.Term) {
+			s.learnQuotas(m.Quotas...)
 			s.onLease(m)
 		}
 	case *wire.Order:
@@ -92,6 +96,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		}
 	case *wire.State:
 		if s.heed(f.From, m.Term) {
+			s.learnQuotas(m.Quota)
 			s.onState(m)
 		}
 	case *wire.Saved:
@@ -99,6 +104,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 			if m.Beat > s.beat {
 				s.beat, s.seal = m.Beat, m.Seal
 			}
+			s.learnQuotas(m.Quota)
 			s.onSaved(m)
 		}
 	case *wire.Ring:

@@ -30,6 +30,8 @@ func parseSlot(e *wire.Entry) (_ slot, ok bool) {
 
 func (sl slot) expires(r *receipts) time.Duration { return r.born + sl.savedAt + receiptLife[sl.class] }
 
+func (sl slot) size() int64 { return wire.EntrySize(8, slotHeader+len(sl.batch)) }
+
 func (sl slot) each(visit func(idempotencyKey, reply []byte)) {
 	err := sl.batch.Each(func(_ kv.Op, key, reply []byte) { visit(key, reply) })
 	assert(err == nil, "a slot reads back as it was saved")
@@ -37,7 +39,7 @@ func (sl slot) each(visit func(idempotencyKey, reply []byte)) {
 
 func (s *Shard) addSlot(r *receipts, sl slot) {
 	sl.each(func(key, _ []byte) {
-		s.addReceipt(r, sl.class, receipt{digestOf(string(key)), sl.number, sl.expires(r)})
+		s.addReceipt(r, sl.class, receipt{digestOf(string(key)), sl.number, sl.expires(r), sl.size()})
 	})
 }
 
@@ -78,7 +80,8 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 			continue
 		}
 		value := s.fillSlot(m, byte(class), age, writers)
-		sl := slot{r.take(), class, time.Duration(age), value[slotHeader:]}
+		sl := slot{a.takeSlot(), class, time.Duration(age), value[slotHeader:]}
+		a.size.Receipts += sl.size()
 		s.addSlot(r, sl)
 		m.Entries = append(m.Entries, &wire.Entry{Key: slotKey(sl.number), Value: value})
 	}
@@ -88,7 +91,7 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 		m.Entries = append(m.Entries, &wire.Entry{Key: []byte{prefixAge}, Value: binary.BigEndian.AppendUint64(nil, age)})
 	}
 	for range min(len(r.spent)-spare, maxDeletes) {
-		m.Entries = append(m.Entries, &wire.Entry{Key: slotKey(r.take()), Deleted: true})
+		m.Entries = append(m.Entries, &wire.Entry{Key: slotKey(a.takeSlot()), Deleted: true})
 	}
 }
 
@@ -127,13 +130,15 @@ func (s *Shard) tidyUp(a *actor) {
 	s.advance(a)
 }
 
-// take returns the number of an expired slot if there is one, or else a new number.
-func (r *receipts) take() uint64 {
+// takeSlot returns the number of an expired slot if there is one, or else a new number. The caller overwrites or deletes it.
+func (a *actor) takeSlot() uint64 {
+	r := a.receipts
 	if len(r.spent) == 0 {
 		r.next++
 		return r.next - 1
 	}
-	number := r.spent[0]
+	number := r.spent[0].number
+	a.size.Receipts -= r.spent[0].size
 	if r.spent = r.spent[1:]; len(r.spent) == 0 {
 		r.spent = nil
 	}

@@ -154,6 +154,7 @@ func (a *actor) commitSockets(done *socketWrites) {
 	if backlog.sockets == nil {
 		backlog.sockets = new(socketWrites)
 	}
+	a.size.Receipts += done.connections.growthOver(&a.sockets.connections)
 	a.sockets.connections.apply(&done.connections)
 	backlog.sockets.connections.absorb(&done.connections)
 	for _, post := range done.posts {

@@ -57,6 +57,7 @@ func (s *Shard) onState(m *wire.State) {
 
 func (s *Shard) takePage(a *actor, m *wire.State) {
 	w := a.work
+	a.size = a.size.Plus(wire.SizeOf(m.Entries))
 	for _, e := range m.Entries {
 		if len(e.Key) > 0 && e.Key[0] == prefixUser {
 			a.state.put(string(e.Key[1:]), present(e.Value))
@@ -140,6 +141,7 @@ func (s *Shard) flush(a *actor) {
 	a.saveSockets(w.saving)
 	s.saveAlarms(a, w.saving)
 	s.saveReceipts(a, w.saving)
+	w.saving.StateBytes, w.saving.ReceiptBytes = a.size.State, a.size.Receipts
 	w.savingBytes, w.backlog, w.askAt = w.backlog.size(), backlog{}, 0
 }
 

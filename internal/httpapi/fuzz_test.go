@@ -156,3 +156,5 @@ func guarded(f *testing.F) (*auth.Gate, *namespace.Set, *auth.Signer) {
 	}
 	return gate, namespaces, signer
 }
+
+func (*hostileBackend) Usage(string) wire.Use { return wire.Use{} }

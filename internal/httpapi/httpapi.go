@@ -35,6 +35,8 @@ type Backend interface {
 
 	// Namespaces returns those that the node knows of.
 	Namespaces() *namespace.Set
+	// Usage returns what a namespace stores in the whole cluster, as this node last heard.
+	Usage(namespace string) wire.Use
 	// Define has a version of a namespace's record decided. See package admin.
 	Define(context.Context, *wire.Namespace) (unconfirmed []string, _ *wire.Error)
 

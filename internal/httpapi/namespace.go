@@ -16,6 +16,9 @@ type Namespace struct {
 	Version uint64       `json:"version"`
 	Limits  *wire.Limits `json:"limits,omitempty"`
 	Origins []string     `json:"origins,omitempty"`
+	// Quotas and Usage are only in answers. The quotas are those in force, whether set or by default.
+	Quotas map[string]int64 `json:"quotas,omitempty"`
+	Usage  wire.Use         `json:"usage"`
 	// Unconfirmed lists, in the answer to a PUT, the datacenters that will learn of it only once they can be reached.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 }
@@ -25,21 +28,23 @@ type Namespaces struct {
 	Namespaces []Namespace `json:"namespaces"`
 }
 
-func namespaceOf(record *wire.Namespace) Namespace {
-	return Namespace{Name: record.Name, Version: record.Version, Limits: record.Limits, Origins: record.Origins}
+func (h *handler) namespaceOf(record *wire.Namespace) Namespace {
+	n := Namespace{Name: record.Name, Version: record.Version, Limits: record.Limits, Origins: record.Origins}
+	n.Quotas, n.Usage = h.backend.Namespaces().QuotasOf(record).ByName(), h.backend.Usage(record.Name)
+	return n
 }
 
 func (h *handler) serveNamespaces(w http.ResponseWriter, _ *http.Request, _ target) {
 	var all Namespaces
 	for _, record := range h.backend.Namespaces().All() {
-		all.Namespaces = append(all.Namespaces, namespaceOf(record))
+		all.Namespaces = append(all.Namespaces, h.namespaceOf(record))
 	}
 	h.answerFromMemory(w, all)
 }
 
 func (h *handler) serveNamespace(w http.ResponseWriter, _ *http.Request, t target) {
 	if record := h.backend.Namespaces().Get(t.namespace); record != nil {
-		h.answerFromMemory(w, namespaceOf(record))
+		h.answerFromMemory(w, h.namespaceOf(record))
 	} else {
 		refuse(w, notHeardYet())
 	}
@@ -76,7 +81,7 @@ func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t targ
 		refuse(w, err)
 		return
 	}
-	answer := namespaceOf(record)
+	answer := h.namespaceOf(record)
 	answer.Unconfirmed = unconfirmed
 	write(w, http.StatusOK, "application/json", marshal(answer))
 }

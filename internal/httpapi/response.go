@@ -24,6 +24,7 @@ var statuses = map[string]int{
 	wire.CodeUnauthenticated:  http.StatusUnauthorized,
 	wire.CodeForbidden:        http.StatusForbidden,
 	wire.CodeConflict:         http.StatusConflict,
+	wire.CodeQuotaExceeded:    http.StatusForbidden,
 	wire.CodeKeyReused:        http.StatusConflict,
 	wire.CodeStillHeard:       http.StatusConflict,
 	wire.CodeBadRequest:       http.StatusBadRequest,

@@ -28,6 +28,7 @@ const (
 	Remains    Table = 'r' // key → Remains: its destroyed actor, whose state is yet to be erased
 	Sessions   Table = 's' // number → Session: a live host
 	Ages       Table = 't' // one duration: see Term.Age
+	Usages     Table = 'u' // namespace → Usage: how much of this shard it takes
 	Votes      Table = 'v' // key → Vote: its version in flight
 	Losses     Table = 'x' // one Losses: when this shard has lost data
 )

@@ -66,6 +66,9 @@ type Config struct {
 	Aside func(work func())
 	// Parallel calls do for each of 0 to n-1, on any threads, and returns once all have. Only Prefetch needs it.
 	Parallel func(n int, do func(i int))
+	// Elsewhere returns a namespace's quotas, and what all other shards have reported that it uses. If it is nil, usage is
+	// counted and no quota is enforced.
+	Elsewhere func(namespace string) wire.Standing
 	// Note counts an event, for metrics and to show which rare branches a test reached.
 	Note func(event string)
 }
@@ -90,6 +93,7 @@ type Term struct {
 	dirty     map[string]write
 	scratch   []byte
 	sealed    struct{ beat, seal uint64 } // the last
+	usage     usage
 	prefetch
 }
 
@@ -128,6 +132,7 @@ func Begin(cfg Config, now time.Duration) *Term {
 	if len(t.Progress.Secret) == 0 {
 		t.Progress.Secret = cfg.Secret // saved with the first beat
 	}
+	t.loadUsage()
 	t.lingering.Fire = func() {} // Flush follows
 	t.Every(confirmEvery, func() {
 		t.put(Ages, "", binary.BigEndian.AppendUint64(nil, uint64(t.Age())))
@@ -293,6 +298,7 @@ func (t *Term) FlushIfFull() {
 func (t *Term) propose() {
 	b := t.open
 	t.Timers.Stop(&t.lingering)
+	t.saveUsage(b)
 	b.proposed = t.Now
 	t.open, t.inFlight = nil, append(t.inFlight, b)
 	t.Propose(b.writes)

@@ -19,11 +19,12 @@ type Set struct {
 	mu       sync.Mutex // orders writers
 	records  atomic.Pointer[map[string]*wire.Namespace]
 	complete atomic.Bool
+	founding []string
 }
 
 // NewSet returns a Set of the namespaces that the cluster was founded with.
 func NewSet(founding []string) *Set {
-	s, records := new(Set), map[string]*wire.Namespace{}
+	s, records := &Set{founding: founding}, map[string]*wire.Namespace{}
 	for _, name := range founding {
 		records[name] = &wire.Namespace{Name: name}
 	}

@@ -36,6 +36,10 @@ func (n *node) deliverFor(from *sender, f wire.Frame) bool {
 		n.admin.Receive(f)
 		return true
 	}
+	if m, ok := f.Body.(*wire.UsageReport); ok {
+		n.ledger.Learn(f.From.DC(), m)
+		return true
+	}
 	return n.leaders[f.Shard].post(from, f)
 }
 

@@ -68,6 +68,8 @@ type leader struct {
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
 	vitalsAt time.Duration
+	// reportedLost is the value of lost that the ledger was last given.
+	reportedLost uint32
 
 	task   loop.Task
 	alarm  *time.Timer // wakes the task when the core next has something to do
@@ -161,6 +163,7 @@ func (l *leader) takeTurn() {
 		}
 	}
 	l.publishWaiting()
+	l.publishUsage()
 	l.publishVitals(now)
 }
 
@@ -213,12 +216,14 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 			Transmit: func(f wire.Frame) { n.transmit(f) },
 			Random:   rand.Uint64, Secret: []byte(secure.Text()[:24]), Wall: time.Now, Note: l.note,
 			Aside: n.aside.add, Parallel: loop.Parallel,
+			Elsewhere: func(namespace string) wire.Standing { return n.ledger.Elsewhere(namespace, l.shard) },
 		}, now)
 		l.term.Store(e.Term)
 		n.tellMesh(func(m *mesh.Mesh) { m.Lead(l.shard, e.Term) })
 	case store.Deposed:
 		n.log.Info("no longer leading", "shard", l.shard, "term", e.Term)
 		l.core, l.proposed = nil, nil
+		n.ledger.Resign(l.shard)
 		l.term.Store(0)
 		n.tellMesh(func(m *mesh.Mesh) { m.Lead(l.shard, 0) })
 	}

@@ -35,6 +35,7 @@ import (
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/pki"
+	"berth.dev/berth/internal/quota"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/telemetry"
 	"berth.dev/berth/internal/wire"
@@ -70,6 +71,7 @@ type node struct {
 	web       *webListener
 
 	namespaces *namespace.Set
+	ledger     *quota.Ledger
 	gate       *auth.Gate
 	admin      *admin.Admin
 	aside      aside
@@ -92,6 +94,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.self, _ = n.cluster.Find(cfg.Name)
 	n.namespaces = namespace.NewSet(n.cluster.Namespaces)
 	n.tenants = limit.NewTenants(cfg.MaxConnections, func(name string) *wire.Limits { return n.namespaces.Get(name).GetLimits() })
+	n.ledger = quota.NewLedger(n.self.DC(), n.namespaces)
 	n.notice = time.Duration(cfg.NoticeMS) * time.Millisecond
 	n.metrics = newMetrics(n)
 	n.tracer = telemetry.NewTracer(otel.GetTracerProvider(), cmp.Or(cfg.TracesPerSecond, defaultTracesPerSecond))

@@ -189,7 +189,7 @@ func (n *node) run(stop context.Context, frames, web net.Listener) error {
 func (n *node) tick(ctx context.Context) {
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	for {
+	for ticks := 0; ; ticks++ {
 		select {
 		case <-ctx.Done():
 			return
@@ -199,6 +199,10 @@ func (n *node) tick(ctx context.Context) {
 		n.tellMesh(func(*mesh.Mesh) {})
 		for _, l := range n.lanes {
 			l.tick()
+		}
+		n.reportUsage(false)
+		if ticks%ticksPerUsageRound == 0 {
+			n.reportUsage(true)
 		}
 	}
 }

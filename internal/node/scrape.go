@@ -27,6 +27,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.shards(out)
 	s.replicas(out)
 	s.actors(out)
+	s.usage(out)
 	s.network(out)
 	s.machine(out)
 }

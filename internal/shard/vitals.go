@@ -16,6 +16,12 @@ func (l *Leader) Vitals() *Vitals {
 	return &Vitals{Standings: l.dir.Standings(), Undecided: l.dir.Pending()}
 }
 
+// TakeUsage returns the namespaces' counts that have changed since it was last called, or nil.
+func (l *Leader) TakeUsage() *wire.ShardUsage { return l.t.TakeUsage() }
+
+// Term names this leader's term. It rises from leader to leader, whatever has been lost.
+func (l *Leader) Term() uint64 { return l.t.Number() }
+
 // Waiting says why the shard does not serve yet, or returns nil if it does.
 func (l *Leader) Waiting() error { return l.dir.Waiting() }
 

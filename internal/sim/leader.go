@@ -79,8 +79,9 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 		l.core = shard.Lead(lead.Config{
 			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect,
 			Reader: t.data, Propose: t.propose, Random: n.w.Uint64, Wall: n.wall, Note: n.note,
-			Aside:  func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
-			Secret: []byte(lead.Number(uint64(now))),
+			Aside:     func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
+			Elsewhere: noQuotas,
+			Secret:    []byte(lead.Number(uint64(now))),
 			Transmit: func(f wire.Frame) {
 				if t.group.current != t {
 					n.w.note("sim: a deposed leader spoke")

@@ -40,6 +40,7 @@ var (
 	neverReached = []string{
 		"kept waiting behind a queue", "refused for overload", "waited for word of a new name",
 		"left a method out of a full catalog", "left versions out of a Renew",
+		"caught a host understating an actor's size",
 	}
 )
 

@@ -141,6 +141,7 @@ func (g *group) apply(b kv.Batch) {
 	if err != nil {
 		panic(err)
 	}
+	g.inspectUsage(b)
 	if endsSessions { // as the end of a rejoin does too
 		g.inspectSessions()
 		g.inspectLife()

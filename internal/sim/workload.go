@@ -80,6 +80,8 @@ func (w *world) buryKeys() {
 		for _, dc := range w.datacenters {
 			w.inspectWrite(dc.groups[first.shard], kv.Put, key, record)
 			dc.groups[first.shard].data.write(kv.Put, key, record)
+			usage := &wire.Usage{Namespace: namespace, Keys: int64(i + 1)}
+			dc.groups[first.shard].data.write(kv.Put, []byte(string(lead.Usages)+namespace), wire.Marshal(usage))
 		}
 	}
 }

@@ -26,6 +26,9 @@ const (
 	CodeStateLost    = "state_lost"
 )
 
+// CodeQuotaExceeded refuses a request that would make a namespace or an actor grow past a quota. It saved nothing.
+const CodeQuotaExceeded = "quota_exceeded"
+
 // Of streams, and of calls between actors.
 const (
 	CodeStreamBroken = "stream_broken" // retryable, but only by the caller, who then gets the parts of a new run

@@ -74,7 +74,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{2, 0}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Heartbeat goes to every node, twice a second. Each shard that the node leads answers with a Lease.
@@ -193,9 +193,11 @@ type Lease struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// A higher session than the host knew means that it was declared dead: it drops the shard's actors
 	// and their lease, and carries on in the new session. A lower one is ignored.
-	Session       uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	AskedAt       int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
-	Duration      int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
+	Session  uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	AskedAt  int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Duration int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
+	// For each namespace that the host runs.
+	Quotas        []*Quota `protobuf:"bytes,60,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,93 @@ func (x *Lease) GetDuration() int64 {
 	return 0
 }
 
+func (x *Lease) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// Quota says how far a namespace's actors may grow. A host goes by the last that it has had from their shard.
+type Quota struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The limits on one actor's state, and on all together.
+	ActorBytes int64 `protobuf:"varint,2,opt,name=actor_bytes,json=actorBytes,proto3" json:"actor_bytes,omitempty"`
+	StateBytes int64 `protobuf:"varint,3,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// How much of the second is left. It is negative if the namespace is over its limit.
+	Room int64 `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
+	// Its receipts take too much space, so only writes that shrink an actor's state may add to them.
+	ReceiptsFull  bool `protobuf:"varint,5,opt,name=receipts_full,json=receiptsFull,proto3" json:"receipts_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_berth_v1_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Quota) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Quota) GetActorBytes() int64 {
+	if x != nil {
+		return x.ActorBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Quota) GetReceiptsFull() bool {
+	if x != nil {
+		return x.ReceiptsFull
+	}
+	return false
+}
+
 // Order is a home's word about one generation of one actor.
 type Order struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +363,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_berth_v1_host_proto_msgTypes[2]
+	mi := &file_berth_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +375,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[2]
+	mi := &file_berth_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +388,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Order) GetTerm() uint64 {
@@ -358,7 +447,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_berth_v1_host_proto_msgTypes[3]
+	mi := &file_berth_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +459,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[3]
+	mi := &file_berth_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +472,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Load) GetSession() uint64 {
@@ -437,14 +526,15 @@ type State struct {
 	// The session in which the generation was placed. A host takes the page in no other.
 	Session uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
 	// If the state is marked as older: an operator restored it from a backup. Otherwise it is what a loss of data left.
-	Restored      bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored      bool   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	Quota         *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_berth_v1_host_proto_msgTypes[4]
+	mi := &file_berth_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +546,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[4]
+	mi := &file_berth_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +559,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *State) GetTerm() uint64 {
@@ -542,6 +632,13 @@ func (x *State) GetRestored() bool {
 	return false
 }
 
+func (x *State) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never empty.
@@ -554,7 +651,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +663,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +676,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -617,15 +714,18 @@ type Save struct {
 	// The same in every repeat.
 	Riders []*Rider `protobuf:"bytes,7,rep,name=riders,proto3" json:"riders,omitempty"`
 	// Only the riders are waiting, so Saved may wait for company. See Nudge.
-	Patient       bool    `protobuf:"varint,8,opt,name=patient,proto3" json:"patient,omitempty"`
-	Outbox        *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
+	Patient bool    `protobuf:"varint,8,opt,name=patient,proto3" json:"patient,omitempty"`
+	Outbox  *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
+	// The actor's size once this is written. See Size in internal/wire/quota.go.
+	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +737,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +750,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Save) GetTerm() uint64 {
@@ -716,6 +816,20 @@ func (x *Save) GetOutbox() *Outbox {
 	return nil
 }
 
+func (x *Save) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Save) GetReceiptBytes() int64 {
+	if x != nil {
+		return x.ReceiptBytes
+	}
+	return 0
+}
+
 // Rider is the reply to a call whose writes are in a Save, for the leader to send once they have committed.
 type Rider struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -734,7 +848,7 @@ type Rider struct {
 
 func (x *Rider) Reset() {
 	*x = Rider{}
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +860,7 @@ func (x *Rider) String() string {
 func (*Rider) ProtoMessage() {}
 
 func (x *Rider) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +873,7 @@ func (x *Rider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rider.ProtoReflect.Descriptor instead.
 func (*Rider) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rider) GetNode() uint32 {
@@ -813,7 +927,9 @@ type Saved struct {
 	// See Witness.
 	Beat uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The leader has sent the riders. Otherwise they are the host's to send.
-	Replied       bool   `protobuf:"varint,6,opt,name=replied,proto3" json:"replied,omitempty"`
+	Replied bool `protobuf:"varint,6,opt,name=replied,proto3" json:"replied,omitempty"`
+	// Only if the Save changed the actor's size.
+	Quota         *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	Seal          uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -821,7 +937,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +949,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +962,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Saved) GetTerm() uint64 {
@@ -891,6 +1007,13 @@ func (x *Saved) GetReplied() bool {
 	return false
 }
 
+func (x *Saved) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
 func (x *Saved) GetSeal() uint64 {
 	if x != nil {
 		return x.Seal
@@ -908,7 +1031,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1043,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1056,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Nudge) GetKey() string {
@@ -956,7 +1079,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1091,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1104,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recall) GetKey() string {
@@ -1024,7 +1147,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1159,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1172,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recalled) GetId() string {
@@ -1086,7 +1209,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1221,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1234,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1145,7 +1268,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1280,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1293,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1221,12 +1344,21 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x18\n" +
 	"\apatient\x18\a \x01(\bR\apatient\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersion\"l\n" +
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\"\x95\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x1a\n" +
-	"\bduration\x18\x04 \x01(\x03R\bduration\"\xe0\x01\n" +
+	"\bduration\x18\x04 \x01(\x03R\bduration\x12'\n" +
+	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\xa0\x01\n" +
+	"\x05Quota\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
+	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
+	"actorBytes\x12\x1f\n" +
+	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
+	"stateBytes\x12\x12\n" +
+	"\x04room\x18\x04 \x01(\x03R\x04room\x12#\n" +
+	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\"\xe0\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.berth.v1.Order.KindR\x04kind\x12\x10\n" +
@@ -1249,7 +1381,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\fR\x04from\"\xfa\x01\n" +
+	"\x04from\x18\x05 \x01(\fR\x04from\"\xa1\x02\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1262,11 +1394,12 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x10\n" +
 	"\x03key\x18\b \x01(\tR\x03key\x12\x18\n" +
 	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\"I\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12%\n" +
+	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\"I\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\x86\x02\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xcc\x02\n" +
 	"\x04Save\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1278,14 +1411,17 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12'\n" +
 	"\x06riders\x18\a \x03(\v2\x0f.berth.v1.RiderR\x06riders\x12\x18\n" +
 	"\apatient\x18\b \x01(\bR\apatient\x12(\n" +
-	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\"\x8c\x01\n" +
+	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\x12\x1f\n" +
+	"\vstate_bytes\x18< \x01(\x03R\n" +
+	"stateBytes\x12#\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x8c\x01\n" +
 	"\x05Rider\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\rR\x05entry\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x17\n" +
-	"\aheld_us\x18\x06 \x01(\rR\x06heldUs\"\x9f\x01\n" +
+	"\aheld_us\x18\x06 \x01(\rR\x06heldUs\"\xc6\x01\n" +
 	"\x05Saved\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1294,7 +1430,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x18\n" +
-	"\areplied\x18\x06 \x01(\bR\areplied\x12\x12\n" +
+	"\areplied\x18\x06 \x01(\bR\areplied\x12%\n" +
+	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\"\x19\n" +
 	"\x05Nudge\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"g\n" +
@@ -1336,37 +1473,41 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),   // 0: berth.v1.Order.Kind
 	(*Heartbeat)(nil), // 1: berth.v1.Heartbeat
 	(*Lease)(nil),     // 2: berth.v1.Lease
-	(*Order)(nil),     // 3: berth.v1.Order
-	(*Load)(nil),      // 4: berth.v1.Load
-	(*State)(nil),     // 5: berth.v1.State
-	(*Entry)(nil),     // 6: berth.v1.Entry
-	(*Save)(nil),      // 7: berth.v1.Save
-	(*Rider)(nil),     // 8: berth.v1.Rider
-	(*Saved)(nil),     // 9: berth.v1.Saved
-	(*Nudge)(nil),     // 10: berth.v1.Nudge
-	(*Recall)(nil),    // 11: berth.v1.Recall
-	(*Recalled)(nil),  // 12: berth.v1.Recalled
-	(*Witness)(nil),   // 13: berth.v1.Witness
-	(*Stopped)(nil),   // 14: berth.v1.Stopped
-	(*Outbox)(nil),    // 15: berth.v1.Outbox
+	(*Quota)(nil),     // 3: berth.v1.Quota
+	(*Order)(nil),     // 4: berth.v1.Order
+	(*Load)(nil),      // 5: berth.v1.Load
+	(*State)(nil),     // 6: berth.v1.State
+	(*Entry)(nil),     // 7: berth.v1.Entry
+	(*Save)(nil),      // 8: berth.v1.Save
+	(*Rider)(nil),     // 9: berth.v1.Rider
+	(*Saved)(nil),     // 10: berth.v1.Saved
+	(*Nudge)(nil),     // 11: berth.v1.Nudge
+	(*Recall)(nil),    // 12: berth.v1.Recall
+	(*Recalled)(nil),  // 13: berth.v1.Recalled
+	(*Witness)(nil),   // 14: berth.v1.Witness
+	(*Stopped)(nil),   // 15: berth.v1.Stopped
+	(*Outbox)(nil),    // 16: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
-	0,  // 0: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
-	6,  // 1: berth.v1.State.entries:type_name -> berth.v1.Entry
-	6,  // 2: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	8,  // 3: berth.v1.Save.riders:type_name -> berth.v1.Rider
-	15, // 4: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	6,  // 5: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
+	0,  // 1: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
+	7,  // 2: berth.v1.State.entries:type_name -> berth.v1.Entry
+	3,  // 3: berth.v1.State.quota:type_name -> berth.v1.Quota
+	7,  // 4: berth.v1.Save.entries:type_name -> berth.v1.Entry
+	9,  // 5: berth.v1.Save.riders:type_name -> berth.v1.Rider
+	16, // 6: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	3,  // 7: berth.v1.Saved.quota:type_name -> berth.v1.Quota
+	7,  // 8: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -1381,7 +1522,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

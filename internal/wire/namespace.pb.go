@@ -100,8 +100,13 @@ type Limits struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RequestsPerSecond uint32                 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	Connections       uint32                 `protobuf:"varint,2,opt,name=connections,proto3" json:"connections,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These four are quotas, and hold for the whole cluster. See Quotas in internal/wire/quota.go.
+	Actors        uint64 `protobuf:"varint,60,opt,name=actors,proto3" json:"actors,omitempty"`
+	StateBytes    uint64 `protobuf:"varint,61,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ActorBytes    uint64 `protobuf:"varint,62,opt,name=actor_bytes,json=actorBytes,proto3" json:"actor_bytes,omitempty"`
+	Keys          uint64 `protobuf:"varint,63,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -148,6 +153,34 @@ func (x *Limits) GetConnections() uint32 {
 	return 0
 }
 
+func (x *Limits) GetActors() uint64 {
+	if x != nil {
+		return x.Actors
+	}
+	return 0
+}
+
+func (x *Limits) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Limits) GetActorBytes() uint64 {
+	if x != nil {
+		return x.ActorBytes
+	}
+	return 0
+}
+
+func (x *Limits) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
 var File_berth_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_berth_v1_namespace_proto_rawDesc = "" +
@@ -157,10 +190,16 @@ const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x06limits\x18\x03 \x01(\v2\x10.berth.v1.LimitsR\x06limits\x12\x18\n" +
-	"\aorigins\x18\x04 \x03(\tR\aorigins\"Z\n" +
+	"\aorigins\x18\x04 \x03(\tR\aorigins\"\xc8\x01\n" +
 	"\x06Limits\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x12 \n" +
-	"\vconnections\x18\x02 \x01(\rR\vconnectionsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\vconnections\x18\x02 \x01(\rR\vconnections\x12\x16\n" +
+	"\x06actors\x18< \x01(\x04R\x06actors\x12\x1f\n" +
+	"\vstate_bytes\x18= \x01(\x04R\n" +
+	"stateBytes\x12\x1f\n" +
+	"\vactor_bytes\x18> \x01(\x04R\n" +
+	"actorBytes\x12\x12\n" +
+	"\x04keys\x18? \x01(\x04R\x04keysB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_namespace_proto_rawDescOnce sync.Once

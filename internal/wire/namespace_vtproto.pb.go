@@ -50,6 +50,10 @@ func (m *Limits) CloneVT() *Limits {
 	r := new(Limits)
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.Connections = m.Connections
+	r.Actors = m.Actors
+	r.StateBytes = m.StateBytes
+	r.ActorBytes = m.ActorBytes
+	r.Keys = m.Keys
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +159,34 @@ func (m *Limits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Keys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keys))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ActorBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActorBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.StateBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Actors != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Actors))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Connections != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Connections))
 		i--
@@ -206,6 +238,18 @@ func (m *Limits) SizeVT() (n int) {
 	}
 	if m.Connections != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Connections))
+	}
+	if m.Actors != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Actors))
+	}
+	if m.StateBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
+	}
+	if m.ActorBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActorBytes))
+	}
+	if m.Keys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Keys))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -444,6 +488,82 @@ func (m *Limits) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Connections |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Actors", wireType)
+			}
+			m.Actors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Actors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateBytes", wireType)
+			}
+			m.StateBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActorBytes", wireType)
+			}
+			m.ActorBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActorBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			m.Keys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Keys |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

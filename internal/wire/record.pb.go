@@ -89,7 +89,10 @@ type Placement struct {
 	// If a draining host handed it over: the highest that there was to hand it to.
 	HandedTo uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
 	// The number of the shard's last Loss when this was written. The actor's state has been marked for that one and all before.
-	LastLoss      uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	LastLoss uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	// What the actor is charged for. The second may be out by less than receiptStep, in internal/home/quota.go.
+	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +158,20 @@ func (x *Placement) GetHandedTo() uint64 {
 func (x *Placement) GetLastLoss() uint32 {
 	if x != nil {
 		return x.LastLoss
+	}
+	return 0
+}
+
+func (x *Placement) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Placement) GetReceiptBytes() int64 {
+	if x != nil {
+		return x.ReceiptBytes
 	}
 	return 0
 }
@@ -242,9 +259,12 @@ type Arrival struct {
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The highest page that has come, those before it that have not, and whether it is the copy's last.
-	HighestPage   uint64   `protobuf:"varint,40,opt,name=highest_page,json=highestPage,proto3" json:"highest_page,omitempty"`
-	MissingPages  []uint64 `protobuf:"varint,41,rep,packed,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
-	HasLastPage   bool     `protobuf:"varint,42,opt,name=has_last_page,json=hasLastPage,proto3" json:"has_last_page,omitempty"`
+	HighestPage  uint64   `protobuf:"varint,40,opt,name=highest_page,json=highestPage,proto3" json:"highest_page,omitempty"`
+	MissingPages []uint64 `protobuf:"varint,41,rep,packed,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
+	HasLastPage  bool     `protobuf:"varint,42,opt,name=has_last_page,json=hasLastPage,proto3" json:"has_last_page,omitempty"`
+	// The size of the pages that have come.
+	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +332,20 @@ func (x *Arrival) GetHasLastPage() bool {
 		return x.HasLastPage
 	}
 	return false
+}
+
+func (x *Arrival) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Arrival) GetReceiptBytes() int64 {
+	if x != nil {
+		return x.ReceiptBytes
+	}
+	return 0
 }
 
 // Losses lists the times that a shard has found that it had lost data, oldest first.
@@ -957,7 +991,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xa2\x01\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xe8\x01\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -965,13 +999,16 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1b\n" +
 	"\thanded_to\x18e \x01(\x04R\bhandedTo\x12\x1b\n" +
-	"\tlast_loss\x18( \x01(\rR\blastLoss\"\x8a\x01\n" +
+	"\tlast_loss\x18( \x01(\rR\blastLoss\x12\x1f\n" +
+	"\vstate_bytes\x18< \x01(\x03R\n" +
+	"stateBytes\x12#\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x8a\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"\xa5\x01\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\"\xeb\x01\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -979,7 +1016,10 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\fhighest_page\x18( \x01(\x04R\vhighestPage\x12#\n" +
 	"\rmissing_pages\x18) \x03(\x04R\fmissingPages\x12\"\n" +
-	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\"0\n" +
+	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
+	"\vstate_bytes\x18< \x01(\x03R\n" +
+	"stateBytes\x12#\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"0\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\"\x99\x01\n" +
 	"\x04Loss\x12\x16\n" +

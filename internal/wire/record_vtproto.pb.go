@@ -48,6 +48,8 @@ func (m *Placement) CloneVT() *Placement {
 	r.HostVersion = m.HostVersion
 	r.HandedTo = m.HandedTo
 	r.LastLoss = m.LastLoss
+	r.StateBytes = m.StateBytes
+	r.ReceiptBytes = m.ReceiptBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -93,6 +95,8 @@ func (m *Arrival) CloneVT() *Arrival {
 	r.Generation = m.Generation
 	r.HighestPage = m.HighestPage
 	r.HasLastPage = m.HasLastPage
+	r.StateBytes = m.StateBytes
+	r.ReceiptBytes = m.ReceiptBytes
 	if rhs := m.MissingPages; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -380,6 +384,20 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ReceiptBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.StateBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.LastLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLoss))
 		i--
@@ -503,6 +521,20 @@ func (m *Arrival) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReceiptBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.StateBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasLastPage {
 		i--
@@ -1135,6 +1167,12 @@ func (m *Placement) SizeVT() (n int) {
 	if m.LastLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLoss))
 	}
+	if m.StateBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
+	}
+	if m.ReceiptBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiptBytes))
+	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
@@ -1199,6 +1237,12 @@ func (m *Arrival) SizeVT() (n int) {
 	}
 	if m.HasLastPage {
 		n += 3
+	}
+	if m.StateBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
+	}
+	if m.ReceiptBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiptBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1604,6 +1648,44 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastLoss |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateBytes", wireType)
+			}
+			m.StateBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptBytes", wireType)
+			}
+			m.ReceiptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiptBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2027,6 +2109,44 @@ func (m *Arrival) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLastPage = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateBytes", wireType)
+			}
+			m.StateBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptBytes", wireType)
+			}
+			m.ReceiptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiptBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,8 @@ export type ErrorCode =
   | "unauthenticated"
   | "forbidden"
   | "idempotency_key_reused"
+  // It would have taken its namespace or its actor past a quota.
+  | "quota_exceeded"
   // The call reached its actor and failed there.
   | "actor_error"
   | "actor_panic"

@@ -5,7 +5,15 @@ import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
 import type { Entry } from "../wire/messages.js";
 import type { Bytes } from "./bytes.js";
 import { Queue } from "./queue.js";
-import { decodeAge, decodeSlot, type Receipt, type ReceiptClass, type SavedSlot, withoutFingerprint } from "./slots.js";
+import {
+  decodeAge,
+  decodeSlot,
+  type Receipt,
+  type ReceiptClass,
+  type SavedSlot,
+  slotSize,
+  withoutFingerprint,
+} from "./slots.js";
 
 const LIFE = [30_000, 600_000] as const;
 /** Expired slots are left to be overwritten, up to this many. */
@@ -18,6 +26,7 @@ export interface Slot {
   /** On this host's clock. */
   readonly expires: number;
   readonly keys: readonly Bytes[];
+  readonly bytes: number;
 }
 
 /** How many more receipts a host has memory for. */
@@ -26,12 +35,15 @@ export interface Allowance {
 }
 
 export class Receipts {
+  /** The size of all the slots on disk. */
+  bytes = 0;
+
   readonly #allowance: Allowance;
   readonly #byKey = new Map<Bytes, Slot>();
   /** By class, oldest first. */
   readonly #live = [new Queue<Slot>(), new Queue<Slot>()] as const;
   /** Slots that have expired, and are still on disk. */
-  readonly #spent: number[] = [];
+  readonly #spent: Pick<Slot, "number" | "bytes">[] = [];
   /** When, on this host's clock, the actor's age was 0. */
   readonly #born: number;
   #nextNumber = 0;
@@ -65,7 +77,9 @@ export class Receipts {
 
   /** Returns the slot to save them in: an expired one if there is one. */
   add(receiptClass: ReceiptClass, receipts: readonly Receipt[], now: number): SavedSlot {
-    const number = this.#spent.pop() ?? this.#nextNumber;
+    const reused = this.#spent.pop();
+    this.bytes -= reused?.bytes ?? 0;
+    const number = reused?.number ?? this.#nextNumber;
     const slot = { number, receiptClass, savedAt: toNanoseconds(this.age(now)), receipts };
     this.#enter(slot);
     return slot;
@@ -76,7 +90,7 @@ export class Receipts {
     for (const live of this.#live) {
       for (let slot = live.first; slot && slot.expires <= by; slot = live.first) {
         live.shift();
-        this.#spent.push(slot.number);
+        this.#spent.push({ number: slot.number, bytes: slot.bytes });
         this.#allowance.left += slot.keys.length;
         for (const key of slot.keys) {
           if (this.#byKey.get(key) === slot) this.#byKey.delete(key);
@@ -92,13 +106,16 @@ export class Receipts {
 
   /** Returns expired slots to delete. Before sleep, none is kept spare. */
   takeSurplus(sleeping: boolean): number[] {
-    return this.#spent.splice(Math.max(sleeping ? 0 : SPARE_SLOTS, this.#spent.length - MAX_DELETES));
+    const surplus = this.#spent.splice(Math.max(sleeping ? 0 : SPARE_SLOTS, this.#spent.length - MAX_DELETES));
+    for (const slot of surplus) this.bytes -= slot.bytes;
+    return surplus.map((slot) => slot.number);
   }
 
   #enter({ number, receiptClass, savedAt, receipts }: SavedSlot): void {
     const expires = this.#born + toMilliseconds(savedAt) + LIFE[receiptClass];
     const keys = receipts.map((receipt) => withoutFingerprint(receipt.idempotencyKey));
-    const slot = { number, savedAt, expires, keys };
+    const slot = { number, savedAt, expires, keys, bytes: slotSize(receipts) };
+    this.bytes += slot.bytes;
     this.#live[receiptClass].push(slot);
     this.#nextNumber = Math.max(this.#nextNumber, number + 1);
     this.#allowance.left -= slot.keys.length;

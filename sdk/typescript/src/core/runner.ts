@@ -209,7 +209,7 @@ export class Runner {
     const { storage, calls, shard } = this.#actor;
     const { task, call } = turn;
     storage.receipts?.expire(shard.host.now());
-    const failure = this.#overrun(turn) ?? turn.failure ?? this.#judge(turn, returned);
+    const failure = this.#overrun(turn) ?? turn.failure ?? this.#judge(turn, returned) ?? shard.quotas.charge(turn);
     let outcome = failure ?? task.reply ?? returned;
     if (failure && failure.code !== "timeout" && task.recover) {
       turn.discard();

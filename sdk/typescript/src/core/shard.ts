@@ -15,6 +15,7 @@ import { type Attempt, answer, Usage } from "./call.js";
 import { Drain } from "./drain.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
 import { Outgoing } from "./outgoing.js";
+import { Quotas } from "./quota.js";
 import type { Stream } from "./stream.js";
 import { Timers } from "./timers.js";
 
@@ -34,6 +35,7 @@ export class Shard {
   readonly streams = new Map<string, Stream>();
   readonly admitted = new Usage(32 << 10, 128 << 20);
   readonly bulk = new BulkLine();
+  readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
   readonly timers: Timers;
 
@@ -115,16 +117,19 @@ export class Shard {
         this.#onRequest({ node: from, seq: m.seq, stream: m.stream, arrived: this.host.now() }, m);
         break;
       case "berth.v1.Lease":
+        for (const quota of m.quotas) this.quotas.learn(quota);
         this.#onLease(m);
         break;
       case "berth.v1.Order":
         this.#onOrder(m);
         break;
       case "berth.v1.State":
+        this.quotas.learn(m.quota);
         this.#meet(m)?.onState(m);
         break;
       case "berth.v1.Saved":
         if (m.beat > this.#witnessed.beat) this.#witnessed = m;
+        this.quotas.learn(m.quota);
         this.#find(m)?.onSaved(m);
         break;
       case "berth.v1.Recalled":

@@ -9,6 +9,8 @@ const RECEIPT_PREFIX = "r".charCodeAt(0);
 const AGE_KEY = Buffer.from("a");
 const SLOT_HEADER = 9;
 const PUT = 1;
+/** Added to the size of each entry, so that empty ones are not free. */
+export const ENTRY_CHARGE = 16;
 
 /** Whether a receipt lasts 30 s or, for a call with keep_receipt, 10 minutes. */
 export type ReceiptClass = 0 | 1;
@@ -42,6 +44,15 @@ export function slotKey(number: number): Buffer {
 
 /** The most that a receipt adds to a slot. */
 export const receiptSize = ({ idempotencyKey, reply }: Receipt): number => 6 + idempotencyKey.length + reply.length;
+
+const fieldSize = (length: number): number => length + (length < 1 << 7 ? 1 : length < 1 << 14 ? 2 : 3);
+
+/** What a slot adds to its actor's size: its number, its value and the charge for an entry. */
+export const slotSize = (receipts: readonly Receipt[]): number =>
+  receipts.reduce(
+    (size, { idempotencyKey, reply }) => size + 1 + fieldSize(idempotencyKey.length) + fieldSize(reply.length),
+    8 + SLOT_HEADER + ENTRY_CHARGE,
+  );
 
 /** Returns a slot's value, and where in it each reply starts. */
 export function encodeSlot({ receiptClass, savedAt, receipts }: SavedSlot): { value: Buffer; offsets: number[] } {

@@ -14,6 +14,7 @@ import { type Bytes, fromArray, NO_BYTES, toArray, view } from "./bytes.js";
 import type { Call } from "./call.js";
 import { garbled } from "./garbled.js";
 import { type Host, microseconds } from "./host.js";
+import { growthOf } from "./quota.js";
 import { Receipts } from "./receipts.js";
 import { encodeAge, encodeSlot, type ReceiptClass, receiptSize, slotKey } from "./slots.js";
 import { CONNECTION, Numbering } from "./sockets.js";
@@ -45,6 +46,8 @@ class Backlog {
 export class Storage {
   /** With every finished call's writes, saved or not. */
   readonly entries = new Table<Bytes>();
+  /** The size of the handlers' entries and alarms among those. */
+  stateBytes = 0;
   readonly numbering: Numbering;
   receipts: Receipts | undefined;
   /** Its state was lost, and no hook has dealt with that. */
@@ -63,6 +66,7 @@ export class Storage {
 
   readonly #host: Host;
   readonly #of: Generation;
+  #connectionBytes = 0;
   #backlog: Backlog | undefined;
   /** The recipients of the closes that late sends have caused, since a turn last wrote. */
   #lateCloses: Set<string> | undefined;
@@ -89,8 +93,7 @@ export class Storage {
     for (const entry of page.entries) {
       const key = fromArray(entry.key);
       if (garbled(entry)) this.garbled = true;
-      else if (key[0] === USER || key[0] === CONNECTION || key[0] === ALARM)
-        this.entries.set(key, fromArray(entry.value));
+      else if (key[0] === USER || key[0] === CONNECTION || key[0] === ALARM) this.#write(key, fromArray(entry.value));
       else if (key === OLDER) this.stateAsOf = Number(view(entry.value).readBigUInt64BE());
       else own.push(entry);
     }
@@ -109,8 +112,7 @@ export class Storage {
     this.#backlog ??= new Backlog();
     const backlog = this.#backlog;
     for (const [key, value] of draft.writes ?? []) {
-      if (value === null) this.entries.delete(key);
-      else this.entries.set(key, value);
+      this.#write(key, value);
       backlog.writes.set(key, value);
     }
     for (const post of posts.list) backlog.posts.push(this.numbering.stamp(post));
@@ -167,6 +169,8 @@ export class Storage {
     if (alarms) save.entries.push(entry(...earliestEntry(this.entries)));
     if (outbox) save.outbox = this.numbering.outbox(this.entries, backlog.posts);
     this.#addReceipts(save, backlog);
+    save.stateBytes = BigInt(this.stateBytes);
+    save.receiptBytes = BigInt(this.#connectionBytes + (this.receipts?.bytes ?? 0));
     this.inFlight = { save, bytes: backlog.bytes };
     this.#backlog = undefined;
     return true;
@@ -178,6 +182,23 @@ export class Storage {
     this.saved++;
     this.inFlight = undefined;
     return true;
+  }
+
+  /** How much a turn's writes would add to `stateBytes`. */
+  growth({ draft }: Turn): number {
+    let growth = 0;
+    for (const [key, value] of draft.writes ?? []) {
+      if (key[0] !== CONNECTION) growth += growthOf(key, this.entries.get(key), value);
+    }
+    return growth;
+  }
+
+  #write(key: Bytes, value: Bytes | null): void {
+    const growth = growthOf(key, this.entries.get(key), value);
+    if (key[0] === CONNECTION) this.#connectionBytes += growth;
+    else this.stateBytes += growth;
+    if (value === null) this.entries.delete(key);
+    else this.entries.set(key, value);
   }
 
   #addReceipts(save: Save, { writers, age }: Backlog): void {

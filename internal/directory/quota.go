@@ -1,0 +1,47 @@
+package directory
+
+import "berth.dev/berth/internal/wire"
+
+// Every datacenter has every binding, so each counts a namespace's actors and keys for itself.
+
+// countBinding follows the write of a binding. The old one is nil if the key had none.
+func (d *Directory) countBinding(old, next *wire.Binding) {
+	namespace := wire.NamespaceOf(next.Key)
+	if namespace == "" || old != nil && old.Live() == next.Live() {
+		return
+	}
+	usage := d.t.ChangeUsage(namespace)
+	if old == nil {
+		usage.Keys++
+	}
+	if next.Live() {
+		usage.Actors++
+	} else if old.Live() {
+		usage.Actors--
+	}
+}
+
+// countCreating counts a version in flight if it would create an actor. Otherwise all the creates that start within one
+// wide-area round trip would see the same room.
+func (d *Directory) countCreating(v *version, n int64) {
+	if namespace := wire.NamespaceOf(v.key); namespace != "" && !v.record.Binding.Live() {
+		d.t.CountCreating(namespace, n)
+	}
+}
+
+// needRoom refuses to create an actor past its namespace's quotas. The tombstone is nil if the key is new.
+// Only the proposer asks: a voter that refused a claim could leave its version hanging.
+func (d *Directory) needRoom(key string, tombstone *wire.Binding) *wire.Error {
+	if d.t.Elsewhere == nil {
+		return nil
+	}
+	namespace := wire.NamespaceOf(key)
+	s := d.t.Standing(namespace)
+	switch {
+	case s.Used.Actors+s.Used.Creating >= s.Quotas.Actors:
+		return wire.QuotaExceeded(namespace, "actors", s.Quotas.Actors)
+	case tombstone == nil && s.Used.Keys+s.Used.Creating >= s.Quotas.Keys:
+		return wire.QuotaExceeded(namespace, "keys", s.Quotas.Keys)
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package namespace
+
+import (
+	"slices"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// With these defaults a tenant can take about 15 GiB of a replica's disk, if it uses the longest keys.
+const (
+	defaultActors     = 1_000_000
+	defaultStateBytes = 4 << 30
+	defaultActorBytes = 128 << 20
+	// A destroyed actor's key is kept for good, so there is room for this many keys for each actor.
+	keysPerActor = 4
+)
+
+// QuotasOf returns the quotas of a namespace's record, which may be nil.
+//
+// The namespaces that a cluster is founded with are the operator's own, and by default only the size of each actor is
+// limited. A node that has just started applies no quota, since a default could refuse what the operator has allowed.
+func (s *Set) QuotasOf(record *wire.Namespace) wire.Quotas {
+	q := wire.Quotas{Actors: wire.Unlimited, Keys: wire.Unlimited, StateBytes: wire.Unlimited, ActorBytes: wire.Unlimited}
+	if !s.Complete() {
+		return q
+	}
+	if !slices.Contains(s.founding, record.GetName()) {
+		q.Actors, q.StateBytes = defaultActors, defaultStateBytes
+	}
+	set := record.GetLimits()
+	q.Actors = orDefault(set.GetActors(), q.Actors)
+	q.Keys = orDefault(set.GetKeys(), keysPerActor*max(q.Actors, defaultActors))
+	q.StateBytes = orDefault(set.GetStateBytes(), q.StateBytes)
+	q.ActorBytes = orDefault(set.GetActorBytes(), defaultActorBytes)
+	return q
+}
+
+func orDefault(set uint64, otherwise int64) int64 {
+	if set == 0 {
+		return min(otherwise, wire.Unlimited)
+	}
+	return int64(min(set, wire.Unlimited))
+}

@@ -1,0 +1,59 @@
+// A host enforces its namespace's quotas on state, by what the home last told it: see "Quotas" in docs/host-protocol.md.
+
+import { fromBinary } from "@bufbuild/protobuf";
+import { AlarmSchema, type Quota } from "../wire/messages.js";
+import { ALARM } from "./alarms.js";
+import { type Bytes, toArray } from "./bytes.js";
+import { Failure } from "./host.js";
+import { ENTRY_CHARGE } from "./slots.js";
+import type { Turn } from "./turn.js";
+
+/** Of an alarm only the payload counts, so that an actor that may not grow can still put it off or set it again. */
+function entrySize(key: Bytes, value: Bytes | null | undefined): number {
+  if (value === null || value === undefined) return 0;
+  const counted = key[0] === ALARM ? fromBinary(AlarmSchema, toArray(value)).payload : value;
+  return key.length - 1 + counted.length + ENTRY_CHARGE;
+}
+
+/** How much a write adds to its actor's size. A null value deletes. */
+export const growthOf = (key: Bytes, old: Bytes | undefined, value: Bytes | null): number =>
+  entrySize(key, value) - entrySize(key, old);
+
+const exceeded = ({ namespace }: Quota, name: string, limit: bigint): Failure =>
+  new Failure(
+    "quota_exceeded",
+    `${name} is limited to ${limit}; raise it with \`berth namespace set ${namespace} --limit ${name}=N\``,
+  );
+
+/**
+ * An actor whose hook was refused could be neither read nor cleaned up, so hooks may grow past a quota.
+ * But an actor that has no state yet has nothing to read.
+ */
+const exempt = ({ task: { job }, actor }: Turn): boolean =>
+  job.type === "hook" && (job.name !== "$wake" || actor.storage.stateBytes > 0);
+
+/** One shard's last word about each namespace, less what its actors here have grown by since. */
+export class Quotas {
+  readonly #byNamespace = new Map<string, { quota: Quota; room: number }>();
+
+  learn(quota: Quota | undefined): void {
+    if (quota) this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room) });
+  }
+
+  /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
+  charge(turn: Turn): Failure | undefined {
+    const { key, storage } = turn.actor;
+    const known = turn.wrote && this.#byNamespace.get(key.slice(0, key.indexOf("/")));
+    if (!known) return undefined;
+    const { quota, room } = known;
+    const growth = storage.growth(turn);
+    if (growth >= 0 && !exempt(turn)) {
+      if (growth > 0 && storage.stateBytes + growth > quota.actorBytes)
+        return exceeded(quota, "actor_bytes", quota.actorBytes);
+      if (growth > Math.max(room, 0) || (quota.receiptsFull && turn.call?.idempotencyKey))
+        return exceeded(quota, "state_bytes", quota.stateBytes);
+    }
+    known.room -= growth;
+    return undefined;
+  }
+}
