@@ -652,6 +652,7 @@ components:
         | 400 | `unknown_home` | no | No datacenter has that name. |
         | 401 | `unauthenticated` | no | There is no token, or it is bad, has expired, or its key has been withdrawn. |
         | 403 | `forbidden` | no | The token does not allow this, or the web page is not among the origins. |
+        | 403 | `quota_exceeded` | no | It would take the namespace or the actor past a quota. `detail` names the quota and the command that raises it. |
         | 404 | `not_found` | no | The key has no actor. |
         | 404 | `unknown_namespace` | no | The cluster has no such namespace. |
         | 404 | `unknown_actor_name` | no | No host runs actors of that name. |
@@ -699,8 +700,20 @@ components:
         version: {type: integer, description: 0 for one that the cluster was founded with and that has never been changed.}
         limits:
           type: object
-          description: By name, such as `requests_per_second`. Each holds at every node by itself. One that is left out has the node's default.
+          description: By name, such as `requests_per_second`. Each holds at every node by itself. One that is left out has the node's default. The quotas `actors`, `keys`, `state_bytes` and `actor_bytes` hold for the whole cluster.
           additionalProperties: {type: integer}
+        quotas:
+          type: object
+          description: Only in answers. The quotas in force, whether set or by default. One that is left out is unlimited.
+          additionalProperties: {type: integer}
+        usage:
+          type: object
+          description: Only in answers. What the namespace stores in the whole cluster, as this node last heard.
+          properties:
+            actors: {type: integer}
+            keys: {type: integer}
+            state_bytes: {type: integer}
+            receipt_bytes: {type: integer}
         origins:
           type: array
           description: The web pages that may use it, such as `https://app.example.com`, `https://*.example.com`, `http://localhost:*` or `*`.

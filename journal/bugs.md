@@ -433,3 +433,7 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 ## Found in the rule for old disks
 
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
+
+## Found by a review of what a tenant can do
+
+**A token for a prefix could fill every datacenter's disks,** with 7,100 new keys a second, and an ordinary actor could grow to 2.1 GiB. Nothing bounded what a namespace stored. Now [quotas](quotas.md) do.

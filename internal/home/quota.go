@@ -55,22 +55,26 @@ func (h *Home) quotas(s *session) (all []*wire.Quota) {
 	return all
 }
 
-// resize charges an actor for a Save that is about to be written. If it returns false, the Save must not be.
-func (h *Home) resize(a *actor, m *wire.Save) bool {
-	size := wire.Size{State: m.StateBytes, Receipts: m.ReceiptBytes}
+// sizeAfter returns what to charge an actor for once a Save is written, and whether it may be.
+func (h *Home) sizeAfter(a *actor, m *wire.Save) (size wire.Size, fits bool) {
+	size = wire.Size{State: m.StateBytes, Receipts: m.ReceiptBytes}
 	if h.t.Elsewhere != nil {
 		size = h.checkSize(a, m, size)
 	}
 	if size.State == a.size.State && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < receiptStep {
-		return true
+		return a.size, true
 	}
-	if h.t.Elsewhere != nil && !h.mayGrow(a, size) {
-		return false
+	return size, h.t.Elsewhere == nil || h.mayGrow(a, size)
+}
+
+// resize charges an actor that is awake for a new size.
+func (h *Home) resize(a *actor, size wire.Size) {
+	if size == a.size {
+		return
 	}
-	h.charge(m.Key, a.size, size)
+	h.charge(a.binding.Key, a.size, size)
 	a.size = size
-	h.putPlacement(m.Key, &wire.Placement{Generation: a.generation, Session: a.session.number, HostVersion: a.session.version}, size)
-	return true
+	h.putPlacement(a.binding.Key, &wire.Placement{Generation: a.generation, Session: a.session.number, HostVersion: a.session.version}, size)
 }
 
 // mayGrow reports whether an actor may take on a new size, and counts any growth that is past a quota.

@@ -50,13 +50,14 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	// The first Save of a term may repeat the last of the term before, which changes nothing.
 	before := a.size
 	if m.Seq > a.saved {
-		fits := h.resize(a, m)
+		size, fits := h.sizeAfter(a, m)
 		if !fits {
 			return // its host repeats it, and it is taken once there is room
 		}
 		a.saved = m.Seq
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
+		h.resize(a, size)
 		if m.Outbox != nil {
 			h.outboxes.Save(a.binding, m.Outbox)
 		}

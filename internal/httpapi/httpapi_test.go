@@ -252,3 +252,5 @@ func TestProbes(t *testing.T) {
 		t.Errorf("got %+v", p)
 	}
 }
+
+func (*backend) Usage(string) wire.Use { return wire.Use{} }

@@ -20,9 +20,11 @@ type stage struct {
 }
 
 type disk struct {
-	kv.Reader // for Scan, which these tests never reach
-	values    map[string][]byte
+	values map[string][]byte
 }
+
+// Scan finds nothing. These tests reach it only when a term begins, on an empty disk.
+func (disk) Scan(_, _ []byte, _ func(key, value []byte) bool) {}
 
 func (d disk) Get(key []byte) ([]byte, bool) {
 	value, ok := d.values[string(key)]

@@ -1,0 +1,170 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/wire"
+)
+
+func (w *world) setQuota(name string, limit int64) {
+	w.Helper()
+	w.until("a quota is set", func() bool {
+		_, err := w.berth("", "namespace", "set", "default", "--limit", fmt.Sprint(name, "=", limit))
+		return err == nil
+	})
+}
+
+// awaitUsage waits until every running node gives a total that is as wanted.
+func (w *world) awaitUsage(what string, wanted func(wire.Use) bool) (last wire.Use) {
+	w.Helper()
+	for _, node := range w.processes("node", "") {
+		w.until(node.Name+" counts "+what, func() bool {
+			var n httpapi.Namespace
+			a := fetch("GET", node.URL+httpapi.NamespacesPath+"/default", "")
+			known := a.Status == http.StatusOK && json.Unmarshal([]byte(a.Body), &n) == nil
+			last = n.Usage
+			return node.State != "running" || known && wanted(last)
+		})
+	}
+	return last
+}
+
+func (a answer) refusedBy(quota string) bool {
+	return a.Code == wire.CodeQuotaExceeded && a.Status == http.StatusForbidden && a.Executed == "no" && !a.Retryable &&
+		strings.Contains(a.Body, "berth namespace set default --limit "+quota+"=")
+}
+
+func TestTheQuotaOnActorsHoldsAcrossDatacenters(t *testing.T) {
+	const limit = 100
+	w := start(t, 3)
+	w.setQuota("actors", limit)
+	var (
+		creating sync.WaitGroup
+		created  atomic.Int64
+	)
+	datacenters := w.cluster.Manifest().Datacenters
+	for _, dc := range datacenters {
+		creating.Go(func() {
+			for i := 0; created.Load() < 2*limit; i++ {
+				a := fetch("PUT", fmt.Sprint(w.processes("node", dc)[0].URL, "/v1/namespaces/default/actors/counter/", dc, i), "")
+				switch {
+				case a.refusedBy("actors"):
+					return
+				case a.Retryable:
+					i--
+					time.Sleep(50 * time.Millisecond)
+				case a.Status >= http.StatusBadRequest:
+					w.Errorf("a create got %s", a.Body)
+					return
+				default:
+					created.Add(1)
+				}
+			}
+		})
+	}
+	creating.Wait()
+	t.Logf("%d actors were created", created.Load())
+	if created.Load() < limit || created.Load() > limit+20 {
+		t.Fatalf("%d actors were created", created.Load())
+	}
+	exact := func(u wire.Use) bool { return u.Actors == created.Load() && u.Keys == u.Actors }
+	w.awaitUsage("every actor", exact)
+
+	// The counts outlast a crash of every node of a datacenter.
+	w.each(w.Kill, w.processes("node", usEast)...)
+	w.each(w.Start, w.processes("node", usEast)...)
+	w.ready(w.processes("node", usEast)...)
+	w.awaitUsage("every actor", exact)
+	w.add(usEast, usEast+"0", 1)
+	out, err := w.berth("", "namespace", "show", "default")
+	if err != nil || !strings.Contains(out, fmt.Sprint(created.Load(), "/", limit)) {
+		t.Fatalf("the command line says %q, %v", out, err)
+	}
+	metrics := fetch("GET", w.processes("node", euWest)[0].URL+"/metrics", "").Body
+	if !strings.Contains(metrics, fmt.Sprintf("berth_namespace_actors{namespace=\"default\"} %d\n", created.Load())) {
+		t.Error("the metrics lack the number of actors")
+	}
+	w.setQuota("actors", 2*limit)
+	w.add(usEast, "after", 1)
+}
+
+func TestQuotasOnState(t *testing.T) {
+	w := start(t, 1)
+	probe := filepath.Join(t.TempDir(), "probe")
+	run(t, ".", "go", append(append([]string{"build"}, buildFlags...), "-o", probe, "./probe")...)
+	languages := []language{
+		{"go", []string{probe}},
+		{"typescript", []string{"node", filepath.Join(typescript(t), "dist/e2e/probe.js")}},
+	}
+	for i, l := range languages {
+		s := &story{world: w, kind: "quotas-" + l.name, dc: usEast, next: languages[1-i]}
+		s.first = s.host(l, usEast)
+		s.serves(s.first, usEast, "k", "other")
+		tellQuotas(s)
+	}
+}
+
+func entry(key string, size int) string {
+	return fmt.Sprintf(`{%q: %q}`, key, strings.Repeat("x", size))
+}
+
+// refuses waits until the host has heard of a quota. Until then it takes back each write that gets through.
+func (s *story) refuses(quota, key string, size int) {
+	s.Helper()
+	s.until(quota+" refuses a write", func() bool {
+		a := <-s.begin(key, "put", entry("more", size))
+		if a.Status == http.StatusOK {
+			s.call(key, "put", `{"more": null}`, "")
+		}
+		return a.refusedBy(quota)
+	})
+}
+
+func tellQuotas(s *story) {
+	const large = 100_000
+	before := s.awaitUsage("anything", func(wire.Use) bool { return true }).StateBytes
+	s.call("k", "add", "", "1")
+	s.call("k", "put", entry("a", large), "")
+	s.call("k", "remind", `{"name": "later", "ms": 3600000}`, "")
+	s.call("other", "put", entry("a", large), "")
+	s.setQuota("actor_bytes", large+1000)
+	s.refuses("actor_bytes", "k", 1000)
+
+	// A namespace that is over its quota can do all but grow.
+	s.setQuota("actor_bytes", 0)
+	s.setQuota("state_bytes", large)
+	s.refuses("state_bytes", "k", 1)
+	s.call("k", "put", entry("a", large), "")
+	s.call("k", "add", "", "2")
+	s.call("k", "scan", `""`, `"a=100000;"`)
+	if a := <-s.begin("k", "remind", `{"name": "another", "ms": 3600000}`); !a.refusedBy("state_bytes") {
+		s.Fatalf("a new alarm got %s", a.Body)
+	}
+	s.call("k", "remind", `{"name": "later", "ms": 7200000}`, "")
+	ada := s.visit("ada", 1)
+	ada.say("one")
+	allHear("ada: one", ada)
+
+	// A host of the other language, in another datacenter, measures the same actor.
+	s.serves(s.host(s.next, usWest), usWest, "k")
+	s.change("POST", "k/move", `{"home": "`+usWest+`"}`)
+	s.refuses("state_bytes", "k", 1)
+	s.call("k", "put", `{"a": null}`, "")
+	s.change("DELETE", "other", "")
+	s.awaitUsage("the freed bytes", func(u wire.Use) bool { return u.StateBytes < before+1000 })
+	s.until("there is room again", func() bool { return (<-s.begin("k", "put", entry("b", large/2))).Status == http.StatusOK })
+	s.setQuota("state_bytes", 0)
+	s.change("DELETE", "k", "")
+	if caught := s.events("caught a host understating an actor's size"); caught > 0 {
+		s.Fatal("a host and its home disagree about a size")
+	}
+}

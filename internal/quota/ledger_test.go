@@ -1,0 +1,74 @@
+package quota
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/namespace"
+	"berth.dev/berth/internal/wire"
+)
+
+func newLedger(dc wire.DC) *Ledger {
+	namespaces := namespace.NewSet([]string{"own"})
+	namespaces.Learn(&wire.Namespace{Name: "small", Version: 1, Limits: &wire.Limits{Actors: 100}}, &wire.Namespace{Name: "tenant", Version: 1})
+	namespaces.MarkComplete()
+	return NewLedger(dc, namespaces)
+}
+
+func counts(shard uint32, term uint64, namespace string, n int64) *wire.ShardUsage {
+	return &wire.ShardUsage{Shard: shard, Term: term, Namespaces: []*wire.Usage{{Namespace: namespace, Actors: n, StateBytes: 10 * n}}}
+}
+
+func TestTotals(t *testing.T) {
+	l := newLedger(0)
+	learn := func(from wire.DC, m *wire.ShardUsage) {
+		l.Learn(from, &wire.UsageReport{Shards: []*wire.ShardUsage{m}})
+	}
+	l.Record(counts(0, 1, "small", 1))
+	learn(0, counts(1, 2, "small", 2))
+	learn(0, counts(1, 1, "small", 50)) // from a deposed leader
+	learn(1, counts(0, 1, "small", 4))  // the same actors, as another datacenter counts them
+	if got := l.Total("small"); got != (wire.Use{Actors: 3, StateBytes: 70}) {
+		t.Fatalf("wrong total: %+v", got)
+	}
+	if got := l.Elsewhere("small", 0).Used; got != (wire.Use{Actors: 2, StateBytes: 60}) {
+		t.Fatalf("wrong use elsewhere: %+v", got)
+	}
+	l.Record(&wire.ShardUsage{Term: 1, Lost: 1 << 1})
+	if got := l.Total("small").StateBytes; got != 30 {
+		t.Fatalf("%d bytes are counted after a datacenter was lost", got)
+	}
+}
+
+func TestOnlyCountsNearAQuotaAreUrgent(t *testing.T) {
+	l, other := newLedger(0), newLedger(0)
+	tell := func(round bool) {
+		for _, m := range l.Reports(round) {
+			other.Learn(0, m)
+		}
+	}
+	l.Record(counts(0, 1, "small", 1))
+	l.Record(counts(0, 1, "own", 1))
+	tell(false)
+	if other.Total("small").Actors != 1 || other.Total("own").Actors != 0 {
+		t.Fatal("the wrong counts were urgent")
+	}
+	tell(true)
+	other = newLedger(0) // it has restarted
+	tell(true)
+	if other.Total("small").Actors != 1 || other.Total("own").Actors != 1 {
+		t.Fatal("a round left out a count")
+	}
+}
+
+func TestDefaults(t *testing.T) {
+	l := newLedger(0)
+	for name, want := range map[string]wire.Quotas{
+		"own":    {Actors: wire.Unlimited, Keys: wire.Unlimited, StateBytes: wire.Unlimited, ActorBytes: 128 << 20},
+		"tenant": {Actors: 1_000_000, Keys: 4_000_000, StateBytes: 4 << 30, ActorBytes: 128 << 20},
+		"small":  {Actors: 100, Keys: 4_000_000, StateBytes: 4 << 30, ActorBytes: 128 << 20},
+	} {
+		if got := l.Elsewhere(name, 0).Quotas; got != want {
+			t.Errorf("%s has %+v", name, got)
+		}
+	}
+}
