@@ -23,7 +23,7 @@ func (w *world) setQuota(name string, limit int64) {
 	})
 }
 
-// awaitUsage waits until every running node gives a total that is as wanted.
+// awaitUsage waits until every node gives a total that is as wanted.
 func (w *world) awaitUsage(what string, wanted func(wire.Use) bool) (last wire.Use) {
 	w.Helper()
 	for _, node := range w.processes("node", "") {
@@ -32,7 +32,7 @@ func (w *world) awaitUsage(what string, wanted func(wire.Use) bool) (last wire.U
 			a := fetch("GET", node.URL+httpapi.NamespacesPath+"/default", "")
 			known := a.Status == http.StatusOK && json.Unmarshal([]byte(a.Body), &n) == nil
 			last = n.Usage
-			return node.State != "running" || known && wanted(last)
+			return known && wanted(last)
 		})
 	}
 	return last
@@ -51,7 +51,7 @@ func TestTheQuotaOnActorsHoldsAcrossDatacenters(t *testing.T) {
 		creating sync.WaitGroup
 		created  atomic.Int64
 	)
-	datacenters := w.cluster.Manifest().Datacenters
+	datacenters := w.cluster.Manifest().Datacenters()
 	for _, dc := range datacenters {
 		creating.Go(func() {
 			for i := 0; created.Load() < 2*limit; i++ {
@@ -135,6 +135,7 @@ func tellQuotas(s *story) {
 	s.call("k", "add", "", "1")
 	s.call("k", "put", entry("a", large), "")
 	s.call("k", "remind", `{"name": "later", "ms": 3600000}`, "")
+	s.call("k", "remind", `{"name": "grow", "ms": 3600000}`, "")
 	s.call("other", "put", entry("a", large), "")
 	s.setQuota("actor_bytes", large+1000)
 	s.refuses("actor_bytes", "k", 1000)
@@ -153,6 +154,13 @@ func tellQuotas(s *story) {
 	ada := s.visit("ada", 1)
 	ada.say("one")
 	allHear("ada: one", ada)
+	ada.say("grow")
+	if _, err := ada.read(); err == nil || !strings.Contains(err.Error(), wire.CodeQuotaExceeded) {
+		s.Fatalf("a message that grows its actor got %v", err)
+	}
+	s.call("k", "remind", `{"name": "grow", "ms": 1}`, "")
+	s.first.await("rang grow")
+	s.call("k", "scan", `""`, `"a=100000;"`)
 
 	// A host of the other language, in another datacenter, measures the same actor.
 	s.serves(s.host(s.next, usWest), usWest, "k")
@@ -160,8 +168,9 @@ func tellQuotas(s *story) {
 	s.refuses("state_bytes", "k", 1)
 	s.call("k", "put", `{"a": null}`, "")
 	s.change("DELETE", "other", "")
-	s.awaitUsage("the freed bytes", func(u wire.Use) bool { return u.StateBytes < before+1000 })
+	s.awaitUsage("the freed bytes", func(u wire.Use) bool { return u.StateBytes < before+2000 })
 	s.until("there is room again", func() bool { return (<-s.begin("k", "put", entry("b", large/2))).Status == http.StatusOK })
+	s.until("the alarm that was refused has run", func() bool { return s.call("k", "scan", `"grown"`, "").Body == `"grown=1000;"` })
 	s.setQuota("state_bytes", 0)
 	s.change("DELETE", "k", "")
 	if caught := s.events("caught a host understating an actor's size"); caught > 0 {

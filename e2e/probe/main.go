@@ -197,7 +197,10 @@ func alarms(c *actor.Context, _ *state, _ none) (string, error) {
 	return names.String(), nil
 }
 
-func onAlarm(_ *actor.Context, s *state, alarm actor.Alarm) error {
+func onAlarm(c *actor.Context, s *state, alarm actor.Alarm) error {
+	if alarm.Name == "grow" {
+		c.Put("grown", make([]byte, 1000))
+	}
 	s.Log += fmt.Sprintf("%s %s %d;", alarm.Name, unquote(alarm.Payload), alarm.Failures)
 	if alarm.Name == "flaky" && alarm.Failures == 0 {
 		return errors.New("not yet")
@@ -232,6 +235,8 @@ func onMessage(c *actor.Context, _ *state, conn actor.Conn, m actor.Message) err
 			<-c.Done()
 		}
 		c.Broadcast(actor.Text("overran"))
+	case "grow":
+		c.Put("grown", make([]byte, 1000))
 	case "answer late":
 		context.AfterFunc(c, func() { conn.Send(actor.Text("late")) })
 	default:

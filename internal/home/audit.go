@@ -63,12 +63,14 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 	most := a.size.Plus(written)
 	h.auditor.allow(m.Key, written)
 	namespace := wire.NamespaceOf(m.Key)
-	if declared.State < written.State || declared.Receipts+auditSlack < written.Receipts {
+	// The home stores each party twice, and an honest host has an entry for at least one connection of each.
+	parties := int64(len(m.Outbox.GetParties()))
+	if declared.State < written.State || declared.Receipts+auditSlack < written.Receipts || declared.Receipts < parties*wire.EntryCharge {
 		h.distrust(namespace)
 	}
 	if h.distrusts(namespace) {
 		// All of it counts as state, which is kept exactly. As receipts, small Saves would be rounded away.
-		return wire.Size{State: most.State + written.Receipts, Receipts: a.size.Receipts}
+		return wire.Size{State: most.State + written.Receipts + parties*wire.EntryCharge, Receipts: a.size.Receipts}
 	}
 	// No Save adds more than it writes. This also keeps a made-up size from overflowing the sums.
 	declared = wire.Size{State: min(declared.State, most.State), Receipts: min(max(declared.Receipts, 0), most.Receipts+receiptStep)}

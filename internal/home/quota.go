@@ -90,11 +90,12 @@ func (h *Home) mayGrow(a *actor, size wire.Size) bool {
 	} else if s.Used.StateBytes < s.Quotas.StateBytes {
 		delete(h.overrun, namespace)
 	}
-	// One actor is judged by its own size, so that it cannot stall the namespace's others.
-	tooLarge := size.State > max(a.size.State, s.Quotas.ActorBytes+maxOverrun)
-	if tooLarge || past > 0 && h.overrun[namespace]+past > maxOverrun {
+	// One actor is counted by itself, so that it cannot stall the namespace's others.
+	own := max(0, a.overrun+max(size.State, s.Quotas.ActorBytes)-max(a.size.State, s.Quotas.ActorBytes))
+	if own > maxOverrun || past > 0 && h.overrun[namespace]+past > maxOverrun {
 		return false
 	}
+	a.overrun = own
 	if past != 0 {
 		h.overrun[namespace] = max(0, h.overrun[namespace]+past)
 	}

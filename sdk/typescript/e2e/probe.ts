@@ -119,6 +119,7 @@ const probe = actor({
   },
   onAlarm(c, { name, payload, failures }) {
     note(c, `${name} ${payload} ${failures}`);
+    if (name === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));
     if (name === "flaky" && failures === 0) throw new Error("not yet");
     console.log(`rang ${name}`);
   },
@@ -135,6 +136,7 @@ const probe = actor({
     }
     if (message === "bye") connection.close(4000, "bye");
     else if (message === "fail") throw new Error("no");
+    else if (message === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));
     else if (message === "answer late") setTimeout(() => connection.send("late"));
     else c.broadcast(`${connection.attachment}: ${message}`);
   },
