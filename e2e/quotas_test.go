@@ -76,7 +76,8 @@ func TestTheQuotaOnActorsHoldsAcrossDatacenters(t *testing.T) {
 	if created.Load() < limit || created.Load() > limit+20 {
 		t.Fatalf("%d actors were created", created.Load())
 	}
-	exact := func(u wire.Use) bool { return u.Actors == created.Load() && u.Keys == u.Actors }
+	probes := int64(len(w.processes("node", ""))) // starting a cluster leaves a tombstone for each node
+	exact := func(u wire.Use) bool { return u.Actors == created.Load() && u.Keys == u.Actors+probes }
 	w.awaitUsage("every actor", exact)
 
 	// The counts outlast a crash of every node of a datacenter.
@@ -94,7 +95,9 @@ func TestTheQuotaOnActorsHoldsAcrossDatacenters(t *testing.T) {
 		t.Error("the metrics lack the number of actors")
 	}
 	w.setQuota("actors", 2*limit)
-	w.add(usEast, "after", 1)
+	w.until("there is room again", func() bool {
+		return fetch("PUT", w.processes("node", usEast)[0].URL+"/v1/namespaces/default/actors/counter/after", "").Status < http.StatusBadRequest
+	})
 }
 
 func TestQuotasOnState(t *testing.T) {
