@@ -38,8 +38,10 @@ type auditor struct {
 
 // audited is one namespace. They take turns, so that one cannot delay another's audits.
 type audited struct {
-	untilNext int64 // bytes taken on trust
-	actors    []*wire.Binding
+	namespace     string
+	understatedIn uint64 // as in its usage
+	untilNext     int64  // bytes taken on trust
+	actors        []*wire.Binding
 }
 
 // maxAudits bounds the actors of one namespace that wait to be measured.
@@ -62,13 +64,15 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 	written := weigh(m.Entries)
 	most := a.size.Plus(written)
 	h.auditor.allow(m.Key, written)
-	namespace := wire.NamespaceOf(m.Key)
+	if a.tenant == nil {
+		a.tenant = h.audited(m.Key)
+	}
 	// The home stores each party twice, and an honest host has an entry for at least one connection of each.
 	parties := int64(len(m.Outbox.GetParties()))
 	if declared.State < written.State || declared.Receipts+auditSlack < written.Receipts || declared.Receipts < parties*wire.EntryCharge {
-		h.distrust(namespace)
+		h.distrust(a.tenant)
 	}
-	if h.distrusts(namespace) {
+	if h.distrusts(a.tenant) {
 		// All of it counts as state, which is kept exactly. As receipts, small Saves would be rounded away.
 		return wire.Size{State: most.State + written.Receipts + parties*wire.EntryCharge, Receipts: a.size.Receipts}
 	}
@@ -78,7 +82,7 @@ func (h *Home) checkSize(a *actor, m *wire.Save, declared wire.Size) wire.Size {
 	if dropped := a.size.Receipts - declared.Receipts; dropped >= receiptStep {
 		claimed += dropped
 	}
-	h.takeOnTrust(a, namespace, claimed)
+	h.takeOnTrust(a, claimed)
 	return declared
 }
 
@@ -108,26 +112,32 @@ func weighEntry(size *wire.Size, key, value []byte) {
 	}
 }
 
-func (h *Home) distrust(namespace string) {
-	if !h.distrusts(namespace) {
+// audited returns what is kept for the namespace of a key.
+func (h *Home) audited(key string) *audited {
+	namespace := wire.NamespaceOf(key)
+	tenant := h.auditor.tenants[namespace]
+	if tenant == nil {
+		tenant = &audited{namespace: namespace, understatedIn: h.t.Usage(namespace).GetUnderstatedIn(), untilNext: h.drawAuditGap()}
+		h.auditor.tenants[namespace] = tenant
+	}
+	return tenant
+}
+
+func (h *Home) distrust(tenant *audited) {
+	if !h.distrusts(tenant) {
 		h.t.Note("caught a host understating an actor's size")
-		h.t.ChangeUsage(namespace).UnderstatedIn = h.t.Elsewhere(namespace).Version + 1
+		tenant.understatedIn = h.t.Elsewhere(tenant.namespace).Version + 1
+		h.t.ChangeUsage(tenant.namespace).UnderstatedIn = tenant.understatedIn
 	}
 }
 
-func (h *Home) distrusts(namespace string) bool {
-	in := h.t.Usage(namespace).GetUnderstatedIn()
-	return in != 0 && in > h.t.Elsewhere(namespace).Version
+func (h *Home) distrusts(tenant *audited) bool {
+	return tenant.understatedIn != 0 && tenant.understatedIn > h.t.Elsewhere(tenant.namespace).Version
 }
 
 // takeOnTrust counts bytes that a Save claims to have replaced or deleted, and has its actor measured if that is due.
-func (h *Home) takeOnTrust(a *actor, namespace string, claimed int64) {
-	k, b := &h.auditor, a.binding
-	tenant := k.tenants[namespace]
-	if tenant == nil {
-		tenant = &audited{untilNext: h.drawAuditGap()}
-		k.tenants[namespace] = tenant
-	}
+func (h *Home) takeOnTrust(a *actor, claimed int64) {
+	k, b, tenant := &h.auditor, a.binding, a.tenant
 	// A large actor costs more to measure, so it is measured less often.
 	interval := auditEvery + auditRatio*min(a.size.State+a.size.Receipts, largeActor)
 	tenant.untilNext -= (min(claimed, interval)*auditEvery + interval - 1) / interval
@@ -200,7 +210,7 @@ func (h *Home) auditPage() {
 	})
 	now.found += page.State + page.Receipts
 	if now.found > now.allowed {
-		h.distrust(wire.NamespaceOf(b.Key))
+		h.distrust(h.audited(b.Key))
 	} else if now.from != nil {
 		h.t.Timers.Set(&k.timer, h.t.Now+auditPause)
 		return

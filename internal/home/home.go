@@ -62,6 +62,7 @@ type actor struct {
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	load       *load
 	size       wire.Size // as in its placement
+	tenant     *audited  // nil until its first Save
 	overrun    int64     // how much this generation has grown past the quota for one actor
 }
 

@@ -6,7 +6,9 @@ package quota
 
 import (
 	"cmp"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -24,6 +26,8 @@ const (
 type Ledger struct {
 	self       wire.DC
 	namespaces *namespace.Set
+
+	urgent atomic.Bool // some change that has yet to be reported is near a quota
 
 	mu       sync.Mutex
 	accounts map[string]*account
@@ -86,6 +90,9 @@ func (l *Ledger) Record(m *wire.ShardUsage) {
 	l.seq++
 	m.Seq = l.seq
 	l.enter(l.self, m)
+	if slices.ContainsFunc(m.Namespaces, func(u *wire.Usage) bool { return l.nearQuota(u.Namespace) }) {
+		l.urgent.Store(true)
+	}
 }
 
 // Resign stops reporting a shard that this node no longer leads.
@@ -168,6 +175,10 @@ func (l *Ledger) Elsewhere(namespace string, shard wire.Shard) wire.Standing {
 
 // Reports returns what to send to every other node now: the changes that are urgent, or for a round all changes and some repeats.
 func (l *Ledger) Reports(round bool) (reports []*wire.UsageReport) {
+	urgent := l.urgent.Swap(false)
+	if !round && !urgent {
+		return nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seq++
