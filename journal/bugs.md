@@ -448,6 +448,9 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **After a wrong vouch, two histories with no member in common never met.** Each asked only its own members. Every poll now includes one other node, in turn.
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
 
+## Found by a review of what a tenant can do
+
+**A token for a prefix could fill every datacenter's disks,** with 7,100 new keys a second, and an ordinary actor could grow to 2.1 GiB. Nothing bounded what a namespace stored. Now [quotas](quotas.md) do.
 **A thawed leader dated its disk to the present,** so actors were told that their state was complete up to a time 4.5 s after the writes that it lacked. Its stamp never committed in its own epoch, but made its log the newest for the next.
 A stamp now has the time of the leader's last proof of leadership. Found by the audit: `TestALeaderThatThawsDoesNotDateItsDiskToThePresent`.
 
