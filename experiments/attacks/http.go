@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/wire"
+)
+
+const cellsPath = "/v1/namespaces/" + attackerNamespace + "/actors/cell/"
+
+// oneKey is what a browser's token allows.
+var oneKey = auth.Scope{Role: auth.RoleClient, Namespace: attackerNamespace, Actor: "cell", Key: "0"}
+
+func httpRequest(line string, headers ...string) []byte {
+	return []byte(strings.Join(slices.Concat([]string{line + " HTTP/1.1", "Host: 127.0.0.1"}, headers), "\r\n") + "\r\n\r\n")
+}
+
+func callRequest(key, token string, bodyBytes int) []byte {
+	return httpRequest("POST "+cellsPath+key+"/call/get", "Authorization: Bearer "+token, "Content-Length: "+strconv.Itoa(bodyBytes))
+}
+
+// pipeline has 200 connections send requests without waiting for the responses.
+func (a *attacker) pipeline(next func() []byte) {
+	a.repeat(200, func(int) {
+		a.connectTLS(a.HTTP, func(conn net.Conn) {
+			go func() { discard(conn); _ = conn.Close() }()
+			for open := true; open; {
+				var batch []byte
+				for len(batch) < 8<<10 {
+					batch = append(batch, next()...)
+				}
+				open = a.send(conn, batch)
+			}
+		})
+	})
+}
+
+func pipelineHealthz(a *attacker) {
+	request := httpRequest("GET /healthz")
+	a.pipeline(func() []byte { return request })
+}
+
+func pipelineBadSignatures(a *attacker) {
+	token := a.token("mallory", oneKey)
+	signed := token[:strings.LastIndex(token, ".")+1]
+	a.pipeline(func() []byte {
+		signature := make([]byte, 64)
+		_, _ = rand.Read(signature[:63]) // with a last byte of 0 it is well-formed, and takes a whole check to refuse
+		return callRequest("0", signed+base64.RawURLEncoding.EncodeToString(signature), 0)
+	})
+}
+
+func pipelineForbidden(a *attacker) {
+	request := callRequest("1", a.token("mallory", oneKey), 0)
+	a.pipeline(func() []byte { return request })
+}
+
+func pipelineManyTokens(a *attacker) {
+	manifest := a.manifest()
+	var made atomic.Int64
+	a.pipeline(func() []byte {
+		return callRequest("0", must(manifest.Sign("user-"+strconv.FormatInt(made.Add(1), 10), oneKey, a.Span*2)), 0)
+	})
+}
+
+// requestWithBigHeaders has as many headers as fit, since each costs the parser an entry in a map.
+func requestWithBigHeaders() []byte {
+	var headers []string
+	for i := range 7000 {
+		headers = append(headers, fmt.Sprintf("h%04d:", i))
+	}
+	return httpRequest("GET /healthz", headers...)
+}
+
+func pipelineBigHeaders(a *attacker) {
+	request := requestWithBigHeaders()
+	a.pipeline(func() []byte { return request })
+}
+
+func holdHeaders(a *attacker) {
+	request := requestWithBigHeaders()
+	a.hold(3000, request[:len(request)-2])
+}
+
+func holdBodies(a *attacker) {
+	a.hold(2000, append(callRequest("0", a.token("mallory", oneKey), wire.MaxBody), make([]byte, wire.MaxBody-1)...))
+}
+
+// hold has each connection send the same bytes, and then wait to be closed.
+func (a *attacker) hold(connections int, data []byte) {
+	a.repeat(connections, func(int) {
+		a.connectTLS(a.HTTP, func(conn net.Conn) {
+			a.send(conn, data)
+			discard(conn)
+		})
+	})
+}
+
+func holdMessages(a *attacker) {
+	upgrade := httpRequest("GET "+cellsPath+"0/connect", "Authorization: Bearer "+a.token("mallory", oneKey),
+		"Connection: Upgrade", "Upgrade: websocket", "Sec-WebSocket-Version: 13", "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==")
+	// The first fragment of a binary message, with a mask of zeros. No last fragment follows.
+	const size = wire.MaxMessage - 1
+	fragment := append(binary.BigEndian.AppendUint64([]byte{0x02, 0x80 | 127}, size), make([]byte, 4+size)...)
+	a.repeat(2000, func(int) {
+		a.connectTLS(a.HTTP, func(conn net.Conn) {
+			a.send(conn, upgrade)
+			status, _ := bufio.NewReader(conn).ReadString('\n')
+			if strings.Contains(status, " 101 ") {
+				a.send(conn, fragment)
+				discard(conn)
+			}
+		})
+	})
+}
+
+func staySilent(a *attacker) {
+	a.repeat(6000, func(loop int) { a.connect([]string{a.Address, a.HTTP}[loop%2], discard) })
+}
+
+func floodHandshakes(a *attacker) {
+	a.repeat(200, func(loop int) { a.connectTLS([]string{a.Address, a.HTTP}[loop%2], func(net.Conn) {}) })
+}
