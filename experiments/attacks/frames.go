@@ -45,7 +45,7 @@ type session struct {
 
 func (a *attacker) greet(role wire.Hello_Role, token string, use func(*session)) {
 	a.connectTLS(a.Address, func(conn net.Conn) {
-		hello := &wire.Hello{Protocol: wire.Protocol, Role: role, Token: token, SentAt: int64(clock.Now())}
+		hello := &wire.Hello{Protocol: wire.Protocol, Role: role, Token: token}
 		if role == wire.Hello_HOST {
 			hello.Addr = uint64(wire.HostAddr(rand.Uint64()))
 		}
