@@ -25,6 +25,8 @@ its home's life. Then:
 - **Rebuild the forgotten vote from the peers' answers.** Answers are read at different times, and a counterexample turned up at once: a rebuilt acceptance outranks a claim that
   wins the fast path after the survey. So a rejoined voter is *unsure* instead: see `lost-data-in-consensus.md`.
 
+A rejoin no longer reads all bindings, nor always waits for everyone: see [rejoin-quorum.md](rejoin-quorum.md).
+
 ## Seeing that state was lost
 
 A shard's *beat* rises twice a second, and peers remember the highest that they heard. A review on the running cluster showed what that misses:
@@ -46,7 +48,6 @@ That replaced the rule that a life 64 ahead tells a shard nothing: such a shard 
 It is safe because it only refuses. An empty disk has no beat, and a replacement's beats are from its own life, so neither is touched.
 The price is that a datacenter which was declared lost by mistake no longer rejoins by itself on its old disks. We could have allowed that until a replacement has served, but it would then fight one that starts later.
 
-What is left: a peer that has met the replacement, but has yet to learn of the declaration, can still meet the old disks' next life. And an old node that runs beside the replacement's, under one of their names, is to the store an old disk
-whose log may look the newest. If that wins, the shard stops as above.
+That left two ways for old disks to harm a replacement. [A later change](declaring-a-loss.md) closed both, and took the declaration out of consensus.
 
 After the change, `BERTH_SOAK=1 go test ./internal/sim -run 'TestSeeds$' -first 8100000 -seeds 2500` had no failure. No seed starts a lost datacenter's old disks, so that shows only that nothing else is refused.

@@ -48,7 +48,8 @@ We kept 3, and looked for all the evidence that tells the runs apart. The second
 - B was back within 3 s.
 
 What is left is a datacenter of exactly three nodes, cut off, with **two machines** dark for over 3 s. That waits for the heal or for an operator.
-The first item assumes that nothing but a stopped process refuses connections. A firewall that rejects, instead of dropping, breaks that. It then also takes the whole second run, old disk included, to go wrong.
+The first item assumes that nothing but a stopped process refuses connections. A firewall that rejects, instead of dropping, breaks that. A node whose epoch began from A's log does not follow A, and A withdraws when it hears of one (`TestEpochThatWasTakenOverDoesNotReturn`),
+so it then also takes the whole second run, old disk included, to go wrong.
 
 **Two restarts beside a running replica** are similar. P5 promises to serve then, since not every replica restarted. But the two may have made commits that the third had yet to hear of.
 Their disks are believed for those, unless both lack a commit that the third did see. So two disks that go back together, to a moment within the third's lag, are not noticed by the store.
@@ -82,5 +83,7 @@ Each runs on three nodes, and on more while replicas move. The ledger now also f
 - **The term did not rise when the preferred leader was the absent one.** Raft ignores the message that raises it if its sender is no member. Raft then panicked on a commit index beyond the log.
 - **A node that had left and been added again was promoted before it had joined,** on a late acknowledgement. Two of four voters were then stuck.
 - **Asking for a learner again and again starved the suspension** of the dead voter that the learner was waiting for.
+- **A candidate that learned of its own suspension went on to win,** and then led as a learner (seed 232, with old disks and moving replicas).
+- **Copies of a new cluster's disks, from just after its first start, founded it again** (seeds 695 and 1629). Only a disk that has never joined now counts as a founder's.
 
 To run more seeds: `BERTH_SOAK=1 go test ./internal/store -run 'OldDisks|LossIs|OneDisk|Crashes|Restarts' -timeout 0`.

@@ -161,13 +161,14 @@ func (r *bundleReader) add(b *wire.Binding) {
 		r.bundle.Elsewhere = append(r.bundle.Elsewhere, &wire.Location{Key: b.Key, Id: b.Id, Version: b.Version, Home: home})
 		return
 	}
+	loss := r.h.storedUnmarkedLoss(b)
 	entries, fits := r.h.readWhole(b, r.request.MaxActorBytes)
 	switch {
 	case !fits:
 		reason := fmt.Sprintf("its state is over %d bytes; if its node has the memory, raise --max-actor-size", r.request.MaxActorBytes)
 		r.bundle.Omitted = append(r.bundle.Omitted, &wire.Omission{Key: b.Key, Reason: reason})
 	case entries != nil:
-		state := &wire.ActorState{Key: b.Key, Id: b.Id, Entries: entries}
+		state := &wire.ActorState{Key: b.Key, Id: b.Id, Entries: withMark(entries, loss)}
 		state.HostVersion, state.Awake = r.h.writerOf(b)
 		r.bundle.Actors, r.size = append(r.bundle.Actors, state), r.size+state.SizeVT()
 	default: // it may have moved since its binding was read, which erased its state here

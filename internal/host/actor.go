@@ -31,16 +31,18 @@ type actor struct {
 	receipts   *receipts
 	sockets    *sockets
 	work       *work
+	watch      Watch  // on what its last handler may still change
 	saved      uint64 // the last Save acknowledged
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration
 	timer      timer.Timer
 	due        time.Duration // of the timer
-	backupTime uint64        // while lost: that of the backup from which it has its state, if any
+	stateAsOf  uint64        // while lost: the time up to which its state is complete, if it has any
 
 	phase    phase
 	runaways uint8
+	restored bool // while lost: its state is from a backup
 	lost     bool // its state was lost, and no hook has dealt with that
 	garbled  bool // some of its state cannot be read, so it runs nothing
 	woken    bool // it has run a handler, or its hook for waking
@@ -222,6 +224,7 @@ func (s *Shard) evict(a *actor) {
 	}
 	s.dropReceipts(a, never)
 	s.dropLocals(a)
+	a.setWatch(nil)
 	delete(s.alarms, a)
 	a.phase, a.state, a.receipts, a.sockets = over, nil, nil, nil
 	s.awake--

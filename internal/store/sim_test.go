@@ -39,6 +39,9 @@ type sim struct {
 	moving  bool // and move replicas
 	resting bool // but now and then not, for long enough that former members drop their data
 	reach   reach
+
+	syncSteps int // steps that each write of the log takes, at least
+	afterStep func()
 }
 
 // reach is when the other datacenters are in reach.
@@ -148,11 +151,18 @@ func (s *sim) start(i int) {
 	m.err.Store(nil)
 	n, err := openNode(s.config(m), tinyLimits, environment{
 		rand:  s.rand,
-		start: func(l lane, t task) { m.tasks[l] = append(m.tasks[l], t) },
+		start: func(l lane, t task) { s.queue(m, l, t) },
 		fail:  func(err error) { m.err.CompareAndSwap(nil, &err) },
 	})
 	must(s.t, err)
 	m.node, m.frozen, m.dark = n, false, false
+}
+
+func (s *sim) queue(m *machine, l lane, t task) {
+	m.tasks[l] = append(m.tasks[l], t)
+	if l == logLane {
+		m.stall[l] = max(m.stall[l], s.now+s.syncSteps)
+	}
 }
 
 func (s *sim) clock() time.Duration {
@@ -250,6 +260,9 @@ func (s *sim) step() {
 		if m.node != nil && !m.frozen {
 			s.turn(m)
 		}
+	}
+	if s.afterStep != nil {
+		s.afterStep()
 	}
 }
 

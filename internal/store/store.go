@@ -102,6 +102,8 @@ type Event struct {
 	// Suspect is set on Elected if committed batches may have been lost, and Lost too if a disk has shown that some were.
 	// They are set for every later leader, until one commits a batch that is not empty: so the first such batch must record them.
 	Suspect, Lost bool
+	// Epoch is set on Elected. It changes with each takeover.
+	Epoch uint64
 }
 
 // Store is one node's replicas. Its methods are safe on any goroutine.
@@ -111,6 +113,9 @@ type Store struct {
 	// wake has the inbox taken in. sync has the log written, last in a pass of the loop so that all the pass wrote shares it.
 	wake, sync func()
 	over       chan struct{} // there is nothing more for Run to wait for
+
+	handedOver     chan struct{}
+	noteHandedOver func() // closes that
 
 	received atomic.Int64
 	running  atomic.Bool
@@ -139,7 +144,8 @@ type input struct {
 
 // Open reads a node's disk. An empty or missing folder is a wiped disk, which its peers will fill.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{over: make(chan struct{}, 1)}
+	s := &Store{over: make(chan struct{}, 1), handedOver: make(chan struct{})}
+	s.noteHandedOver = sync.OnceFunc(func() { close(s.handedOver) })
 	cfg.FS = vfs.OnDiskFull(cmp.Or(cfg.FS, vfs.Default), s.awaitRoom)
 	if err := needRoomToOpen(cfg.FS, cfg.Dir); err != nil {
 		return nil, err

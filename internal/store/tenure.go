@@ -26,7 +26,7 @@ type tenure struct {
 func (r *replica) emit(kind EventKind) {
 	e := Event{Shard: r.shard, Kind: kind, Term: termNumber(r.elected)}
 	if kind == Elected {
-		e.Suspect, e.Lost = r.suspect(), r.applied.Lost
+		e.Suspect, e.Lost, e.Epoch = r.suspect(), r.applied.Lost, r.epoch()
 	}
 	r.node.events = append(r.node.events, e)
 }
