@@ -108,7 +108,7 @@ func (a *attacker) flood(connections int, scope auth.Scope, frames func(shards i
 
 func callFrame(shards int) wire.Frame {
 	key := wire.JoinKey(attackerNamespace, "cell", "0")
-	return wire.Frame{Shard: wire.ShardOf(key, shards), Body: &wire.Request{Seq: 1, Op: wire.Op_CALL, Key: key, Method: "put", TimeoutMs: 9000}}
+	return wire.Frame{Shard: wire.ShardOf(key, shards), Body: &wire.Request{Seq: 1, Op: wire.Op_CALL, Key: key, Method: "slow", TimeoutMs: 9000}}
 }
 
 func emptySave(size int) []byte {
@@ -131,9 +131,10 @@ func sendEmptyEntries(a *attacker) {
 	a.flood(8, oneKey, func(int) []byte { return frame })
 }
 
+// sendEmptySaves has every other connection stay under the bound on a host's decoded frame.
 func sendEmptySaves(a *attacker) {
-	frame := emptySave(nearlyFull)
-	a.flood(8, hostScope, func(int) []byte { return frame })
+	frames := [][]byte{emptySave(nearlyFull), emptySave(900 << 10)}
+	a.flood(8, hostScope, func(int) []byte { return frames[rand.N(2)] })
 }
 
 func sendEmptyStrings(a *attacker) {
@@ -145,6 +146,14 @@ func sendEmptyStrings(a *attacker) {
 func sendUnknownFields(a *attacker) {
 	field := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, nearlyFull))
 	a.flood(1, oneKey, func(shards int) []byte { return padded(callFrame(shards), field) })
+}
+
+func sendLargeCalls(a *attacker) {
+	a.flood(8, oneKey, func(shards int) []byte {
+		f := callFrame(shards)
+		f.Body.(*wire.Request).Body = make([]byte, wire.MaxBody)
+		return f.Append(nil)
+	})
 }
 
 func floodPings(a *attacker) {

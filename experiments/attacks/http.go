@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
@@ -106,21 +107,50 @@ func (a *attacker) hold(connections int, data []byte) {
 	})
 }
 
-func holdMessages(a *attacker) {
+// sockets keeps so many WebSockets open to one actor.
+func (a *attacker) sockets(count int, use func(net.Conn)) {
 	upgrade := httpRequest("GET "+cellsPath+"0/connect", "Authorization: Bearer "+a.token("mallory", oneKey),
 		"Connection: Upgrade", "Upgrade: websocket", "Sec-WebSocket-Version: 13", "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==")
-	// The first fragment of a binary message, with a mask of zeros. No last fragment follows.
-	const size = wire.MaxMessage - 1
-	fragment := append(binary.BigEndian.AppendUint64([]byte{0x02, 0x80 | 127}, size), make([]byte, 4+size)...)
-	a.repeat(2000, func(int) {
+	a.repeat(count, func(int) {
 		a.connectTLS(a.HTTP, func(conn net.Conn) {
 			a.send(conn, upgrade)
 			status, _ := bufio.NewReader(conn).ReadString('\n')
 			if strings.Contains(status, " 101 ") {
-				a.send(conn, fragment)
-				discard(conn)
+				use(conn)
 			}
 		})
+	})
+}
+
+// fragment is a WebSocket frame of zeros, with a mask of zeros.
+func fragment(opcode byte, size int) []byte {
+	const masked, longLength = 0x80, 127
+	header := []byte{opcode, masked}
+	if size > 0 {
+		header = binary.BigEndian.AppendUint64([]byte{opcode, masked | longLength}, uint64(size))
+	}
+	return append(header, make([]byte, 4+size)...)
+}
+
+// The first byte of a fragment. Only a ping is marked as final.
+const continuation, firstOfBinary, ping = 0x00, 0x02, 0x89
+
+func holdMessages(a *attacker) {
+	unfinished := fragment(firstOfBinary, wire.MaxMessage-1)
+	a.sockets(2000, func(conn net.Conn) {
+		a.send(conn, unfinished)
+		discard(conn)
+	})
+}
+
+func floodFragments(a *attacker) {
+	batch := append(bytes.Repeat(fragment(continuation, 0), 64), fragment(ping, 0)...)
+	batch = bytes.Repeat(batch, 32)
+	a.sockets(8, func(conn net.Conn) {
+		go discard(conn)
+		for open := a.send(conn, fragment(firstOfBinary, 0)); open; {
+			open = a.send(conn, batch)
+		}
 	})
 }
 

@@ -36,6 +36,10 @@ func (s settings) host(ctx context.Context, namespace string) error {
 				c.Put("value", append([]byte(rand.Text()), body...))
 				return nil, nil
 			},
+			"slow": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) {
+				time.Sleep(100 * time.Millisecond) // so that calls pile up at the node
+				return nil, nil
+			},
 			"grow": func(c *actor.Context, _ *actor.NoState, _ []byte) ([]byte, error) {
 				for range 16 {
 					value := make([]byte, 64<<10)

@@ -95,6 +95,12 @@ func (g *Gate) Guarded() error {
 
 // Check returns the Pass for a token, or for none if it is empty.
 func (g *Gate) Check(token string) (*Pass, *wire.Error) {
+	return g.CheckPaying(token, func() bool { return true })
+}
+
+// CheckPaying is Check, but calls pay before it checks a signature, which only a token that is not in the cache needs.
+// If pay returns false, the token is refused as overloaded.
+func (g *Gate) CheckPaying(token string, pay func() bool) (*Pass, *wire.Error) {
 	switch {
 	case token == "":
 		return g.anonymous, nil
@@ -106,6 +112,9 @@ func (g *Gate) Check(token string) (*Pass, *wire.Error) {
 	slot := &t.cache[binary.LittleEndian.Uint32(digest[:])%cached]
 	p := slot.Load()
 	if p == nil || p.digest != digest {
+		if !pay() {
+			return nil, wire.Errorf(wire.CodeOverloaded, "the node has too many new tokens to check")
+		}
 		var err *wire.Error
 		if p, err = g.verify(t, token); err != nil {
 			return nil, g.count(err)

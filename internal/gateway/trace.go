@@ -27,7 +27,7 @@ func (g *Gateway) trace(m *wire.Request) Span {
 		m.Trace = nil
 		return nil
 	}
-	kept := &wire.Trace{Parent: m.Trace.Parent} // without any unknown fields
+	kept := &wire.Trace{Parent: m.Trace.Parent}
 	if passable(m.Trace.State, maxTraceState) {
 		kept.State = m.Trace.State
 	}

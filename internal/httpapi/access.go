@@ -27,6 +27,7 @@ func (h *handler) admit(w http.ResponseWriter, r *http.Request, route *route, t 
 	}
 	switch {
 	case err == nil:
+		meterOf(r).used(limit.Small) // its headers; large ones have been paid for
 		return pass
 	case route.upgrades && wantsSocket(r):
 		refuseSocket(w, r, err)
@@ -44,7 +45,7 @@ func (h *handler) check(r *http.Request, route *route, t target) (*auth.Pass, *w
 	if err != nil {
 		return nil, err
 	}
-	pass, err := h.gate.Check(token)
+	pass, err := h.gate.CheckPaying(token, meterOf(r).payForToken)
 	if err != nil {
 		return nil, err
 	}

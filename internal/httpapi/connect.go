@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"net/http"
 	"net/url"
@@ -55,6 +56,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	}
 	t.pass.Confine(req)
 	client := newSocket(backlogOf(t.namespace))
+	client.meter = meterOf(r)
 	defer client.end()
 	client.heartbeats, _ = strconv.ParseBool(r.URL.Query().Get(ownPrefix + "heartbeat")) // false if it is absent
 	actor := h.connector.Connect(req, query, client)
@@ -103,12 +105,21 @@ func (s *refreshable) Say(data []byte, text bool) {
 		return
 	}
 	s.client.Handled(len(data))
-	_ = s.watch.Refresh(string(token)) // a failure has closed the socket
+	if s.client.meter.payForToken() {
+		_ = s.watch.Refresh(string(token)) // a failure has closed the socket
+	}
 }
 
 // accept leaves the origin alone, since the handler has judged it. If it fails, it has answered.
 func accept(w http.ResponseWriter, r *http.Request, protocol string) (*websocket.Conn, error) {
-	return websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: []string{protocol}})
+	m := meterOf(r)
+	return websocket.Accept(w, r, &websocket.AcceptOptions{
+		InsecureSkipVerify: true, Subprotocols: []string{protocol},
+		OnPingReceived: func(context.Context, []byte) bool {
+			m.wasted(pingWaste)
+			return true
+		},
+	})
 }
 
 func refuseSocket(w http.ResponseWriter, r *http.Request, why *wire.Error) {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 
 	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/status"
 	"berth.dev/berth/internal/wire"
@@ -59,6 +60,14 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	admitted := h.serve(w, r)
+	if !admitted {
+		meterOf(r).pay(limit.RefusalPrice) // which holds back the connection's next request
+	}
+}
+
+// serve reports whether the request needed a right, and had it.
+func (h *handler) serve(w http.ResponseWriter, r *http.Request) (admitted bool) {
 	route, t, allowed := h.find(r)
 	switch foreign := h.foreign(w, r, t.namespace); {
 	case route != nil && route.need == auth.Public:
@@ -79,6 +88,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			route.serve(h, w, r, t)
 		}
 	}
+	return t.pass != nil
 }
 
 // submits serves a route that is one request to a gateway.

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -27,8 +28,6 @@ const (
 
 	// maxOptions bounds a body that is Berth's and not the actor's.
 	maxOptions = 4 << 10
-	// maxTrusted is the largest Content-Length for which room is made before the bytes arrive.
-	maxTrusted = 64 << 10
 )
 
 func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) (*wire.Request, *wire.Error) {
@@ -154,23 +153,32 @@ func readOptions(w http.ResponseWriter, r *http.Request, options any) *wire.Erro
 	return nil
 }
 
-func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, _ *wire.Error) {
+func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) (body []byte, _ *wire.Error) {
 	var err error
-	switch {
+	switch m := meterOf(r); {
 	case r.ContentLength == 0:
-	case r.ContentLength > limit:
-		err = &http.MaxBytesError{Limit: limit}
-	case r.ContentLength > 0 && r.ContentLength <= maxTrusted:
+	case r.ContentLength > maxBytes:
+		err = &http.MaxBytesError{Limit: maxBytes}
+	case r.ContentLength > 0 && r.ContentLength <= limit.Small:
 		body = make([]byte, r.ContentLength)
 		_, err = io.ReadFull(r.Body, body)
+		m.used(len(body))
 	default:
-		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+		expected, reserved := maxBytes, 0
+		if r.ContentLength > 0 {
+			expected = r.ContentLength
+		}
+		body, reserved, err = readPayload(m, http.MaxBytesReader(w, r.Body, maxBytes), int(expected))
+		m.account().Release(reserved) // from here on a gateway counts it
 	}
 	if err == nil {
 		return body, nil
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return nil, wire.Errorf(wire.CodeTooLarge, "the body exceeds %d bytes", limit)
+		return nil, wire.Errorf(wire.CodeTooLarge, "the body exceeds %d bytes", maxBytes)
+	}
+	if errors.Is(err, errNoRoom) {
+		return nil, wire.Errorf(wire.CodeOverloaded, "%v", err)
 	}
 	return nil, badRequest("the body cannot be read: %v", err)
 }

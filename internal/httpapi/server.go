@@ -50,14 +50,13 @@ func Guard(l net.Listener, config *tls.Config, tenants *limit.Tenants) net.Liste
 	if tcp, ok := l.(*net.TCPListener); ok {
 		l = arrival.Listen(tcp)
 	}
-	return &guard{Listener: l, config: config, tenants: tenants, lobby: limit.NewLobby()}
+	return &guard{Listener: l, config: config, tenants: tenants}
 }
 
 type guard struct {
 	net.Listener
 	config  *tls.Config
 	tenants *limit.Tenants
-	lobby   *limit.Lobby
 }
 
 func (g *guard) Accept() (net.Conn, error) {
@@ -65,10 +64,11 @@ func (g *guard) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, tenants: g.tenants, leaveLobby: g.lobby.Enter(raw)}
+	m := newMeter(raw, g.config != nil)
+	c := &conn{Conn: m, meter: m, tenants: g.tenants}
 	c.socket, _ = raw.(timedSocket)
 	if g.config != nil {
-		c.Conn = tls.Server(raw, g.config)
+		c.Conn = tls.Server(m, g.config)
 	}
 	return c, nil
 }
@@ -79,16 +79,17 @@ type timedSocket interface{ Arrived() time.Duration }
 // conn lies between net/http and TLS, so the first request's deadline covers the handshake.
 type conn struct {
 	net.Conn
-	tenants    *limit.Tenants
-	leaveLobby func()
-	handling   atomic.Bool // otherwise whatever is written is net/http's own
+	tenants  *limit.Tenants
+	meter    *meter
+	handling atomic.Bool // otherwise whatever is written is net/http's own
 
 	socket    timedSocket  // nil if the listener's connections cannot tell
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
 
-	mu     sync.Mutex
-	party  atomic.Pointer[limit.Party] // written under mu
-	closed bool
+	mu      sync.Mutex
+	party   atomic.Pointer[limit.Party] // written under mu
+	headers headers                     // of the current request
+	closed  bool
 }
 
 type connKey struct{}
@@ -102,6 +103,12 @@ func (c *conn) enter(state http.ConnState) {
 	if state == http.StateIdle {
 		c.handling.Store(false)
 		c.firstByte.Store(0)
+		c.mu.Lock()
+		c.headers.release()
+		c.mu.Unlock()
+	}
+	if state == http.StateHijacked {
+		c.meter.upgraded.Store(true)
 	}
 	if socket, ok := c.socket.(*arrival.Conn); ok && state == http.StateHijacked {
 		socket.Unwatch() // a WebSocket's messages have no deadlines
@@ -156,6 +163,7 @@ func (c *conn) pass(to limit.Party) *wire.Error {
 	}
 	c.release()
 	c.party.Store(&to)
+	c.meter.tenant.Store(limit.AccountOf(to))
 	return nil
 }
 
@@ -163,7 +171,7 @@ func (c *conn) release() {
 	if last := c.party.Swap(nil); last != nil {
 		c.tenants.Disconnect(*last)
 	} else {
-		c.leaveLobby()
+		c.meter.stranger.Leave()
 	}
 }
 
@@ -171,7 +179,9 @@ func (c *conn) Close() error {
 	c.mu.Lock()
 	c.closed = true
 	c.release()
+	c.headers.release()
 	c.mu.Unlock()
+	c.meter.closed()
 	return c.Conn.Close()
 }
 
@@ -184,10 +194,19 @@ func (c *conn) CloseWrite() error {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
+	if !c.meter.payForWaste() {
+		return 0, io.EOF
+	}
 	n, err := c.Conn.Read(p)
+	c.meter.wasted(n)
 	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.
 	if c.socket != nil && len(bytes.TrimLeft(p[:n], "\r\n")) > 0 {
 		c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
+	}
+	if n > 0 && !c.handling.Load() && !c.roomForHeaders(p[:n]) {
+		writeProblem(c.Conn, wire.Errorf(wire.CodeOverloaded, "the node has no room for more requests with large headers"))
+		_ = c.Close() // or net/http would go on to parse what it has, and answer that too
+		return 0, io.EOF
 	}
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		writeProblem(plain.Conn, badRequest("this port serves only HTTPS"))
@@ -196,9 +215,21 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// roomForHeaders charges for text that net/http is about to parse, if the request's headers have become large.
+func (c *conn) roomForHeaders(text []byte) bool {
+	c.mu.Lock()
+	room := !c.closed && c.headers.add(c.meter, text)
+	large := c.headers.reserved > 0
+	c.mu.Unlock()
+	return room && (!large || c.meter.pay(time.Duration(len(text))*limit.ParsedBytePrice))
+}
+
 // Write puts a problem in place of the plain text with which net/http refuses what it cannot parse. It has no hook for that.
 func (c *conn) Write(p []byte) (int, error) {
 	if c.handling.Load() {
+		if c.meter.tenant.Load() == nil && !c.meter.pay(time.Duration(len(p))*limit.BulkBytePrice) { // such as the console's files
+			return 0, net.ErrClosed
+		}
 		return c.Conn.Write(p)
 	}
 	why := badRequest("the request is not well-formed HTTP/1.1; in a path, each %% must be followed by two hexadecimal digits")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -26,6 +27,10 @@ const (
 	pingEvery = 15 * time.Second
 	// It then has this long to answer; and as long to read its last messages and its close.
 	patience = 30 * time.Second
+	// maxMessageTime is how long a client has to finish a message that it has begun, however it answers pings.
+	maxMessageTime = 30 * time.Second
+	// framingBytes is the longest header of a WebSocket frame.
+	framingBytes = 14
 )
 
 // socket is a sockets.Client. One goroutine reads its WebSocket and another writes it, so nothing waits for a client.
@@ -33,6 +38,7 @@ type socket struct {
 	opened  chan *wire.Reply
 	heard   atomic.Bool
 	backlog *backlog
+	meter   *meter // set before it runs
 
 	mu        sync.Mutex
 	writable  sync.Cond
@@ -40,8 +46,11 @@ type socket struct {
 	queue     []queued // ends with the close, if there is one
 	unwritten int
 	unhandled int
+	reserved  int // of those bytes, in the namespace's account
 	closed    bool
 	hangUp    *time.Timer // once it runs
+
+	unfinished *time.Timer // the reader's: it runs while a message has partly arrived
 
 	heartbeats bool // the client asked for them; set before it runs
 }
@@ -98,6 +107,14 @@ func (s *socket) end() {
 	defer s.mu.Unlock()
 	s.closed = true
 	s.discard()
+	s.releaseReserved(s.reserved)
+}
+
+func (s *socket) releaseReserved(bytes int) {
+	if bytes > 0 {
+		s.reserved -= bytes
+		s.meter.account().Release(bytes)
+	}
 }
 
 // Handled implements sockets.Client.
@@ -105,6 +122,7 @@ func (s *socket) Handled(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unhandled -= bytes + inOverhead
+	s.releaseReserved(s.reserved - max(0, s.unhandled))
 	s.readable.Signal()
 }
 
@@ -138,7 +156,7 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 
 	var writer sync.WaitGroup
 	writer.Go(func() { s.write(conn) })
-	code, reason := s.read(ctx, conn, actor)
+	code, reason := s.read(ctx, cancel, conn, actor)
 	actor.Close(code, reason)
 	s.Close(code, reason)
 	_ = conn.CloseNow() // it may be closed already
@@ -146,37 +164,76 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 }
 
 // read passes messages on, and returns how they ended.
-func (s *socket) read(ctx context.Context, conn *websocket.Conn, actor Socket) (code uint32, reason string) {
+func (s *socket) read(ctx context.Context, hangUp func(), conn *websocket.Conn, actor Socket) (code uint32, reason string) {
 	conn.SetReadLimit(wire.MaxMessage)
 	for {
-		kind, data, err := conn.Read(ctx)
+		kind, data, reserved, err := s.readMessage(ctx, hangUp, conn)
 		if closed, ok := errors.AsType[websocket.CloseError](err); ok {
 			return uint32(closed.Code), strings.ToValidUTF8(closed.Reason, "")
 		}
 		switch text := kind == websocket.MessageText; {
 		case errors.Is(err, websocket.ErrMessageTooBig):
 			return uint32(websocket.StatusMessageTooBig), ""
+		case errors.Is(err, errNoRoom):
+			reason := wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "%v", err))
+			_ = conn.Close(wire.CloseTryLater, reason) // a failure means that the client has gone
+			return wire.CloseTryLater, reason
 		case err != nil:
 			return wire.CloseAbnormal, ""
 		case text && !utf8.Valid(data):
+			s.meter.account().Release(reserved)
 			code, reason := websocket.StatusInvalidFramePayloadData, wire.CloseReason(badRequest("a text message is not UTF-8"))
 			_ = conn.Close(code, reason) // a failure means that the client has gone
 			return uint32(code), reason
 		default:
 			s.heard.Store(true)
-			s.awaitRoom(len(data))
+			s.awaitRoom(len(data), reserved)
 			actor.Say(data, text)
 		}
 	}
 }
 
-func (s *socket) awaitRoom(bytes int) {
+// readMessage waits for as long as it takes a message to begin, and hangs up if that is not finished in time.
+func (s *socket) readMessage(ctx context.Context, hangUp func(), conn *websocket.Conn) (
+	kind websocket.MessageType, data []byte, reserved int, err error,
+) {
+	kind, message, err := conn.Reader(ctx)
+	if err != nil {
+		return 0, nil, 0, err
+	}
+	if s.unfinished == nil {
+		s.unfinished = time.AfterFunc(maxMessageTime, hangUp)
+	} else {
+		s.unfinished.Reset(maxMessageTime)
+	}
+	defer s.unfinished.Stop()
+	data, reserved, err = readPayload(s.meter, message, wire.MaxMessage)
+	s.meter.used(framingBytes)
+	return kind, data, reserved, err
+}
+
+// awaitRoom counts a message until it is Handled. A large one brings its reservation with it.
+func (s *socket) awaitRoom(bytes, reserved int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.unhandled >= maxUnhandled && !s.closed {
+	for !s.closed && (s.unhandled >= maxUnhandled || reserved == 0 && !s.readAhead(bytes)) {
 		s.readable.Wait()
 	}
-	s.unhandled += bytes + inOverhead
+	s.unhandled, s.reserved = s.unhandled+bytes+inOverhead, s.reserved+reserved
+}
+
+// readAhead reports whether one more small message may wait for the actor. Past the first few, the namespace's account
+// must have room to spare: each socket's own bound is not enough, since one token may open thousands.
+func (s *socket) readAhead(bytes int) bool {
+	if s.unhandled < limit.Small {
+		return true
+	}
+	account := s.meter.account()
+	if account.Tight() || !account.TryReserve(bytes+inOverhead) {
+		return false
+	}
+	s.reserved += bytes + inOverhead
+	return true
 }
 
 // write ends with the close, or at the first failure, which the reader sees too.

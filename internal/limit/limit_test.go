@@ -3,7 +3,6 @@ package limit
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -50,25 +49,4 @@ func TestNoPartyTakesAllConnections(t *testing.T) {
 	if tenants.Disconnect(Party{Namespace: "small"}); tenants.Connect(Party{Namespace: "small"}) != nil {
 		t.Error("a connection that had ended still counted")
 	}
-}
-
-type closer func()
-
-func (c closer) Close() error { c(); return nil }
-
-func TestSilentStrangersMakeWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, began := NewLobby(), time.Now()
-		l.size = 2
-		var closed []string
-		enter := func(name string) func() { return l.Enter(closer(func() { closed = append(closed, name) })) }
-		enter("silent")
-		time.AfterFunc(grace/2, enter("slow"))
-		if enter("third"); len(closed) != 0 || time.Since(began) != grace/2 {
-			t.Errorf("the third came in after %v, and closed %v", time.Since(began), closed)
-		}
-		if enter("fourth"); !slices.Equal(closed, []string{"silent"}) || time.Since(began) != grace {
-			t.Errorf("the fourth came in after %v, and closed %v", time.Since(began), closed)
-		}
-	})
 }

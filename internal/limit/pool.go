@@ -33,13 +33,14 @@ func (s *Share) Take(bytes int) bool {
 	if !fair(s.held.Load()+n, s.pool.size-s.pool.used.Load()-n) {
 		return false
 	}
-	s.held.Add(n)
-	s.pool.used.Add(n)
+	s.add(bytes)
 	return true
 }
 
 // Return undoes a Take.
-func (s *Share) Return(bytes int) {
-	s.held.Add(-int64(bytes))
-	s.pool.used.Add(-int64(bytes))
+func (s *Share) Return(bytes int) { s.add(-bytes) }
+
+func (s *Share) add(bytes int) {
+	s.held.Add(int64(bytes))
+	s.pool.used.Add(int64(bytes))
 }

@@ -61,6 +61,7 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 		return
 	}
 	defer n.tenants.Disconnect(partyOf(pass, hello))
+	conn.ChargeTo(limit.AccountOf(partyOf(pass, hello)))
 	g := &guest{conn, pass, n.gate.Watch(pass, conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()
 	if g.host {
@@ -113,6 +114,7 @@ func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 		err = wire.Errorf(wire.CodeForbidden, "%v is not taken on this connection", m.Op)
 	}
 	if err != nil {
+		g.Charge(limit.RefusalPrice)
 		tell(g.Conn, shard, &wire.Reply{Seq: m.Seq, Error: err})
 		return false
 	}

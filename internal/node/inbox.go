@@ -41,19 +41,12 @@ func (s *senders) hostsOf(namespace string) *sender {
 	return from.(*sender)
 }
 
-// weigh estimates the memory of a host's frame. An empty Entry is 2 bytes long, and takes 100.
+// weigh estimates the memory of a host's frame.
 func weigh(f wire.Frame) int {
-	items := 0
-	switch m := f.Body.(type) {
-	case *wire.Heartbeat: // it may have been given the methods of an earlier one
-		return frameOverhead + max(int(f.Size), m.SizeVT()) + itemOverhead*len(m.Methods)
-	case *wire.Save:
-		items = len(m.Entries) + len(m.Riders) + len(m.Outbox.GetParties())
-		for _, post := range m.Outbox.GetPosts() {
-			items += 1 + len(post.Except)
-		}
+	if m, ok := f.Body.(*wire.Heartbeat); ok { // it may have been given the methods of an earlier one
+		return frameOverhead + max(int(f.Size), m.SizeVT()+itemOverhead*len(m.Methods))
 	}
-	return frameOverhead + int(f.Size) + itemOverhead*items
+	return frameOverhead + int(f.Size)
 }
 
 // line is one sender's letters in one inbox.

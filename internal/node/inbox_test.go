@@ -16,6 +16,20 @@ func flood(in *inbox, from *sender, f wire.Frame) (count int) {
 	return count
 }
 
+// fromAHost returns a message as a host's connection delivers it.
+func fromAHost(t *testing.T, m wire.Message) wire.Frame {
+	sent := wire.Frame{Body: m}.Append(nil)[wire.LengthSize:]
+	footprint, err := wire.Measure(sent, wire.MaxFrame)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := footprint.Parse(sent)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
 func drainInbox(in *inbox) (all []letter) {
 	for in.length > 0 {
 		all = in.take(all)
@@ -46,7 +60,7 @@ func TestWhatHostsHaveWaitingIsBoundedInBytes(t *testing.T) {
 		memory int
 	}{
 		"long":    {wire.Frame{Size: 8 << 20, Body: new(wire.Save)}, 8 << 20},
-		"crowded": {wire.Frame{Size: 1 << 17, Body: &wire.Save{Entries: make([]*wire.Entry, 1<<16)}}, 100 << 16},
+		"crowded": {fromAHost(t, &wire.Save{Entries: slices.Repeat([]*wire.Entry{{}}, 1<<16)}), 100 << 16},
 	} {
 		t.Run(name, func(t *testing.T) {
 			all, inboxes := newSenders(2), []*inbox{{shard: 0}, {shard: 1}}

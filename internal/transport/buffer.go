@@ -39,16 +39,23 @@ type decoder struct {
 	buf   []byte
 	start int // buf[start:] has yet to be decoded
 	used  usage
-	wary  bool // the peer is a guest
 }
 
 // read returns the next frame, if it is no longer than limit.
 func (d *decoder) read(r io.Reader, limit int) (wire.Frame, error) {
+	return d.readWith(r, limit, wire.ParseFrame)
+}
+
+func (d *decoder) readWith(r io.Reader, limit int, parse func([]byte) (wire.Frame, error)) (wire.Frame, error) {
 	for {
-		if f, ok, err := d.next(limit); ok || err != nil {
-			return f, err
+		_, frame, err := d.peek(limit)
+		if frame != nil {
+			return d.take(frame, parse)
 		}
-		if err := d.fill(r); err != nil {
+		if err == nil {
+			err = d.fill(r)
+		}
+		if err != nil {
 			return wire.Frame{}, err
 		}
 	}
@@ -56,29 +63,48 @@ func (d *decoder) read(r io.Reader, limit int) (wire.Frame, error) {
 
 // next returns a frame if the whole of one has been read.
 func (d *decoder) next(limit int) (f wire.Frame, ok bool, err error) {
+	_, frame, err := d.peek(limit)
+	if frame == nil {
+		return f, false, err
+	}
+	f, err = d.take(frame, wire.ParseFrame)
+	return f, err == nil, err
+}
+
+// peek returns the next frame's length once that has been read, and what follows the length once all of it has.
+func (d *decoder) peek(limit int) (length int, frame []byte, _ error) {
 	rest := d.buf[d.start:]
 	if len(rest) < wire.LengthSize {
-		return f, false, nil
+		return 0, nil, nil
 	}
-	length := binary.BigEndian.Uint32(rest)
-	if length > uint32(limit) {
-		return f, false, fmt.Errorf("%w: a frame of %d bytes exceeds the limit of %d", errProtocol, length, limit)
+	announced := binary.BigEndian.Uint32(rest)
+	if announced > uint32(limit) {
+		return 0, nil, fmt.Errorf("%w: a frame of %d bytes exceeds the limit of %d", errProtocol, announced, limit)
 	}
-	end := wire.LengthSize + int(length)
-	if len(rest) < end {
-		return f, false, nil
+	length, rest = int(announced), rest[wire.LengthSize:]
+	if len(rest) < length {
+		return length, nil, nil
 	}
-	d.start += end
-	if d.wary && wire.Crowded(rest[wire.LengthSize:end]) {
-		return f, false, fmt.Errorf("%w: a frame has too many fields", errProtocol)
+	return length, rest[:length], nil
+}
+
+// take decodes the frame that peek has returned.
+func (d *decoder) take(frame []byte, parse func([]byte) (wire.Frame, error)) (wire.Frame, error) {
+	d.start += wire.LengthSize + len(frame)
+	f, err := parse(frame)
+	if err != nil {
+		return wire.Frame{}, fmt.Errorf("%w: %w", errProtocol, err)
 	}
-	if f, err = wire.ParseFrame(rest[wire.LengthSize:end]); err != nil {
-		return f, false, fmt.Errorf("%w: %w", errProtocol, err)
+	return f, nil
+}
+
+// resize makes the buffer just large enough for so many bytes, or else for what it holds.
+func (d *decoder) resize(size int) {
+	rest := d.buf[d.start:]
+	if size = max(size, len(rest), minBuffer); size != cap(d.buf) {
+		d.buf, d.start = append(make([]byte, 0, size), rest...), 0
 	}
-	if d.wary {
-		f.Size = length
-	}
-	return f, true, nil
+	d.used = usage{} // or fill would shrink it again while a large frame trickles in
 }
 
 // fill reads once. The buffer grows with the bytes that arrive, never with the length that a peer announces.

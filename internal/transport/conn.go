@@ -17,6 +17,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -70,6 +71,9 @@ type Conn struct {
 	written chan struct{} // closed by the driver when it will write no more
 	ended   chan struct{} // and when it will deliver no more
 
+	alive context.Context // ends when it closes
+	kill  context.CancelFunc
+
 	mu        sync.Mutex
 	queue     []byte // encoded frames that the driver has yet to take
 	woken     bool   // the driver has been asked to
@@ -85,6 +89,7 @@ func newConn(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *t
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true // small first records suit browsers
 	c := &Conn{socket: &socket{Conn: raw}, written: make(chan struct{}), ended: make(chan struct{})}
+	c.alive, c.kill = context.WithCancel(context.Background())
 	c.tls = side(c.socket, config)
 	return c
 }
@@ -98,7 +103,6 @@ func (c *Conn) start(role wire.Hello_Role, dialled bool) (err error) {
 		c.quiet = otherQuiet
 	}
 	c.guest.meet(role, dialled)
-	c.in.wary = c.guest.is
 	if dialled && role == wire.Hello_CLIENT {
 		c.driver = newPlainDriver(c) // it runs its user's callbacks, which must hold up nobody else
 	} else if c.driver, err = newDriver(c); err != nil {
@@ -175,9 +179,10 @@ func (c *Conn) why() error {
 }
 
 // open takes bytes that have just been read from the socket, and returns how many frames they completed.
+// After errUnpaid, the driver must keep the unread bytes, and call settle and resume before it reads again.
 func (c *Conn) open(sealed []byte) (frames int, _ error) {
 	for c.socket.unread = sealed; ; {
-		f, ok, err := c.in.next(c.guest.maxFrame)
+		f, ok, err := c.next()
 		if err == nil && !ok {
 			err = c.fill()
 		}
@@ -201,6 +206,13 @@ func (c *Conn) open(sealed []byte) (frames int, _ error) {
 			c.deliver(f)
 		}
 	}
+}
+
+func (c *Conn) next() (f wire.Frame, ok bool, err error) {
+	if c.guest.is {
+		return c.guest.meter.next(&c.in)
+	}
+	return c.in.next(wire.MaxFrame)
 }
 
 func (c *Conn) deliver(f wire.Frame) {
@@ -294,6 +306,7 @@ func (c *Conn) shut(cause error) bool {
 		return false
 	}
 	c.cause = cause
+	c.kill()
 	c.guest.hold(0)
 	c.pinger.Stop()
 	c.driver.wake()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"runtime"
 
 	"berth.dev/berth/internal/clock"
@@ -61,11 +62,16 @@ func (d *plainDriver) write() {
 
 func (d *plainDriver) listen() {
 	defer close(d.conn.ended)
+	defer d.conn.stopReading()
 	buf := make([]byte, 2*maxRecord)
 	_, err := d.conn.open(nil) // frames may have come with the greeting
-	for err == nil {
+	for err == nil || errors.Is(err, errUnpaid) {
 		var n int
-		if n, err = d.conn.socket.Conn.Read(buf); n > 0 {
+		if err != nil {
+			if err = d.conn.settle(); err == nil {
+				_, err = d.conn.resume()
+			}
+		} else if n, err = d.conn.socket.Conn.Read(buf); n > 0 {
 			_, err = d.conn.open(buf[:n])
 		}
 	}

@@ -11,8 +11,12 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// maxGreeting bounds a Hello or Welcome, and so what a stranger can make us hold.
-const maxGreeting = 128 << 10
+const (
+	// maxGreeting bounds a Hello or Welcome from a node, which may hold the roster.
+	maxGreeting = 128 << 10
+	// maxStrangersGreeting bounds anyone else's, on the wire and decoded. It has room for a token and little more.
+	maxStrangersGreeting = 8 << 10
+)
 
 // greet shakes hands and runs one side's half of Hello and Welcome. It either starts the connection or closes it.
 func (c *Conn) greet(ctx context.Context, dialled bool, exchange func() (*wire.Hello, error)) (*wire.Hello, error) {
@@ -63,7 +67,12 @@ func (c *Conn) writeGreeting(m wire.Message) error {
 type greeting interface{ GetSentAt() int64 }
 
 func readGreeting[M greeting](c *Conn) (m M, err error) {
-	f, err := c.in.read(c.tls, maxGreeting)
+	var f wire.Frame
+	if c.socket.stranger != nil && len(c.TLS().PeerCertificates) == 0 {
+		f, err = c.in.readWith(c.tls, maxStrangersGreeting, parseStrangersGreeting)
+	} else {
+		f, err = c.in.read(c.tls, maxGreeting)
+	}
 	if err != nil {
 		return m, err
 	}
@@ -74,6 +83,14 @@ func readGreeting[M greeting](c *Conn) (m M, err error) {
 	}
 	c.peerClock.observe(m.GetSentAt(), time.Duration(c.heard.Load()))
 	return m, nil
+}
+
+func parseStrangersGreeting(frame []byte) (wire.Frame, error) {
+	footprint, err := wire.Measure(frame, maxStrangersGreeting)
+	if err != nil {
+		return wire.Frame{}, err
+	}
+	return footprint.Parse(frame)
 }
 
 // lend runs use, closes the connection when that returns or ctx ends, and waits for its last frames to leave.

@@ -5,12 +5,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
 const (
 	// A client sends nothing longer than a call, and so has no use for a longer frame.
 	maxClientFrame = 2 * wire.MaxBody
+	// These bound a frame's memory once it is decoded. The second allows the largest Save of the smallest writes.
+	maxClientDecoded, maxHostDecoded = maxClientFrame + 64<<10, 64 << 20
 	// Each connection's queue is bounded, but anyone with a token can open many and read none. So those that have stopped
 	// reading share this much, and past it any that holds more than a little is closed.
 	maxHoard, smallHoard = 256 << 20, 256 << 10
@@ -23,16 +27,20 @@ var hoard atomic.Int64
 
 // guest is what a connection allows its peer. Only a client or host that dialled is held to more than a node is.
 type guest struct {
-	is       bool
-	maxFrame int
+	is    bool
+	meter meter
 	// These are under Conn.mu.
 	sealed int // the driver's last batch
 	held   int // its part of the hoard
 }
 
 func (g *guest) meet(role wire.Hello_Role, dialled bool) {
-	if g.is, g.maxFrame = !dialled && role != wire.Hello_NODE, wire.MaxFrame; g.is && role == wire.Hello_CLIENT {
-		g.maxFrame = maxClientFrame
+	if g.is = !dialled && role != wire.Hello_NODE; !g.is {
+		return
+	}
+	g.meter = meter{account: limit.AccountOf(limit.Party{}), maxFrame: wire.MaxFrame, maxDecoded: maxHostDecoded, paidAt: clock.Now()}
+	if role == wire.Hello_CLIENT {
+		g.meter.maxFrame, g.meter.maxDecoded = maxClientFrame, maxClientDecoded
 	}
 }
 

@@ -44,12 +44,3 @@ func TestClientsThatDoNotReadShareOneBudget(t *testing.T) {
 		t.Errorf("it ended with %v, and left %d bytes counted", err, hoard.Load()-others)
 	}
 }
-
-// A node bounds by this what a host has waiting. The message cannot say, since a field may have been sent twice.
-func TestAGuestsFrameSaysHowLongItWas(t *testing.T) {
-	sent := request(1, 1000).Append(nil)
-	d := decoder{buf: sent, wary: true}
-	if f, _, err := d.next(wire.MaxFrame); err != nil || int(f.Size) != len(sent)-wire.LengthSize {
-		t.Errorf("a frame of %d bytes says %d: %v", len(sent), f.Size, err)
-	}
-}

@@ -17,11 +17,8 @@ import (
 	"berth.dev/berth/internal/loop"
 )
 
-const (
-	maxTransfer = 256 << 10
-	// retryFull is how soon a write is tried again after the socket had no room.
-	retryFull = time.Millisecond
-)
+// retryFull is how soon a write is tried again after the socket had no room.
+const retryFull = time.Millisecond
 
 // buffers hold bytes only between the socket and TLS, so a few serve all connections.
 var buffers = sync.Pool{New: func() any { return new([maxTransfer]byte) }}
@@ -37,6 +34,8 @@ type polled struct {
 
 	// These belong to the reader.
 	watched, deaf bool
+	paused        bool
+	settling      atomic.Bool // while paused: another goroutine is waiting for the account, and has the meter
 
 	// These belong to the writer.
 	unsent []byte // sealed, and refused by the socket
@@ -81,10 +80,16 @@ func (d *polled) drop() {
 func (d *polled) serveReader() {
 	var err error
 	switch {
-	case d.deaf:
+	case d.deaf, d.settling.Load():
 	case d.dropped.Load():
 		d.deaf = true
+		d.conn.stopReading()
 		d.release()
+	case d.paused && d.conn.closed.Load(): // the wait was cut short, and the drop will follow
+	case d.paused:
+		d.paused = false
+		loop.Rewatch(d.fd) // whatever arrived during the pause has had its edge
+		_, err = d.conn.resume()
 	case d.watched:
 		err = d.read()
 	case d.listening.Load():
@@ -92,23 +97,40 @@ func (d *polled) serveReader() {
 			_, err = d.conn.open(nil) // frames may have come with the greeting
 		}
 	}
-	if err != nil {
+	if errors.Is(err, errUnpaid) {
+		d.pause()
+	} else if err != nil {
 		d.conn.abort(err)
 	}
+}
+
+// pause leaves the socket unread until the connection has paid, which makes its peer wait.
+func (d *polled) pause() {
+	d.paused = true
+	d.settling.Store(true)
+	go func() {
+		_ = d.conn.settle() // it fails only if the connection has closed
+		d.settling.Store(false)
+		d.reader.Wake()
+	}()
 }
 
 func (d *polled) read() error {
 	buf := buffers.Get().(*[maxTransfer]byte)
 	defer buffers.Put(buf)
-	n, err := transfer(unix.SYS_RECVFROM, d.fd, buf[:], 0)
+	size := d.conn.readSize()
+	n, err := transfer(unix.SYS_RECVFROM, d.fd, buf[:size], 0)
 	if n == 0 {
 		return err
 	}
-	if n == len(buf) {
+	if n == size {
 		loop.Rewatch(d.fd)
 	}
 	frames, err := d.conn.open(buf[:n])
 	loop.Arrived(frames)
+	if len(d.conn.socket.unread) > 0 { // after errUnpaid; the buffer goes back to the pool
+		d.conn.socket.unread = slices.Clone(d.conn.socket.unread)
+	}
 	return err
 }
 

@@ -16,6 +16,10 @@ import (
 // acceptPause follows a failure to accept, which is usually a passing shortage of file descriptors.
 const acceptPause = 50 * time.Millisecond
 
+// strangersPatience bounds a dialler's wait for the strangers' budget. After a longer one it would give up before it
+// was welcomed, and in a crowd the whole budget would go to handshakes with diallers who have gone.
+const strangersPatience = greetTimeout * 2 / 3
+
 // Serve accepts connections on a plain TCP listener until ctx ends.
 //
 // It asks admit about each dialler, who is told the error if there is one.
@@ -34,22 +38,24 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config,
 		_ = l.Close() // it may be closed already
 	})
 
-	lobby := limit.NewLobby()
 	for {
 		raw, err := l.Accept()
 		switch {
 		case err == nil:
-			leave := lobby.Enter(raw)
+			stranger := limit.Strangers().Enter(raw, limit.HandshakePrice, strangersPatience)
 			running.Go(func() {
-				c := newConn(raw, tls.Server, config)
+				defer stranger.Leave()
+				defer context.AfterFunc(ctx, stranger.Leave)() // which ends its wait for the budget
+				c := newConn(raw, tls.Server, chargeForCertificates(config, stranger))
+				c.socket.stranger = stranger
 				hello, err := c.greet(ctx, false, func() (*wire.Hello, error) { return c.answerHello(admit) })
-				defer leave()
+				c.socket.stranger = nil
 				switch {
 				case err != nil:
 				case hello.Role == wire.Hello_WEB: // it has yet to show a token
 					serve(c, hello)
 				default:
-					leave()
+					stranger.Leave()
 					c.lend(ctx, func() { serve(c, hello) })
 				}
 			})
@@ -63,6 +69,20 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config,
 	}
 }
 
+// chargeForCertificates makes a dialler pay before its chain is verified. The dialler chooses the keys, and each of its
+// certificates may be tried as the issuer of each other one.
+func chargeForCertificates(config *tls.Config, stranger *limit.Stranger) *tls.Config {
+	charging := config.Clone()
+	charging.VerifyConnection = func(state tls.ConnectionState) error {
+		count := time.Duration(len(state.PeerCertificates))
+		if err := stranger.Pay(count * count * limit.CertificatePrice); err != nil || config.VerifyConnection == nil {
+			return err
+		}
+		return config.VerifyConnection(state)
+	}
+	return charging
+}
+
 func (c *Conn) answerHello(admit func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error)) (*wire.Hello, error) {
 	hello, err := readGreeting[*wire.Hello](c)
 	if err != nil {
@@ -71,6 +91,11 @@ func (c *Conn) answerHello(admit func(*wire.Hello, tls.ConnectionState) (*wire.W
 	protocol, err := hello.Agree()
 	if err != nil {
 		return nil, c.refuse(err)
+	}
+	if hello.Token != "" {
+		if err := c.socket.stranger.Pay(limit.TokenPrice); err != nil {
+			return nil, err
+		}
 	}
 	welcome, err := admit(hello, c.tls.ConnectionState())
 	if err != nil {

@@ -17,7 +17,7 @@ func TestAStrangerIsCountedUntilItIsHandedOver(t *testing.T) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		t.Fatal(err)
 	}
-	few := syscall.Rlimit{Cur: min(files.Cur, 512), Max: files.Max} // for a lobby of 32
+	few := syscall.Rlimit{Cur: min(files.Cur, 512), Max: files.Max} // for a lobby of 128
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &few); err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +28,7 @@ func TestAStrangerIsCountedUntilItIsHandedOver(t *testing.T) {
 		_ = c.Stream().Close()
 	})
 	var strangers []net.Conn
-	for range few.Cur/16 + 1 {
+	for range few.Cur/4 + 1 {
 		c, _, err := Dial(t.Context(), s.address, s.ca.Client(), &wire.Hello{Role: wire.Hello_WEB})
 		if err != nil {
 			t.Fatal(err)

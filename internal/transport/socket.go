@@ -1,16 +1,21 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"sync"
+	"time"
+
+	"berth.dev/berth/internal/limit"
 )
 
 // socket lies beneath TLS. During the greeting it is the connection itself. After
 // that TLS reads and writes memory, and the driver makes the system calls.
 type socket struct {
 	net.Conn
-	driven bool
-	unread []byte
+	driven   bool
+	stranger *limit.Stranger // pays for what is read, until a dialler has been admitted
+	unread   []byte
 
 	mu      sync.Mutex // TLS may write while it reads
 	written []byte
@@ -27,13 +32,23 @@ func (drained) Temporary() bool { return true }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if !s.driven {
-		return s.Conn.Read(p)
+		return s.readGreeting(p)
 	}
 	n := copy(p, s.unread)
 	if s.unread = s.unread[n:]; n == 0 {
 		return 0, errDrained
 	}
 	return n, nil
+}
+
+func (s *socket) readGreeting(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if n > 0 && s.stranger != nil {
+		if err := s.stranger.Pay(time.Duration(n) * limit.ParsedBytePrice); err != nil {
+			return 0, io.ErrUnexpectedEOF
+		}
+	}
+	return n, err
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -30,7 +30,7 @@ type Frame struct {
 	Body             Message
 	// Nobody is waiting for it, so it may wait up to MaxLaziness to share a packet. This does not travel.
 	Lazy bool
-	// Size is the length that it came with, if that was from a client or a host. This does not travel.
+	// Size is about how much memory it takes, if it came from a client or a host: see Footprint. This does not travel.
 	Size uint32
 	// Via does not travel. It is the neighbour that a frame came from; or, before the first hop, one to prefer.
 	Via Addr
@@ -116,7 +116,9 @@ func appendAddr(buf []byte, a Addr) []byte {
 var ErrUnknownKind = errors.New("frame of unknown kind")
 
 // ParseFrame decodes what follows a frame's length. The result shares no memory with buf.
-func ParseFrame(buf []byte) (Frame, error) {
+func ParseFrame(buf []byte) (Frame, error) { return parseFrame(buf, Message.UnmarshalVT) }
+
+func parseFrame(buf []byte, unmarshal func(Message, []byte) error) (Frame, error) {
 	if len(buf) < headerSize {
 		return Frame{}, errors.New("frame is shorter than its header")
 	}
@@ -133,7 +135,7 @@ func ParseFrame(buf []byte) (Frame, error) {
 		ToLife:   binary.BigEndian.Uint32(buf[11:]),
 		Body:     kinds[kind](),
 	}
-	if err := f.Body.UnmarshalVT(buf[headerSize:]); err != nil {
+	if err := unmarshal(f.Body, buf[headerSize:]); err != nil {
 		return Frame{}, fmt.Errorf("frame with %T: %w", f.Body, err)
 	}
 	return f, nil

@@ -1,0 +1,102 @@
+package limit
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// Small is the size up to which a frame, a message, a body or a request's headers are read without a reservation.
+	// It is about what a connection's TLS buffers take anyway.
+	Small = 32 << 10
+	// maxReserved bounds what one Party has reserved, which is mostly for large things that have only partly arrived.
+	maxReserved = 128 << 20
+	// retryReserve is how often the first in line looks for room. Any party's release may have made some.
+	retryReserve = 2 * time.Millisecond
+)
+
+// These serve the whole process, whose memory and cores they are.
+var (
+	readPool     = NewPool(maxReserved)
+	tenantBudget = sync.OnceValue(quarterOfTheCores)
+	accounts     sync.Map // Party → *Account
+)
+
+func quarterOfTheCores() *Budget { return NewBudget(float64(runtime.GOMAXPROCS(0)) / 4) }
+
+// Account is what all of a Party's connections are charged to, before the node reads or parses what they send: memory
+// for whatever is not Small, and CPU time for whatever an ordinary call does not need. Ordinary calls never touch it.
+// A connection that cannot pay is not read until it can, so it slows only its own party.
+type Account struct {
+	memory *Share
+	budget *Budget
+	first  chan struct{} // held by the first in line for memory
+}
+
+// AccountOf returns a party's Account in this process.
+func AccountOf(p Party) *Account {
+	a, ok := accounts.Load(p)
+	if !ok {
+		a, _ = accounts.LoadOrStore(p, NewAccount(readPool, tenantBudget()))
+	}
+	return a.(*Account)
+}
+
+// NewAccount returns one that shares a pool and a budget with others.
+func NewAccount(pool *Pool, budget *Budget) *Account {
+	return &Account{memory: pool.NewShare(), budget: budget, first: make(chan struct{}, 1)}
+}
+
+// TryPay pays for CPU time if that needs no waiting.
+func (a *Account) TryPay(price time.Duration) bool { return a.budget.TryPay(price) }
+
+// Pay waits until CPU time has been paid for, or ctx ends.
+func (a *Account) Pay(ctx context.Context, price time.Duration) error {
+	return a.budget.Pay(ctx, a, price)
+}
+
+// TryReserve counts bytes until Release, if that needs no waiting.
+func (a *Account) TryReserve(bytes int) bool { return len(a.first) == 0 && a.take(bytes) }
+
+// Reserve waits until it can count bytes, or ctx ends. The caller must reserve at once all that it needs to finish:
+// if readers waited for more while they held some, they could all wait for each other.
+func (a *Account) Reserve(ctx context.Context, bytes int) error {
+	select {
+	case a.first <- struct{}{}:
+		defer func() { <-a.first }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for !a.take(bytes) {
+		select {
+		case <-time.After(retryReserve):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// take never refuses an account that holds nothing, so that no number of other parties can stop it altogether.
+func (a *Account) take(bytes int) bool {
+	if a.memory.held.Load() == 0 {
+		a.memory.add(bytes)
+		return true
+	}
+	return a.memory.Take(bytes)
+}
+
+// Release undoes a reservation, or a part of one.
+func (a *Account) Release(bytes int) {
+	if bytes != 0 {
+		a.memory.Return(bytes)
+	}
+}
+
+// Tight reports whether the account has used up half of its room. Its connections should then stop reading ahead.
+func (a *Account) Tight() bool {
+	held := a.memory.held.Load()
+	return held > 0 && held >= a.memory.pool.size-a.memory.pool.used.Load()
+}
