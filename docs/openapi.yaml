@@ -233,7 +233,7 @@ paths:
         | Close code | Reconnect? | Why |
         |---|---|---|
         | 1012 | yes | A message, either way, may have been lost; or the node is stopping. |
-        | 1013 | yes | The client read too slowly. With `berth-refusal=close`, also a retryable refusal. |
+        | 1013 | yes | The client read too slowly, or the node had no room for its large message. With `berth-refusal=close`, also a retryable refusal. |
         | 1006 | yes | The connection broke. |
         | 1011 | no | The actor failed to handle a message, and saved nothing for it. No later one was handled, or will be. |
         | 1007, 1009 | no | A message was text and not UTF-8, or was too large. |

@@ -430,6 +430,21 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **An empty line after the body of a POST started the next request's timeout,** so that request failed with `timeout` if the connection had been idle. `TestAnEmptyLineBetweenRequestsStartsNoTimeout`.
 
 **Two checks of the simulator had become looser than they needed to be.** A backup could omit any actor, and a saved failure excused messages before the one that failed.
+
+## Found by attacking a node
+
+[One rule](charging-before-parsing.md) fixed all of these, and `experiments/attacks` reproduces them.
+
+**A caller with no token could take all of a node's CPU time,** by pipelining `/healthz` or bad signatures, by handshakes, or with greetings of empty entries. A tenant's writes then took seconds. Found by a security review: `TestRequestsWithNoTokenAreHeldToTheirBudget`, `TestAStrangersGreetingIsTiny`.
+
+**Silent connections made every newcomer wait** for the oldest one's second of grace. Found by the same review: `TestAFullLobbyClosesTheIdlestOfTheLargestSource`.
+
+**A WebSocket could hold an unfinished message for good,** and nothing counted such messages together. Found by the same review: `TestAMessageThatIsNeverFinishedEndsItsSocket`, `TestUnfinishedPayloadsShareTheirNamespacesRoom`.
+
+**A frame just under 2 MiB escaped the check for too many fields, and unknown fields escaped the gateway's bound on bytes.** Found by the same review: `TestAClientsFrameOfEmptyStringsIsNotDecoded`, `TestUnknownFieldsAreCountedAndNotKept`.
+
+**Unfinished headers, bodies and frames each took gigabytes, and pings, new tokens and forbidden calls each took both cores.** Found by adding attacks to the benchmark: `TestStrangersLargeHeadersShareOneBound`, `TestALargeFrameWaitsForRoomInItsAccount`, `TestFramesThatAreNoCallsWaitForTheBudget`.
+
 ## Found in the rule for old disks
 
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.

@@ -82,4 +82,4 @@ That takes a lock, and so is done only for a socket with over 64 KiB waiting.
 ## Strangers
 
 A cap on handshakes that refuses newcomers is the easiest way to shut a node: open that many, and say nothing. So a full lobby closes its oldest instead, once that has had a second.
-Newcomers wait in the kernel meanwhile, so a crowd of honest clients loses nothing.
+Newcomers wait in the kernel meanwhile, so a crowd of honest clients loses nothing. That wait turned out to be an attack of its own, and [another rule](charging-before-parsing.md) has replaced it.

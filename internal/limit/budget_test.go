@@ -40,7 +40,7 @@ func TestAFullAccountMakesOnlyItsOwnPartyWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, budget := NewPool(100), NewBudget(1)
 		greedy := NewAccount(pool, budget)
-		if !greedy.TryReserve(50) || !greedy.TryReserve(50) || greedy.TryReserve(1) || !greedy.Tight() {
+		if !greedy.TryReserve(40) || !greedy.TryReserve(60) || greedy.TryReserve(1) || !greedy.Tight() {
 			t.Fatal("an account by itself does not get just its bound")
 		}
 		for range 10 {
