@@ -64,6 +64,7 @@ type leader struct {
 	term    atomic.Uint64 // 0 unless this node leads
 	lost    atomic.Uint32 // see shard.Leader.Lost
 	holding atomic.Bool   // and Holding
+	vouched atomic.Bool   // and Vouched
 	losses  atomic.Pointer[wire.Losses]
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
@@ -146,6 +147,9 @@ func (l *leader) takeTurn() {
 	}
 	if l.core != nil {
 		l.core.Regroup(l.node.nodes())
+		if l.node.vouched(now) {
+			l.core.Vouch()
+		}
 		if len(letters) >= backlog {
 			l.prefetch(now, letters)
 		}
@@ -187,9 +191,14 @@ func (l *leader) publishWaiting() {
 		}
 		l.lost.Store(l.core.Lost())
 		l.holding.Store(l.core.Holding())
+		l.vouched.Store(l.core.Vouched())
 		l.losses.Store(l.core.Losses())
 	}
-	l.waiting.Store(waiting)
+	// A handover in the middle of a rejoin would start its wait for old leases again, and add 3 s to a power cut.
+	before := l.waiting.Swap(waiting)
+	if (before == nil) != (waiting == nil) {
+		l.node.store.SetRecovering(l.shard, waiting != nil)
+	}
 }
 
 // onEvent begins a term, ends it, or tells it of a commit.

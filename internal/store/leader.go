@@ -130,7 +130,7 @@ func (r *replica) tickLeader() {
 	})
 	committed := r.lastCommit
 	r.lastCommit = r.commit
-	if r.steady++; preferred == nil {
+	if r.steady++; preferred == nil || r.recovering {
 		r.steady = 0
 	}
 
