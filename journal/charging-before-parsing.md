@@ -42,7 +42,7 @@ The load also kept the old node from getting both of its cores. Alone, the node 
 
 The run of `unknown-fields` before the change called a fast handler, so nothing piled up, and it did not reproduce the review's 1.8 GiB. The attack now calls a slow one.
 `half-frames` is the worst that is left: its connections are closed after 4 s and come back, so it keeps both budgets spent. Its p50 ranged from 23 to 203 ms over five runs.
-In one of the five runs of `half-bodies`, at a load of 470, 44 of the victim's writes were refused because the shard was behind with its writes. None failed in any other run.
+In one of the four runs of `half-bodies`, at a load of 470, 44 of the victim's writes were refused because the shard was behind with its writes. None failed in any other run.
 
 Scanning a frame before it is decoded takes 56 to 97 ns (`BenchmarkMeasure`), and the node spends about 36 µs on a write in the attack `writes`. So a write costs the node about half a percent more. In a profile of that attack, the scan had 4 of 334 samples.
 
