@@ -35,6 +35,10 @@ var (
 	ErrUnauthenticated = &Error{Code: wire.CodeUnauthenticated}
 	ErrForbidden       = &Error{Code: wire.CodeForbidden}
 
+	// An operator has suspended the namespace, or revoked the token's subject.
+	ErrSuspended = &Error{Code: wire.CodeSuspended}
+	ErrRevoked   = &Error{Code: wire.CodeRevoked}
+
 	// The call reached its actor and failed there.
 	ErrActor        = &Error{Code: wire.CodeActorError}
 	ErrActorPanic   = &Error{Code: wire.CodeActorPanic}

@@ -198,10 +198,20 @@ func (r *request) attempt(now time.Duration) {
 	case behind:
 		r.heed(overloaded("the node is behind"), now)
 	case l == nil:
-		r.follow(r.plan.Unsent(now), now)
+		r.unsent(now)
 	default:
 		r.traceSent()
 	}
+}
+
+// unsent waits for a node to send to, unless an operator has stopped this client. No retry could get past that.
+func (r *request) unsent(now time.Duration) {
+	refusal := r.client.refusal.Load()
+	if refusal != nil && wire.Blocked(refusal.Code) {
+		r.abandon(refusal.Code, refusal.Detail, nil)
+		return
+	}
+	r.follow(r.plan.Unsent(now), now)
 }
 
 func overloaded(why string) *wire.Reply {

@@ -51,6 +51,7 @@ const (
 	CloseDestroyed = wire.CloseDestroyed // the actor was destroyed
 
 	CloseUnauthenticated = wire.CloseUnauthenticated // its token ran out with no other to follow, or its key was withdrawn
+	CloseBlocked         = wire.CloseBlocked         // an operator has suspended its namespace, or revoked its token's subject
 )
 
 func (e *CloseError) Error() string {

@@ -17,6 +17,21 @@ type namespaceCmd struct {
 		Name string `arg:"" help:"The namespace."`
 	} `cmd:"" help:"Show one namespace."`
 	List struct{} `cmd:"" help:"List the namespaces."`
+
+	Top       struct{}     `cmd:"" help:"Show the busiest namespaces and subjects of the last few seconds."`
+	Suspend   nameArg      `cmd:"" help:"Refuse all of a namespace's requests, and disconnect its hosts. Nothing is deleted."`
+	Resume    nameArg      `cmd:"" help:"End a namespace's suspension."`
+	Revoke    subjectsArgs `cmd:"" help:"Refuse a namespace's tokens that have a given subject, and close what they have opened."`
+	Reinstate subjectsArgs `cmd:"" help:"Accept a revoked subject's tokens again."`
+}
+
+type nameArg struct {
+	Name string `arg:"" help:"The namespace."`
+}
+
+type subjectsArgs struct {
+	nameArg
+	Subjects []string `arg:"" name:"subject" sep:"none" help:"The 'sub' of the tokens."`
 }
 
 type namespaceArgs struct {
@@ -34,6 +49,16 @@ func (c *namespaceCmd) Run(ctx context.Context, command *kong.Context) error {
 		return s.End(s.CreateNamespace(ctx, cli.NamespaceChange(c.Create)))
 	case "set":
 		return s.End(s.SetNamespace(ctx, cli.NamespaceChange(c.Set)))
+	case "top":
+		return s.End(s.Top(ctx))
+	case "suspend":
+		return s.End(s.Suspend(ctx, c.Suspend.Name, true))
+	case "resume":
+		return s.End(s.Suspend(ctx, c.Resume.Name, false))
+	case "revoke":
+		return s.End(s.Revoke(ctx, c.Revoke.Name, c.Revoke.Subjects))
+	case "reinstate":
+		return s.End(s.Reinstate(ctx, c.Reinstate.Name, c.Reinstate.Subjects))
 	case "get":
 		return s.End(s.GetNamespace(ctx, c.Get.Name))
 	default:

@@ -33,13 +33,15 @@ type tokenCreateCmd struct {
 	Key    *string  `group:"Narrowing a client's token" placeholder:"KEY" help:"Only this key."`
 	Allow  []string `group:"Narrowing a client's token" placeholder:"WHAT" help:"Any of destroy, move and list."`
 
+	NoCreate bool `group:"Narrowing a client's token" help:"Only the actors that exist: it may call them, but create none."`
+
 	Dir     string `group:"Signing" default:"${dir}" predictor:"dir" help:"The folder of 'berth init', or of a running 'berth dev'."`
 	Signer  string `group:"Signing" placeholder:"FILE" help:"The private key. Default: the folder's."`
 	Cluster string `group:"Signing" placeholder:"ID" help:"The cluster's ID. Default: the folder's."`
 }
 
 func (c *tokenCreateCmd) Run() error {
-	scope := auth.Scope{Role: c.Role, Namespace: c.Namespace, Allow: c.Allow}
+	scope := auth.Scope{Role: c.Role, Namespace: c.Namespace, Allow: c.Allow, NoCreate: c.NoCreate}
 	for field, flag := range map[*string]*string{&scope.Actor: c.Actor, &scope.Prefix: c.Prefix, &scope.Key: c.Key} {
 		if flag == nil {
 			continue

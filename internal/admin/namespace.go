@@ -37,7 +37,8 @@ func (a *Admin) Define(ctx context.Context, record *wire.Namespace) (unconfirmed
 	case !wire.ValidName(record.Name) || record.Version == 0:
 		return nil, wire.Errorf(wire.CodeBadRequest, "a namespace's name is 1 to %d letters, digits, '-', '_' or '.'", wire.MaxName)
 	case record.SizeVT() > wire.MaxNamespaceBytes:
-		return nil, wire.Errorf(wire.CodeTooLarge, "a namespace's record is at most %d bytes", wire.MaxNamespaceBytes)
+		return nil, wire.Errorf(wire.CodeTooLarge, "a namespace's record, with its origins and revoked subjects, is at most %d bytes",
+			wire.MaxNamespaceBytes)
 	case a.cfg.Namespaces.Get(record.Name) == nil && len(a.cfg.Namespaces.All()) >= wire.MaxNamespaces:
 		return nil, wire.Errorf(wire.CodeTooLarge, "a cluster has at most %d namespaces", wire.MaxNamespaces)
 	}

@@ -29,6 +29,9 @@ func (a *Admin) Status() *status.Status {
 			if !slices.Contains(a.cfg.Cluster.Namespaces, record.Name) {
 				s.Namespaces = append(s.Namespaces, record.Name)
 			}
+			if record.Suspended {
+				s.NoteSuspended(record.Name)
+			}
 		}
 		return s, nil
 	})

@@ -209,7 +209,7 @@ func TestWhatIsOpenEndsWithItsToken(t *testing.T) {
 		var log bytes.Buffer
 		go o.Run(t.Context(), slog.New(slog.NewTextHandler(&log, nil)))
 		watch := func(name, token string) *Watch {
-			return o.Watch(o.pass(token), func(why *wire.Error) { ended <- name + ": " + why.Detail })
+			return o.Watch(o.pass(token), "", func(why *wire.Error) { ended <- name + ": " + why.Detail })
 		}
 		after := func(d time.Duration, want string) {
 			t.Helper()

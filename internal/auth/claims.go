@@ -32,6 +32,8 @@ type Scope struct {
 	Key    string `json:"key,omitempty"`
 	// Allow gives a client some of "destroy", "move" and "list".
 	Allow []string `json:"allow,omitempty"`
+	// NoCreate confines a client to the actors that exist.
+	NoCreate bool `json:"no_create,omitempty"`
 }
 
 type claims struct {
@@ -67,8 +69,8 @@ func (s *Scope) rights() (Right, error) {
 	switch {
 	case !everywhere && !wire.ValidName(s.Namespace):
 		return 0, errors.New(`the namespace must be a name, or "*"`)
-	case s.Role != RoleClient && (s.Actor != "" || s.Prefix != "" || s.Key != "" || len(s.Allow) > 0):
-		return 0, errors.New("only a client's token has an actor, a prefix, a key or allowances")
+	case s.Role != RoleClient && (s.Actor != "" || s.Prefix != "" || s.Key != "" || len(s.Allow) > 0 || s.NoCreate):
+		return 0, errors.New("only a client's token has an actor, a prefix, a key, allowances or no_create")
 	case s.Role == RoleAdmin && everywhere:
 		return overActors | Scrape | Operate, nil
 	case s.Role == RoleAdmin:

@@ -37,6 +37,8 @@ type Gate struct {
 	trust      atomic.Pointer[trust]
 
 	unauthenticated, forbidden atomic.Uint64
+	overRate                   atomic.Uint64
+	meters                     sync.Map // namespace → *meter
 
 	mu      sync.Mutex
 	watches map[*Watch]struct{}
@@ -141,9 +143,11 @@ func (g *Gate) verify(t *trust, token string) (*Pass, *wire.Error) {
 		return nil, unauthenticated("has a bad claim \"berth\": %v", err)
 	case signer.Namespace != Everywhere && signer.Namespace != scope.Namespace:
 		return nil, unauthenticated("is signed by a key that may sign only for %s", signer.Namespace)
+	case len(c.Subject) > wire.MaxSubject:
+		return nil, unauthenticated("has a sub that is longer than %d bytes", wire.MaxSubject)
 	}
-	return &Pass{signer: signer, expires: c.ExpiresAt.Time, bounds: bounds{
-		rights: rights, role: scope.Role, subject: c.Subject,
+	return &Pass{signer: signer, expires: c.ExpiresAt.Time, chargedTo: chargedTo(c.Subject, scope), bounds: bounds{
+		rights: rights, role: scope.Role, subject: c.Subject, noCreate: scope.NoCreate,
 		namespace: scope.Namespace, actor: scope.Actor, prefix: cmp.Or(scope.Key, scope.Prefix), exact: scope.Key != "",
 	}}, nil
 }
@@ -176,13 +180,28 @@ func unauthenticated(format string, args ...any) *wire.Error {
 }
 
 // Admit returns an error unless a Pass has a right over an actor's key, in a namespace that exists.
-// Only those who would be let in learn that it does not; and anyone at a node with open namespaces, who has most likely mistyped.
+// It also refuses a caller that an operator has stopped, or that is over its subject's rate: see Gate.charge.
+// Only those who would be let in learn that a namespace does not exist; and anyone at a node with open namespaces, who has most likely mistyped.
 func (g *Gate) Admit(p *Pass, right Right, namespace, name, key string) *wire.Error {
 	err := g.count(p.Need(right, namespace, name, key))
-	if right != Public && right&overCluster == 0 && (err == nil || p.Anonymous() && p.rights != 0) {
+	if right == Public || right&overCluster != 0 {
+		return err
+	}
+	if err != nil && !p.Anonymous() {
+		g.countRefusal(p, p.namespace)
+		return err
+	}
+	if err != nil && p.rights == 0 {
+		return err
+	}
+	record := g.namespaces.Get(namespace)
+	if record == nil {
 		return cmp.Or(g.namespaces.Need(namespace), err)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return g.charge(p, right, record)
 }
 
 // AdmitKey is Admit for a joined key.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -14,6 +15,8 @@ import (
 type Pass struct {
 	bounds
 	open []string // without a token: the namespaces that it holds in
+	// chargedTo is whose rate its requests count against. It has no name if they count against nobody's.
+	chargedTo limit.Subject
 
 	digest  [sha256.Size]byte // of the token, which is not kept
 	signer  Key
@@ -26,6 +29,7 @@ type bounds struct {
 	role, subject            string
 	namespace, actor, prefix string
 	exact                    bool // the prefix is the whole key
+	noCreate                 bool
 }
 
 var rightNames = map[Right]string{
@@ -73,13 +77,13 @@ func (p *Pass) covers(namespace, name, key string) bool {
 // Has reports whether the Pass has a right anywhere at all.
 func (p *Pass) Has(right Right) bool { return p.rights&right == right }
 
-// Confine marks a client's request as its subject's, and scopes its idempotency key to that subject.
+// Confine marks a client's request as its subject's, says whether it may create, and scopes its idempotency key to that subject.
 //
 // With a free choice of keys a caller could read the reply to somebody else's call, or take in advance the key of a call
 // that a backend, a hook or an alarm is going to make, which would then never run. Narrowed tokens have scopes of their
 // own, so that a user who picks a backend's name, or has none, does not share that backend's keys.
 func (p *Pass) Confine(m *wire.Request) {
-	m.Subject = p.subject
+	m.Subject, m.CreateForbidden = p.subject, p.noCreate
 	if m.IdempotencyKey == "" || !wire.ValidIdempotencyKey(m.IdempotencyKey) { // the gateway refuses an invalid one
 		return
 	}

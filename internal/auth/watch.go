@@ -12,21 +12,23 @@ import (
 // sweepEvery is how late a connection may end, and a change to the keys be noticed.
 const sweepEvery = time.Second
 
-// A Watch ends something that stays open, a connection or a stream, when its token is no longer good.
+// A Watch ends something that stays open, a connection or a stream, when its token is no longer good, or an operator
+// has stopped its caller.
 type Watch struct {
-	gate *Gate
-	pass atomic.Pointer[Pass]
-	end  func(why *wire.Error)
+	gate      *Gate
+	namespace string
+	pass      atomic.Pointer[Pass]
+	end       func(why *wire.Error)
 }
 
 // Watch calls end at most once, from any goroutine, and perhaps just after Stop. It must not block.
-func (g *Gate) Watch(p *Pass, end func(why *wire.Error)) *Watch {
-	w := &Watch{gate: g, end: end}
-	if w.pass.Store(p); !p.Anonymous() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.watches[w] = struct{}{}
-	}
+// The namespace is the one whose suspension ends it, if there is one.
+func (g *Gate) Watch(p *Pass, namespace string, end func(why *wire.Error)) *Watch {
+	w := &Watch{gate: g, namespace: namespace, end: end}
+	w.pass.Store(p)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.watches[w] = struct{}{}
 	return w
 }
 
@@ -38,7 +40,9 @@ func (w *Watch) Refresh(token string) *wire.Error {
 		err = unauthenticated("has another subject or scope than the one that it is to replace")
 	}
 	if err != nil {
-		w.expel(err)
+		if !w.pass.Load().Anonymous() { // which has no token to lose
+			w.expel(err)
+		}
 		return err
 	}
 	w.pass.Store(next)
@@ -49,9 +53,6 @@ func (w *Watch) Refresh(token string) *wire.Error {
 func (w *Watch) Stop() { w.remove() }
 
 func (w *Watch) remove() (watched bool) {
-	if w.pass.Load().Anonymous() {
-		return false
-	}
 	w.gate.mu.Lock()
 	defer w.gate.mu.Unlock()
 	_, watched = w.gate.watches[w]
@@ -92,9 +93,15 @@ func (g *Gate) sweep() {
 	g.mu.Lock()
 	now, keys := time.Now(), g.trust.Load().byID
 	for w := range g.watches {
-		if p := w.pass.Load(); !now.Before(p.expires) {
+		p := w.pass.Load()
+		blocked := g.Blocked(p, w.namespace)
+		switch {
+		case blocked != nil:
+			over[w] = blocked
+		case p.Anonymous():
+		case !now.Before(p.expires):
 			over[w] = expired()
-		} else if keys[p.signer.ID] != p.signer {
+		case keys[p.signer.ID] != p.signer:
 			over[w] = unauthenticated("is signed by a key that has been withdrawn")
 		}
 	}

@@ -96,5 +96,7 @@ func (s *Session) printNamespaces(answer any, all ...namespace) error {
 		}
 		t.add(n.Name, n.Version, cmp.Or(strings.Join(limits, ","), "-"), cmp.Or(strings.Join(n.Origins, ","), "-"))
 	}
-	return t.print(s.Out)
+	err := t.print(s.Out)
+	s.printBlocks(all)
+	return err
 }

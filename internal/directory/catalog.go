@@ -23,8 +23,10 @@ const (
 )
 
 func (d *Directory) loadCatalog() {
+	d.catalogSize = catalogSize{byNamespace: map[string]int{}}
 	d.t.Scan(lead.Catalog, "", nil, func(method, _ []byte) bool {
 		d.methods = append(d.methods, string(method))
+		d.catalogSize.add(string(method))
 		return true
 	})
 	d.methodsSum = checksum(d.methods)
@@ -56,32 +58,33 @@ func anyWithPrefix(sorted []string, prefix string) bool {
 }
 
 // Announce adds a host's methods, each a "namespace/name/method", to this datacenter's catalog.
-func (d *Directory) Announce(methods []string) {
-	var (
-		added []string
-		used  map[string]int // by namespace
-		free  int
-	)
-	for _, method := range slices.Compact(slices.Sorted(slices.Values(methods))) {
-		if _, known := slices.BinarySearch(d.methods, method); known {
-			continue
+// It returns the size of the catalog if it had to rebuild that, and otherwise 0.
+func (d *Directory) Announce(methods []string) (rebuiltBytes int) {
+	var unknown, added []string
+	for _, method := range methods {
+		if _, known := slices.BinarySearch(d.methods, method); !known {
+			unknown = append(unknown, method)
 		}
-		if used == nil {
-			used, free = d.catalogBytes()
-		}
-		namespace, _, _ := wire.SplitKey(method)
-		if used[namespace] += len(method); used[namespace] > min(maxPartBytes, free/partOfFree) {
-			d.t.Note("left a method out of a full catalog")
-			continue
-		}
-		added, free = append(added, method), free-len(method)-methodOverhead
-		d.t.Write(kv.Put, lead.Catalog, method, nil, nil)
 	}
-	if len(added) > 0 {
-		d.methods = slices.Concat(d.methods, added) // the old list may be in a Renew
-		slices.Sort(d.methods)
-		d.methodsSum = checksum(d.methods)
+	slices.Sort(unknown)
+	unknown = slices.Compact(unknown)
+	for _, method := range unknown {
+		if d.catalogSize.fits(method) {
+			d.catalogSize.add(method)
+			added = append(added, method)
+			d.t.Write(kv.Put, lead.Catalog, method, nil, nil)
+		}
 	}
+	if len(added) < len(unknown) {
+		d.t.Note("left a method out of a full catalog")
+	}
+	if len(added) == 0 {
+		return 0
+	}
+	d.methods = slices.Concat(d.methods, added) // the old list may be in a Renew
+	slices.Sort(d.methods)
+	d.methodsSum = checksum(d.methods)
+	return d.catalogSize.total
 }
 
 // Kinds yields each "namespace/name" in this datacenter's catalog.
@@ -96,14 +99,22 @@ func (d *Directory) Kinds(yield func(string) bool) {
 	}
 }
 
-func (d *Directory) catalogBytes() (used map[string]int, free int) {
-	used, free = map[string]int{}, maxCatalogBytes
-	for _, method := range d.methods {
-		namespace, _, _ := wire.SplitKey(method)
-		used[namespace] += len(method)
-		free -= len(method) + methodOverhead
-	}
-	return used, free
+// catalogSize counts the catalog's bytes as it grows, so that a method which does not fit costs no pass over it.
+type catalogSize struct {
+	byNamespace map[string]int
+	total       int
+}
+
+func (c *catalogSize) fits(method string) bool {
+	namespace, _, _ := wire.SplitKey(method)
+	free := maxCatalogBytes - c.total
+	return c.byNamespace[namespace]+len(method) <= min(maxPartBytes, free/partOfFree)
+}
+
+func (c *catalogSize) add(method string) {
+	namespace, _, _ := wire.SplitKey(method)
+	c.byNamespace[namespace] += len(method)
+	c.total += len(method) + methodOverhead
 }
 
 // NeedMethod returns an error unless a datacenter runs the key's actor name, and the method if one is given.

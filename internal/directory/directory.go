@@ -64,10 +64,11 @@ type Directory struct {
 	finishing  timer.Timer // ends the rejoin as soon as nothing is in its way
 	mustReopen bool        // see Outdated
 
-	methods    []string // the catalog: all that hosts of this datacenter have ever announced, sorted
-	methodsSum uint64
-	namespaces namespaces
-	holding    bool // see Holding
+	methods     []string // the catalog: all that hosts of this datacenter have ever announced, sorted
+	methodsSum  uint64
+	catalogSize catalogSize
+	namespaces  namespaces
+	holding     bool // see Holding
 }
 
 // Open takes up the work of the shard's last leader.

@@ -125,7 +125,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{
 		Config: cfg, valves: newValves(), pending: map[uint64]*request{}, lines: map[string]line{},
 		lastNumber: cfg.Random() >> (attemptBits + 1),
-		tenants:    tenants{byNamespace: map[string]*tenant{}},
+		tenants:    tenants{byNamespace: map[string]*tenant{}, counts: map[string]*Counts{}},
 		relays:     relays{bySource: map[uint64]*relay{}, byCaller: map[hop]*relay{}},
 	}
 	g.sockets = g.newSockets()

@@ -42,6 +42,7 @@ func (u *usage) add(more usage) {
 // tenant is one namespace at one gateway.
 type tenant struct {
 	usage
+	counts      *Counts
 	asked       int  // since the last review
 	modest      bool // before that, it asked for under half of an equal part
 	idleReviews int
@@ -51,8 +52,9 @@ type tenant struct {
 type tenants struct {
 	usage       // of them all
 	byNamespace map[string]*tenant
-	busy        int // namespaces that are not idle
-	crest       int // the highest load of late
+	counts      map[string]*Counts // by namespace; unlike a tenant, these are never forgotten
+	busy        int                // namespaces that are not idle
+	crest       int                // the highest load of late
 	reviewAt    time.Duration
 }
 
@@ -119,16 +121,21 @@ func (g *Gateway) shared(to wire.Addr) time.Duration {
 // One that another gateway has passed on was counted against the rate there.
 func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 	namespace, _, _ := wire.SplitKey(m.Key)
-	if g.Allow != nil && (m.Op != wire.Op_CALL || m.Version == 0) {
+	cameInHere := m.Op != wire.Op_CALL || m.Version == 0
+	if g.Allow != nil && cameInHere {
 		if err := g.Allow(g.now, namespace); err != nil {
 			g.vitals.Refusals[overRate]++
+			g.countsOf(namespace).Requests++
 			return nil, err
 		}
 	}
 	own := g.byNamespace[namespace]
 	if own == nil {
-		own = new(tenant)
+		own = &tenant{counts: g.countsOf(namespace)}
 		g.byNamespace[namespace] = own
+	}
+	if cameInHere {
+		own.counts.Requests++
 	}
 	own.asked++
 	return own, g.overloaded(m, own)

@@ -52,6 +52,7 @@ func (r *request) traceRetry() {
 func (g *Gateway) account(m *wire.Request, span Span, reply *wire.Reply) {
 	g.tallies.count(m, reply)
 	g.vitals.countError(g.now, m, errorOf(m, reply))
+	g.countRefusal(m, reply.Error)
 	if span != nil {
 		span.End(reply)
 	}

@@ -8,6 +8,7 @@
 // unless that has an alarm that is due.
 //
 //   - session.go keeps hosts' leases, and choose.go picks a host for an actor that wakes. generation.go bounds its generations.
+//   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
@@ -33,6 +34,7 @@ type Home struct {
 	sessions map[uint64]*session
 	byHost   map[wire.Addr]*session
 	byKind   map[string]hosts
+	budgets  map[string]*budgets // by namespace
 
 	awake    map[string]*actor // filled from the store as actors are asked for
 	changes  map[string]*change
@@ -57,6 +59,8 @@ type actor struct {
 	session    *session
 	saved      uint64 // the last Save taken in this term
 	patient    bool   // its host is in no hurry for the acknowledgement of that
+	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
+	place      int32  // in session.actors
 	load       *load
 }
 
@@ -73,7 +77,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		t: t, dir: dir, alone: len(t.Cluster.Replicas(t.DC(), t.Shard)) == 1,
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
-		remains: map[string]*remains{}, erasing: map[string]bool{},
+		remains: map[string]*remains{}, erasing: map[string]bool{}, budgets: map[string]*budgets{},
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
@@ -142,7 +146,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		h.t.Note("woke an actor")
 		h.erasePartial(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s}
-		h.awake[b.Key] = a
+		h.addAwake(a)
 		h.putPlacement(b.Key, &wire.Placement{Generation: a.generation, Session: s.number, HostVersion: s.version})
 		h.t.Hurry()
 		blank := last.generation == 0 // no generation has had the chance to save anything
@@ -169,9 +173,22 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo}
 		}
 		a = &actor{binding: b, generation: p.Generation, session: s}
-		h.awake[b.Key] = a
+		h.addAwake(a)
 	}
 	return a, past{generation: a.generation, hostVersion: a.session.version}
+}
+
+func (h *Home) addAwake(a *actor) {
+	s := a.session
+	h.awake[a.binding.Key] = a
+	a.place, s.actors, s.used = int32(len(s.actors)), append(s.actors, a), true
+}
+
+func (h *Home) removeAwake(a *actor) {
+	s, last := a.session, len(a.session.actors)-1
+	delete(h.awake, a.binding.Key)
+	s.actors[a.place], s.actors[last].place = s.actors[last], a.place
+	s.actors[last], s.actors = nil, s.actors[:last]
 }
 
 // putPlacement must follow markIfOlder, since the placement records that the actor's state needs no mark.
@@ -185,6 +202,9 @@ func (h *Home) putPlacement(key string, p *wire.Placement) {
 func (h *Home) current(host wire.Addr, key, id string, generation uint64) *actor {
 	a := h.awake[key]
 	if a == nil {
+		if h.overdrawn(&h.budgetsOf(key).stale) {
+			return nil
+		}
 		if b := h.dir.Binding(key); h.dir.Owns(b) {
 			a, _ = h.placement(b)
 		}
@@ -193,6 +213,9 @@ func (h *Home) current(host wire.Addr, key, id string, generation uint64) *actor
 		return a
 	}
 	h.t.Note("evicted a stale generation")
+	if a == nil { // the store was read in vain
+		h.budgetsOf(key).stale.charge(h.t.Now, 1)
+	}
 	h.t.Send(host, &wire.Order{Term: h.t.Number(), Kind: wire.Order_EVICT, Key: key, Id: id, Generation: generation})
 	return nil
 }
@@ -208,7 +231,7 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	if a == nil || a.session.number != m.Session {
 		return
 	}
-	delete(h.awake, m.Key)
+	h.removeAwake(a)
 	asleep := &wire.Placement{Generation: a.generation, HostVersion: a.session.version}
 	if a.session.draining {
 		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
@@ -240,7 +263,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		_, last := h.placement(old)
 		if a := h.awake[old.Key]; a != nil { // only if this home was wrongly declared lost
 			h.order(wire.Order_EVICT, a)
-			delete(h.awake, old.Key)
+			h.removeAwake(a)
 		}
 		h.t.Delete(lead.Placements, old.Key)
 		h.unlistAlarm(old)

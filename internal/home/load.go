@@ -22,6 +22,8 @@ type load struct {
 	starts [][]byte
 	spent  bool // the state has no more pages
 	queued bool
+	// Pages that start before this have been sent already. To send them again is charged to the namespace.
+	sentTo []byte
 }
 
 // loader shares a leader's time among its loads.
@@ -36,8 +38,11 @@ func (h *Home) onLoad(host wire.Addr, m *wire.Load) {
 	if a == nil || a.session.number != m.Session {
 		return
 	}
+	if a.repeats(m.From) && !h.mayReadAgain(m.Key) {
+		return
+	}
 	if len(m.From) == 0 {
-		h.sendState(a, nil, false)
+		h.chargeRead(m.Key, h.sendState(a, nil, false).SizeVT())
 		return
 	}
 	if a.load == nil {
@@ -51,6 +56,26 @@ func (h *Home) onLoad(host wire.Addr, m *wire.Load) {
 	}
 	h.queueLoad(a)
 	h.sendLoads()
+}
+
+// repeats reports whether a host's request for a page would have state sent that it has been sent before.
+// The first page always has been, since it is sent when the actor wakes.
+func (a *actor) repeats(from []byte) bool {
+	l := a.load
+	switch {
+	case len(from) == 0:
+		return true
+	case l == nil:
+		return a.loaded
+	case slices.IndexFunc(l.starts, func(start []byte) bool { return bytes.Equal(start, from) }) > 0:
+		return !l.spent && a.hasBeenSent(l.starts[len(l.starts)-1]) // it acknowledges a page, and the window moves on
+	}
+	return a.hasBeenSent(from)
+}
+
+// hasBeenSent reports whether the page that starts at a key has been sent. The actor has a load.
+func (a *actor) hasBeenSent(from []byte) bool {
+	return a.loaded || bytes.Compare(from, a.load.sentTo) < 0
 }
 
 func (h *Home) queueLoad(a *actor) {
@@ -78,6 +103,11 @@ func (h *Home) sendLoads() {
 		}
 		l := a.load
 		page := h.sendState(a, l.starts[len(l.starts)-1], false)
+		if a.hasBeenSent(page.From) {
+			h.chargeRead(a.binding.Key, page.SizeVT())
+		} else {
+			l.sentTo, a.loaded = page.Next, page.Next == nil
+		}
 		k.freeAt = h.t.Now + time.Duration(page.SizeVT())*time.Second/loadBytesPerSecond
 		if l.queued, l.spent = false, page.Next == nil; !l.spent {
 			l.starts = append(l.starts, page.Next)

@@ -30,6 +30,8 @@ type session struct {
 	draining bool
 	load     uint64
 	expiry   timer.Timer
+	actors   []*actor // those of Home.awake that are placed on it, in no order
+	used     bool     // an actor may have been placed on it, in this term or an earlier one
 }
 
 func (h *Home) loadSessions() {
@@ -37,6 +39,7 @@ func (h *Home) loadSessions() {
 		var stored wire.Session
 		lead.Decode(value, &stored)
 		s := h.addSession(lead.ParseNumber(key), &stored)
+		s.used = true
 		h.t.SendNow(s.host, &wire.Lease{Term: h.t.Number(), Session: s.number})
 		return true
 	})
@@ -59,6 +62,9 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	s.expiry.Fire = func() {
 		h.t.Note("declared a host dead")
 		h.endSession(s)
+		if !s.used { // no call can be waiting for it, and each gateway would search all of its own
+			return
+		}
 		// A frozen host keeps its connections, so the gateways cannot tell that their calls wait in vain.
 		for _, node := range h.t.Roster.NodesOf(h.t.DC()) {
 			h.t.Send(node, &wire.Answer{Host: uint64(s.host)})
@@ -84,7 +90,10 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		return
 	}
 	if s == nil {
-		h.dir.Announce(m.Methods)
+		announced := h.announce(&h.budgetsOfHost(m).sessions, m)
+		if !announced {
+			return
+		}
 		h.t.Progress.Sessions++
 		h.t.SaveProgress()
 		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion}
@@ -126,9 +135,8 @@ func (h *Home) endSession(s *session) {
 			delete(h.byKind, kind)
 		}
 	}
-	for key, a := range h.awake {
-		if a.session == s {
-			delete(h.awake, key)
-		}
+	for _, a := range s.actors {
+		delete(h.awake, a.binding.Key)
 	}
+	s.actors = nil
 }

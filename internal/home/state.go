@@ -24,16 +24,19 @@ func statePrefix(id string, generation uint64) string { return id + lead.Number(
 // onRecall reads one entry for a host, which keeps only an index of its receipts in memory.
 func (h *Home) onRecall(host wire.Addr, m *wire.Recall) {
 	a := h.current(host, m.Key, m.Id, m.Generation)
-	if a == nil {
+	if a == nil || !h.mayReadAgain(m.Key) {
 		return
 	}
+	read := 0
 	h.t.Scan(lead.States, statePrefix(m.Id, a.binding.Generation), m.EntryKey, func(key, value []byte) bool {
+		read = len(value)
 		if bytes.Equal(key, m.EntryKey) {
 			h.t.Note("recalled a receipt")
 			h.t.SendNow(host, &wire.Recalled{Id: m.Id, Generation: m.Generation, Entry: &wire.Entry{Key: m.EntryKey, Value: bytes.Clone(value)}})
 		}
 		return false
 	})
+	h.chargeRead(m.Key, read)
 }
 
 // onSave writes what an actor's handlers have written, if its generation is still current. Once that has committed, it sends

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -64,13 +65,32 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	} else if conn, err := accept(w, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
 	} else {
-		watch := h.gate.Watch(t.pass, func(why *wire.Error) {
-			actor.Close(wire.CloseUnauthenticated, wire.CloseReason(why))
-			client.Close(wire.CloseUnauthenticated, wire.CloseReason(why))
+		watch := h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) {
+			code := uint32(wire.CloseUnauthenticated)
+			if wire.Blocked(why.Code) {
+				code = wire.CloseBlocked
+			}
+			actor.Close(code, wire.CloseReason(why))
+			client.Close(code, wire.CloseReason(why))
 		})
 		defer watch.Stop()
-		client.run(conn, &refreshable{actor, client, watch})
+		pace := func() time.Duration { return h.gate.Pace(t.pass, t.namespace) }
+		client.run(conn, &paced{&refreshable{actor, client, watch}, client, pace})
 	}
+}
+
+// paced holds a client's messages to its subject's rate. Nothing more is read from the client meanwhile.
+type paced struct {
+	Socket
+	client *socket
+	pace   func() time.Duration
+}
+
+func (s *paced) Say(data []byte, text bool) {
+	if wait := s.pace(); wait > 0 {
+		s.client.pause(wait)
+	}
+	s.Socket.Say(data, text)
 }
 
 // wantsSocket asks for the whole of RFC 6455's handshake. The library would refuse less only once the actor had been told, and in plain text.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/wire"
@@ -16,6 +17,9 @@ type Namespace struct {
 	Version uint64       `json:"version"`
 	Limits  *wire.Limits `json:"limits,omitempty"`
 	Origins []string     `json:"origins,omitempty"`
+	// An operator stops a whole namespace with Suspended, and some of its callers with RevokedSubjects.
+	Suspended       bool     `json:"suspended,omitempty"`
+	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
 	// Unconfirmed lists, in the answer to a PUT, the datacenters that will learn of it only once they can be reached.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 }
@@ -26,7 +30,10 @@ type Namespaces struct {
 }
 
 func namespaceOf(record *wire.Namespace) Namespace {
-	return Namespace{Name: record.Name, Version: record.Version, Limits: record.Limits, Origins: record.Origins}
+	return Namespace{
+		Name: record.Name, Version: record.Version, Limits: record.Limits, Origins: record.Origins,
+		Suspended: record.Suspended, RevokedSubjects: record.RevokedSubjects,
+	}
 }
 
 func (h *handler) serveNamespaces(w http.ResponseWriter, _ *http.Request, _ target) {
@@ -67,10 +74,15 @@ func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t targ
 		refuse(w, badRequest("%v", err))
 		return
 	}
+	if slices.Contains(want.RevokedSubjects, "") {
+		refuse(w, badRequest("a revoked subject cannot be empty: a token with no sub is ended by withdrawing its key"))
+		return
+	}
 	if want.Limits.SizeVT() == 0 {
 		want.Limits = nil // so that a repeat is the same record, however it says "none"
 	}
 	record := &wire.Namespace{Name: t.namespace, Version: want.Version + 1, Limits: want.Limits, Origins: want.Origins}
+	record.Suspended, record.RevokedSubjects = want.Suspended, slices.Compact(slices.Sorted(slices.Values(want.RevokedSubjects)))
 	unconfirmed, err := h.backend.Define(r.Context(), record)
 	if err != nil {
 		refuse(w, err)

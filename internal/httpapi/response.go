@@ -23,6 +23,8 @@ var statuses = map[string]int{
 	codeUpgradeRequired:       http.StatusUpgradeRequired,
 	wire.CodeUnauthenticated:  http.StatusUnauthorized,
 	wire.CodeForbidden:        http.StatusForbidden,
+	wire.CodeSuspended:        http.StatusForbidden,
+	wire.CodeRevoked:          http.StatusForbidden,
 	wire.CodeConflict:         http.StatusConflict,
 	wire.CodeKeyReused:        http.StatusConflict,
 	wire.CodeStillHeard:       http.StatusConflict,

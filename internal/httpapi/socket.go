@@ -170,6 +170,23 @@ func (s *socket) read(ctx context.Context, conn *websocket.Conn, actor Socket) (
 	}
 }
 
+// pause blocks the reader for some time, or until the socket is closed.
+func (s *socket) pause(wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	over := false
+	timer := time.AfterFunc(wait, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		over = true
+		s.readable.Broadcast()
+	})
+	defer timer.Stop()
+	for !over && !s.closed {
+		s.readable.Wait()
+	}
+}
+
 func (s *socket) awaitRoom(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

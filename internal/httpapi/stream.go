@@ -43,6 +43,7 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 		heard   atomic.Bool
 	)
 	req.Stream = true
+	namespace, _, _ := wire.SplitKey(req.Key)
 	due := time.Now().Add(headersDue)
 	h.backend.Stream(req, func(reply *wire.Reply, flow func(*wire.Flow)) {
 		if reply.Opened {
@@ -68,7 +69,7 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 	early, cancelEarly := context.WithDeadline(ctx, due)
 	defer cancelEarly()
 	var lapsed atomic.Pointer[wire.Error]
-	defer h.gate.Watch(pass, func(why *wire.Error) { lapsed.Store(why); cancel() }).Stop()
+	defer h.gate.Watch(pass, namespace, func(why *wire.Error) { lapsed.Store(why); cancel() }).Stop()
 
 	events := eventWriter{w: w, control: http.NewResponseController(w), opening: reply}
 	for r.Context().Err() == nil && events.err == nil {

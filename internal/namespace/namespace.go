@@ -19,11 +19,12 @@ type Set struct {
 	mu       sync.Mutex // orders writers
 	records  atomic.Pointer[map[string]*wire.Namespace]
 	complete atomic.Bool
+	learned  chan struct{}
 }
 
 // NewSet returns a Set of the namespaces that the cluster was founded with.
 func NewSet(founding []string) *Set {
-	s, records := new(Set), map[string]*wire.Namespace{}
+	s, records := &Set{learned: make(chan struct{}, 1)}, map[string]*wire.Namespace{}
 	for _, name := range founding {
 		records[name] = &wire.Namespace{Name: name}
 	}
@@ -62,7 +63,14 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 		}
 	}
 	s.records.Store(&records)
+	select {
+	case s.learned <- struct{}{}:
+	default:
+	}
 }
+
+// Learned signals to a single receiver that records may have changed.
+func (s *Set) Learned() <-chan struct{} { return s.learned }
 
 // MarkComplete notes that the Set has had all that its datacenter knows.
 func (s *Set) MarkComplete() { s.complete.Store(true) }

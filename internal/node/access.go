@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -40,7 +41,7 @@ func (n *node) passOf(hello *wire.Hello) (*auth.Pass, *wire.Error) {
 	case pass.Anonymous() || pass.Namespace() == auth.Everywhere:
 		return pass, nil
 	}
-	return pass, n.namespaces.Need(pass.Namespace())
+	return pass, cmp.Or(n.namespaces.Need(pass.Namespace()), n.gate.Blocked(pass, pass.Namespace()))
 }
 
 // guest is the connection of a client or a host. Its token is checked when it starts and when it is refreshed, and never for a frame.
@@ -61,7 +62,7 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 		return
 	}
 	defer n.tenants.Disconnect(partyOf(pass, hello))
-	g := &guest{conn, pass, n.gate.Watch(pass, conn.Dismiss), hello.Role == wire.Hello_HOST}
+	g := &guest{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()
 	if g.host {
 		n.serveHost(g, hostAddr(pass, hello.Addr))

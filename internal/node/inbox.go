@@ -45,8 +45,8 @@ func (s *senders) hostsOf(namespace string) *sender {
 func weigh(f wire.Frame) int {
 	items := 0
 	switch m := f.Body.(type) {
-	case *wire.Heartbeat: // it may have been given the methods of an earlier one
-		return frameOverhead + max(int(f.Size), m.SizeVT()) + itemOverhead*len(m.Methods)
+	case *wire.Heartbeat: // if it has been given the methods of an earlier one, it has been given that one's size too
+		items = len(m.Methods)
 	case *wire.Save:
 		items = len(m.Entries) + len(m.Riders) + len(m.Outbox.GetParties())
 		for _, post := range m.Outbox.GetPosts() {

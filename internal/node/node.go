@@ -8,11 +8,11 @@
 //
 //   - Starting and stopping: run.go, drain.go, origins.go.
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
-//     access.go checks tokens, and trust.go other nodes' frames.
+//     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
 //   - The other nodes: dial.go, roster.go, reach.go, balance.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and vitals.go for /metrics; report.go and omens.go for the status;
-//     chronicle.go for the log.
+//     traffic.go for who is busiest; chronicle.go for the log.
 package node
 
 import (
@@ -50,6 +50,7 @@ type node struct {
 	log     *slog.Logger
 	metrics *metrics
 	omens   omens
+	traffic atomic.Pointer[[]*wire.Traffic] // the last sample
 	tracer  *telemetry.Tracer
 	store   *store.Store
 
@@ -66,6 +67,7 @@ type node struct {
 	linkTable atomic.Pointer[map[wire.Addr]*link]
 	held      atomic.Pointer[[]byte] // the shards that it holds, as its last Status said
 	hosts     sync.Map               // wire.Addr → *transport.Conn
+	hostLeft  atomic.Bool            // since the last tick
 	clients   clients
 	web       *webListener
 

@@ -52,6 +52,9 @@ func (n *node) report() *wire.Report {
 			r.Leaders = append(r.Leaders, led)
 		}
 	}
+	if sample := n.traffic.Load(); sample != nil {
+		r.Traffic = *sample
+	}
 	var tallies gateway.Tallies
 	for _, l := range n.lanes {
 		l.addTallies(&tallies)

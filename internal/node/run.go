@@ -96,6 +96,9 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	if err := n.loadOrigins(cfg.Data); err != nil {
 		return err
 	}
+	if err := n.loadBlocks(cfg.Data); err != nil {
+		return err
+	}
 	if n.gate, err = auth.NewGate(cfg.Cluster.ID, cfg.Auth, n.namespaces); err != nil {
 		return err
 	}
@@ -139,6 +142,8 @@ func (n *node) listenAndRun(ctx context.Context, cfg *cluster.Config) error {
 	keeping.Go(func() { n.watchReach(ctx) })
 	keeping.Go(func() { n.balance(ctx, quit) })
 	keeping.Go(func() { n.keepOrigins(ctx, cfg.Data, quit) })
+	keeping.Go(func() { n.keepBlocks(ctx, cfg.Data) })
+	keeping.Go(func() { n.sampleTraffic(ctx) })
 	err = n.run(ctx, frames, web)
 	quit(nil)
 	keeping.Wait()
@@ -197,6 +202,11 @@ func (n *node) tick(ctx context.Context) {
 		}
 		loop.Supervise() // leaders and the store read the disk
 		n.tellMesh(func(*mesh.Mesh) {})
+		// Reconsidering visits every pending request, so it is done once for all the hosts that left since the last tick.
+		// Otherwise a host could cause any amount of that work by reconnecting.
+		if n.hostLeft.Swap(false) {
+			n.reconsider()
+		}
 		for _, l := range n.lanes {
 			l.tick()
 		}

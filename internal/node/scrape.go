@@ -23,6 +23,7 @@ func (scraper) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.requests(out)
+	s.namespaceTraffic(out)
 	s.events(out)
 	s.shards(out)
 	s.replicas(out)
@@ -84,6 +85,7 @@ func (s scraper) requests(p page) {
 	for i, cause := range gateway.Causes {
 		refusals(float64(vitals.Refusals[i]), cause)
 	}
+	refusals(float64(s.gate.OverRate()), "subject")
 	denials := p.metric("berth_denials_total", "Requests and connections that were turned away for their tokens.", "code")
 	unauthenticated, forbidden := s.gate.Denials()
 	denials(float64(unauthenticated), wire.CodeUnauthenticated)

@@ -103,31 +103,14 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 		old.(*transport.Conn).Close()
 	}
 	n.welcomeAgain(conn)
-	last := new(lastHeartbeat)
-	n.heartbeats.Store(conn, last)
+	heartbeats := n.newHeartbeats(g, from)
+	n.heartbeats.Store(conn, &heartbeats.last)
 	defer n.heartbeats.Delete(conn)
 	err := conn.Run(func(f wire.Frame) {
 		f.From = host
 		switch m := f.Body.(type) {
 		case *wire.Heartbeat:
-			if err := m.Check(); err != nil {
-				g.Dismiss(err)
-				return
-			}
-			if !g.hosts(m.Methods...) {
-				return
-			}
-			if before := last.Load(); before != nil {
-				m.Name, m.Methods, m.HostVersion = before.Name, before.Methods, before.HostVersion
-			} else {
-				n.log.Info("met a host", "host", m.Name)
-			}
-			last.Store(m)
-			for _, l := range n.leaders {
-				if n.view.Load().Leader(n.self.DC(), l.shard) == n.self {
-					l.post(from, f)
-				}
-			}
+			heartbeats.receive(f, m)
 		case *wire.Request:
 			if n.allows(g, f.Shard, m) {
 				n.callFor(conn, f.Shard, m)
@@ -148,9 +131,11 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 			g.refuse(f)
 		}
 	})
-	n.partFromHost(last.Load(), err)
+	if heartbeats.blocked() == nil {
+		n.partFromHost(heartbeats.last.Load(), err)
+	}
 	n.hosts.CompareAndDelete(host, conn)
-	n.reconsider()
+	n.hostLeft.Store(true)
 }
 
 func (n *node) host(addr wire.Addr) *transport.Conn {

@@ -64,7 +64,7 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 		if l.dir.ServingAsHome() {
 			l.home.Receive(f.From, m)
 		} else if heartbeat, ok := m.(*wire.Heartbeat); ok {
-			l.dir.Announce(heartbeat.Methods)      // or it would deny, on serving again, the names that it has yet to hear
+			l.home.Announce(heartbeat)             // or it would deny, on serving again, the names that it has yet to hear
 			l.t.SendNow(f.From, new(wire.Witness)) // asks the host for the highest beat that it has heard
 		}
 	case *wire.Follow:

@@ -41,6 +41,7 @@ func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wir
 		}
 		a.Hosts = append(a.Hosts, a.hosts(dc)...)
 	}
+	a.Traffic = a.traffic()
 	a.diagnose()
 	return &a.Status
 }

@@ -495,6 +495,8 @@ type Report struct {
 	Tallies       []*Tally        `protobuf:"bytes,11,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	FastDecisions uint64          `protobuf:"varint,12,opt,name=fast_decisions,json=fastDecisions,proto3" json:"fast_decisions,omitempty"`
 	SlowDecisions uint64          `protobuf:"varint,13,opt,name=slow_decisions,json=slowDecisions,proto3" json:"slow_decisions,omitempty"`
+	// The busiest namespaces.
+	Traffic []*Traffic `protobuf:"bytes,80,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// By shard, for the reporter's datacenter.
 	Members       []*Members `protobuf:"bytes,90,rep,name=members,proto3" json:"members,omitempty"`
 	Omens         *Omens     `protobuf:"bytes,120,opt,name=omens,proto3" json:"omens,omitempty"`
@@ -623,6 +625,13 @@ func (x *Report) GetSlowDecisions() uint64 {
 	return 0
 }
 
+func (x *Report) GetTraffic() []*Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
 func (x *Report) GetMembers() []*Members {
 	if x != nil {
 		return x.Members
@@ -633,6 +642,77 @@ func (x *Report) GetMembers() []*Members {
 func (x *Report) GetOmens() *Omens {
 	if x != nil {
 		return x.Omens
+	}
+	return nil
+}
+
+// Traffic is what a namespace, or one of its subjects, has recently asked of a node.
+type Traffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Including those that were refused.
+	RequestsPerSecond float64 `protobuf:"fixed64,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	RefusalsPerSecond float64 `protobuf:"fixed64,3,opt,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty"`
+	// Of a namespace: the busiest.
+	Subjects      []*Traffic `protobuf:"bytes,4,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Traffic) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Traffic) GetRequestsPerSecond() float64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetRefusalsPerSecond() float64 {
+	if x != nil {
+		return x.RefusalsPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetSubjects() []*Traffic {
+	if x != nil {
+		return x.Subjects
 	}
 	return nil
 }
@@ -649,7 +729,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +741,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +754,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkReport) GetNode() uint32 {
@@ -708,7 +788,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +800,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +813,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderReport) GetShard() uint32 {
@@ -795,7 +875,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +887,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +900,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -886,7 +966,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +978,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +991,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tally) GetOp() Op {
@@ -960,7 +1040,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1052,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1065,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1072,7 +1152,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	" \x01(\fR\x04next\x12\x1e\n" +
 	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xaa\x04\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xd7\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1090,8 +1170,14 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\atallies\x18\v \x03(\v2\x0f.berth.v1.TallyR\atallies\x12%\n" +
 	"\x0efast_decisions\x18\f \x01(\x04R\rfastDecisions\x12%\n" +
 	"\x0eslow_decisions\x18\r \x01(\x04R\rslowDecisions\x12+\n" +
+	"\atraffic\x18P \x03(\v2\x11.berth.v1.TrafficR\atraffic\x12+\n" +
 	"\amembers\x18Z \x03(\v2\x11.berth.v1.MembersR\amembers\x12%\n" +
-	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\"D\n" +
+	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\"\xac\x01\n" +
+	"\aTraffic\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12.\n" +
+	"\x13refusals_per_second\x18\x03 \x01(\x01R\x11refusalsPerSecond\x12-\n" +
+	"\bsubjects\x18\x04 \x03(\v2\x11.berth.v1.TrafficR\bsubjects\"D\n" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
@@ -1137,7 +1223,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),         // 0: berth.v1.List
 	(*Listed)(nil),       // 1: berth.v1.Listed
@@ -1146,35 +1232,38 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Inspected)(nil),    // 4: berth.v1.Inspected
 	(*Poll)(nil),         // 5: berth.v1.Poll
 	(*Report)(nil),       // 6: berth.v1.Report
-	(*LinkReport)(nil),   // 7: berth.v1.LinkReport
-	(*LeaderReport)(nil), // 8: berth.v1.LeaderReport
-	(*HostReport)(nil),   // 9: berth.v1.HostReport
-	(*Tally)(nil),        // 10: berth.v1.Tally
-	(*Omens)(nil),        // 11: berth.v1.Omens
-	(*Error)(nil),        // 12: berth.v1.Error
-	(*Entry)(nil),        // 13: berth.v1.Entry
-	(*Members)(nil),      // 14: berth.v1.Members
-	(*Loss)(nil),         // 15: berth.v1.Loss
-	(Op)(0),              // 16: berth.v1.Op
+	(*Traffic)(nil),      // 7: berth.v1.Traffic
+	(*LinkReport)(nil),   // 8: berth.v1.LinkReport
+	(*LeaderReport)(nil), // 9: berth.v1.LeaderReport
+	(*HostReport)(nil),   // 10: berth.v1.HostReport
+	(*Tally)(nil),        // 11: berth.v1.Tally
+	(*Omens)(nil),        // 12: berth.v1.Omens
+	(*Error)(nil),        // 13: berth.v1.Error
+	(*Entry)(nil),        // 14: berth.v1.Entry
+	(*Members)(nil),      // 15: berth.v1.Members
+	(*Loss)(nil),         // 16: berth.v1.Loss
+	(Op)(0),              // 17: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	12, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	13, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	12, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	13, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	7,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	8,  // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	9,  // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	10, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	14, // 8: berth.v1.Report.members:type_name -> berth.v1.Members
-	11, // 9: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	15, // 10: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	16, // 11: berth.v1.Tally.op:type_name -> berth.v1.Op
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	14, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	8,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	9,  // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	10, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	11, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	7,  // 8: berth.v1.Report.traffic:type_name -> berth.v1.Traffic
+	15, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
+	12, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	7,  // 11: berth.v1.Traffic.subjects:type_name -> berth.v1.Traffic
+	16, // 12: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	17, // 13: berth.v1.Tally.op:type_name -> berth.v1.Op
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1192,7 +1281,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -146,6 +146,8 @@ type Request struct {
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
 	// Of a call: the `sub` of the token that let it in. The node that checked the token sets it, whatever the caller said.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The token that let it in may not create actors. The node that checked the token sets it.
+	CreateForbidden bool `protobuf:"varint,80,opt,name=create_forbidden,json=createForbidden,proto3" json:"create_forbidden,omitempty"`
 	// The sender's span, if the caller traces.
 	Trace         *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -320,6 +322,13 @@ func (x *Request) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Request) GetCreateForbidden() bool {
+	if x != nil {
+		return x.CreateForbidden
+	}
+	return false
 }
 
 func (x *Request) GetTrace() *Trace {
@@ -882,7 +891,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xcb\x04\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xf6\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -909,7 +918,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
-	"\asubject\x18F \x01(\tR\asubject\x12%\n" +
+	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
+	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +

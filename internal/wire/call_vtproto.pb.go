@@ -43,6 +43,7 @@ func (m *Request) CloneVT() *Request {
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
 	r.Subject = m.Subject
+	r.CreateForbidden = m.CreateForbidden
 	r.Trace = m.Trace.CloneVT()
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -233,6 +234,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.CreateForbidden {
+		i--
+		if m.CreateForbidden {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Subject) > 0 {
 		i -= len(m.Subject)
@@ -954,6 +967,9 @@ func (m *Request) SizeVT() (n int) {
 	l = len(m.Subject)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreateForbidden {
+		n += 3
 	}
 	if m.Trace != nil {
 		l = m.Trace.SizeVT()
@@ -1679,6 +1695,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Subject = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreateForbidden", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CreateForbidden = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)

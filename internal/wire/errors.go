@@ -18,6 +18,12 @@ const (
 	CodeKeyReused        = "idempotency_key_reused"
 )
 
+// An operator has stopped the caller. Repeating the request changes nothing until the operator undoes that.
+const (
+	CodeSuspended = "namespace_suspended"
+	CodeRevoked   = "subject_revoked"
+)
+
 // The call reached its actor and failed there. It saved nothing.
 const (
 	CodeActorError   = "actor_error"
@@ -70,3 +76,6 @@ func NoNewerHost(datacenter, kind string, version uint64) *Error {
 	return Errorf(CodeNoHost, "the actor has run on version %d of %s, and no host in %s is of that version or higher; "+
 		"to roll back, start the older program under a higher version", version, kind, datacenter)
 }
+
+// Blocked reports whether an error's code means that an operator has stopped the caller.
+func Blocked(code string) bool { return code == CodeSuspended || code == CodeRevoked }

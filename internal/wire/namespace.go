@@ -13,6 +13,9 @@ const (
 	MaxNamespaceBytes = 2 << 10
 )
 
+// MaxSubject bounds a token's subject, so that any subject fits in a record that revokes it.
+const MaxSubject = 256
+
 // Claim returns the Binding by which a record is decided. It is a tombstone, so that nothing takes it for an actor.
 func (m *Namespace) Claim() *Binding {
 	return &Binding{Key: NamespacePrefix + m.Name, Version: m.Version, Destroyed: true, Namespace: m}

@@ -31,9 +31,13 @@ type Namespace struct {
 	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Limits  *Limits `protobuf:"bytes,3,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The web pages that may use it, besides those that a node's configuration lets use any.
-	Origins       []string `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origins []string `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty"`
+	// Nodes refuse its tokens and disconnect its hosts. Its actors and their state are kept.
+	Suspended bool `protobuf:"varint,80,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Nodes refuse the namespace's tokens that have one of these as their `sub`. Sorted.
+	RevokedSubjects []string `protobuf:"bytes,81,rep,name=revoked_subjects,json=revokedSubjects,proto3" json:"revoked_subjects,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -94,14 +98,32 @@ func (x *Namespace) GetOrigins() []string {
 	return nil
 }
 
+func (x *Namespace) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Namespace) GetRevokedSubjects() []string {
+	if x != nil {
+		return x.RevokedSubjects
+	}
+	return nil
+}
+
 // Limits hold at each node by itself. Zero leaves one at the node's default.
 // The admin API and `berth namespace --limit` know each by its name here.
 type Limits struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	RequestsPerSecond uint32                 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	Connections       uint32                 `protobuf:"varint,2,opt,name=connections,proto3" json:"connections,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each subject of narrowed tokens.
+	SubjectRequestsPerSecond uint32 `protobuf:"varint,80,opt,name=subject_requests_per_second,json=subjectRequestsPerSecond,proto3" json:"subject_requests_per_second,omitempty"`
+	// For each subject of tokens that are not narrowed.
+	BackendRequestsPerSecond uint32 `protobuf:"varint,81,opt,name=backend_requests_per_second,json=backendRequestsPerSecond,proto3" json:"backend_requests_per_second,omitempty"`
+	RequestsPerSecond        uint32 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	Connections              uint32 `protobuf:"varint,2,opt,name=connections,proto3" json:"connections,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -134,6 +156,20 @@ func (*Limits) Descriptor() ([]byte, []int) {
 	return file_berth_v1_namespace_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *Limits) GetSubjectRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.SubjectRequestsPerSecond
+	}
+	return 0
+}
+
+func (x *Limits) GetBackendRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.BackendRequestsPerSecond
+	}
+	return 0
+}
+
 func (x *Limits) GetRequestsPerSecond() uint32 {
 	if x != nil {
 		return x.RequestsPerSecond
@@ -152,13 +188,17 @@ var File_berth_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/namespace.proto\x12\bberth.v1\"}\n" +
+	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xc6\x01\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x06limits\x18\x03 \x01(\v2\x10.berth.v1.LimitsR\x06limits\x12\x18\n" +
-	"\aorigins\x18\x04 \x03(\tR\aorigins\"Z\n" +
-	"\x06Limits\x12.\n" +
+	"\aorigins\x18\x04 \x03(\tR\aorigins\x12\x1c\n" +
+	"\tsuspended\x18P \x01(\bR\tsuspended\x12)\n" +
+	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\"\xd8\x01\n" +
+	"\x06Limits\x12=\n" +
+	"\x1bsubject_requests_per_second\x18P \x01(\rR\x18subjectRequestsPerSecond\x12=\n" +
+	"\x1bbackend_requests_per_second\x18Q \x01(\rR\x18backendRequestsPerSecond\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x12 \n" +
 	"\vconnections\x18\x02 \x01(\rR\vconnectionsB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 

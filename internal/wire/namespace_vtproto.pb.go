@@ -27,10 +27,16 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Name = m.Name
 	r.Version = m.Version
 	r.Limits = m.Limits.CloneVT()
+	r.Suspended = m.Suspended
 	if rhs := m.Origins; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Origins = tmpContainer
+	}
+	if rhs := m.RevokedSubjects; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedSubjects = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -48,6 +54,8 @@ func (m *Limits) CloneVT() *Limits {
 		return (*Limits)(nil)
 	}
 	r := new(Limits)
+	r.SubjectRequestsPerSecond = m.SubjectRequestsPerSecond
+	r.BackendRequestsPerSecond = m.BackendRequestsPerSecond
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.Connections = m.Connections
 	if len(m.unknownFields) > 0 {
@@ -90,6 +98,29 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevokedSubjects) > 0 {
+		for iNdEx := len(m.RevokedSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedSubjects[iNdEx])
+			copy(dAtA[i:], m.RevokedSubjects[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedSubjects[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.Suspended {
+		i--
+		if m.Suspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Origins) > 0 {
 		for iNdEx := len(m.Origins) - 1; iNdEx >= 0; iNdEx-- {
@@ -155,6 +186,20 @@ func (m *Limits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackendRequestsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackendRequestsPerSecond))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.SubjectRequestsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubjectRequestsPerSecond))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Connections != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Connections))
 		i--
@@ -191,6 +236,15 @@ func (m *Namespace) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Suspended {
+		n += 3
+	}
+	if len(m.RevokedSubjects) > 0 {
+		for _, s := range m.RevokedSubjects {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -206,6 +260,12 @@ func (m *Limits) SizeVT() (n int) {
 	}
 	if m.Connections != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Connections))
+	}
+	if m.SubjectRequestsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubjectRequestsPerSecond))
+	}
+	if m.BackendRequestsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackendRequestsPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -359,6 +419,58 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origins = append(m.Origins, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspended = bool(v != 0)
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedSubjects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedSubjects = append(m.RevokedSubjects, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -444,6 +556,44 @@ func (m *Limits) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Connections |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubjectRequestsPerSecond", wireType)
+			}
+			m.SubjectRequestsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubjectRequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackendRequestsPerSecond", wireType)
+			}
+			m.BackendRequestsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackendRequestsPerSecond |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -26,6 +26,7 @@ const (
 	CloseDestroyed = 4410
 
 	CloseUnauthenticated = 4401 // its token has expired or been withdrawn; a socket with another may work
+	CloseBlocked         = 4403 // an operator has suspended its namespace, or revoked its token's subject
 )
 
 // RefreshPrefix starts a client's text message that is for the node: the rest is the socket's next token.

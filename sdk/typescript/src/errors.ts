@@ -11,6 +11,9 @@ export type ErrorCode =
   | "unauthenticated"
   | "forbidden"
   | "idempotency_key_reused"
+  // An operator has stopped the caller.
+  | "namespace_suspended"
+  | "subject_revoked"
   // The call reached its actor and failed there.
   | "actor_error"
   | "actor_panic"

@@ -1,0 +1,130 @@
+package auth
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/wire"
+)
+
+// DefaultSubjectRate is the subject_requests_per_second of a namespace that sets none. No person at a browser comes near it.
+const DefaultSubjectRate = 500
+
+// meter is what a Gate has counted for one namespace.
+type meter struct {
+	refusals atomic.Uint64
+	subjects limit.Subjects
+}
+
+// chargedTo names the subject whose rate a token uses. A narrowed token with no `sub` is known by its bounds,
+// so that it has a rate too, and does not share one with every other such token.
+func chargedTo(subject string, scope *Scope) limit.Subject {
+	narrowed := scope.Actor != ""
+	if subject == "" && narrowed {
+		subject = "(" + scope.Actor + "/" + cmp.Or(scope.Key, scope.Prefix) + ")"
+	}
+	return limit.Subject{Name: subject, Narrowed: narrowed}
+}
+
+// rate returns the rate of a Pass's subject, and the name of that limit. A rate of 0 is no limit.
+func (p *Pass) rate(limits *wire.Limits) (uint32, string) {
+	if p.chargedTo.Narrowed {
+		return cmp.Or(limits.GetSubjectRequestsPerSecond(), DefaultSubjectRate), "subject_requests_per_second"
+	}
+	return limits.GetBackendRequestsPerSecond(), "backend_requests_per_second"
+}
+
+// charge refuses a request that its token allows, if an operator has stopped its caller or its subject is over its rate.
+func (g *Gate) charge(p *Pass, right Right, record *wire.Namespace) *wire.Error {
+	if p.namespace == Everywhere && right != Call {
+		return nil // the cluster's admin must be able to examine a suspended namespace, and to clean up
+	}
+	if err := p.blockedBy(record); err != nil {
+		g.countRefusal(p, record.Name)
+		return err
+	}
+	if p.chargedTo.Name == "" {
+		return nil
+	}
+	m := g.meter(record.Name)
+	rate, name := p.rate(record.Limits)
+	if m.subjects.Allow(clock.Now(), p.chargedTo, rate) {
+		return nil
+	}
+	m.refusals.Add(1)
+	g.overRate.Add(1)
+	err := wire.Errorf(wire.CodeOverloaded, "the token's subject is over its namespace's %s, which is %d at each node", name, rate)
+	err.Full = true // any key would get the same answer
+	return err
+}
+
+// Pace counts a WebSocket's message against its subject's rate, and returns how long to hold it back.
+func (g *Gate) Pace(p *Pass, namespace string) time.Duration {
+	record := g.namespaces.Get(namespace)
+	if p.chargedTo.Name == "" || record == nil {
+		return 0
+	}
+	rate, _ := p.rate(record.Limits)
+	return g.meter(record.Name).subjects.Reserve(clock.Now(), p.chargedTo, rate)
+}
+
+// Blocked returns an error if an operator has suspended a namespace, or revoked a Pass's subject in it.
+func (g *Gate) Blocked(p *Pass, namespace string) *wire.Error {
+	return p.blockedBy(g.namespaces.Get(namespace))
+}
+
+func (p *Pass) blockedBy(record *wire.Namespace) *wire.Error {
+	if record.GetSuspended() {
+		return wire.Errorf(wire.CodeSuspended, "an operator has suspended the namespace %s", record.Name)
+	}
+	_, revoked := slices.BinarySearch(record.GetRevokedSubjects(), p.subject)
+	if revoked && p.namespace != Everywhere {
+		return wire.Errorf(wire.CodeRevoked, "an operator has revoked the subject %.64q in the namespace %s", p.subject, record.Name)
+	}
+	return nil
+}
+
+// countRefusal counts nothing for a namespace that does not exist, so callers cannot make meters.
+func (g *Gate) countRefusal(p *Pass, namespace string) {
+	if g.namespaces.Get(namespace) == nil {
+		return
+	}
+	m := g.meter(namespace)
+	m.refusals.Add(1)
+	if p.chargedTo.Name != "" {
+		m.subjects.Refuse(clock.Now(), p.chargedTo)
+	}
+}
+
+func (g *Gate) meter(namespace string) *meter {
+	m, ok := g.meters.Load(namespace)
+	if !ok {
+		m, _ = g.meters.LoadOrStore(strings.Clone(namespace), new(meter))
+	}
+	return m.(*meter)
+}
+
+// AddCounts adds the requests that the Gate has refused to a sum by namespace. Those that it admits are counted by gateways.
+func (g *Gate) AddCounts(sum map[string]limit.Counts) {
+	for namespace, m := range g.meters.Range {
+		refused, counts := m.(*meter).refusals.Load(), sum[namespace.(string)]
+		sum[namespace.(string)] = limit.Counts{Requests: counts.Requests + refused, Refusals: counts.Refusals + refused}
+	}
+}
+
+// DrainSubjects returns the counts of a namespace's subjects since the last call. It may leave out those that asked for little.
+func (g *Gate) DrainSubjects(namespace string) map[string]limit.Counts {
+	m, ok := g.meters.Load(namespace)
+	if !ok {
+		return nil
+	}
+	return m.(*meter).subjects.Drain()
+}
+
+// OverRate counts the requests that were refused for their subject's rate.
+func (g *Gate) OverRate() uint64 { return g.overRate.Load() }

@@ -1,0 +1,100 @@
+package home
+
+import (
+	"strings"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// Some of a host's frames are a few bytes long, and cost a leader far more: a heartbeat that starts a session, a request for
+// state that has been sent before, or any frame about an actor that is not awake here. Each namespace has a budget for each
+// of these at each shard. While one is overdrawn, that namespace's frames of that kind are dropped at no cost, and its hosts
+// repeat them. Renewing a lease, saving, and loading a state for the first time need no budget.
+const (
+	// Starting a session costs the bytes of its methods, and these overheads. A typical host costs under 1 KiB.
+	sessionCost, methodCost              = 256, 32
+	sessionCostPerSecond, sessionReserve = 64 << 10, 2 << 20
+	// A new method has the whole catalog sorted and sent to the other datacenters. The charge for that is capped, since
+	// most of a large catalog is other namespaces'.
+	maxCatalogCost = sessionReserve / 4
+
+	// Reading state again costs its bytes, and at least minReadCost. The rate is for all shards together.
+	minReadCost                    = 1 << 10
+	readCostPerSecond, readReserve = 32 << 20, 4 << 20
+	minReadCostPerSecond           = 1 << 20 // for one shard, however many there are
+
+	// A frame about a generation that has ended costs 1. Hosts repeat these when many actors stop at once.
+	stalePerSecond, staleReserve = 2 << 10, 8 << 10
+)
+
+// budget is a token bucket that may be overdrawn by one charge, so that no piece of work is too large ever to be done.
+type budget struct {
+	perSecond, reserve int64
+	fullAt             time.Duration
+}
+
+func (b *budget) duration(cost int64) time.Duration {
+	return time.Duration(cost) * time.Second / time.Duration(b.perSecond)
+}
+
+func (b *budget) charge(now time.Duration, cost int) {
+	b.fullAt = max(b.fullAt, now) + b.duration(int64(cost))
+}
+
+// budgets is one namespace's.
+type budgets struct{ sessions, announcements, reads, stale budget }
+
+// budgetsOf returns the budgets of the namespace of a key or a method. The node has checked that it is the host's own.
+func (h *Home) budgetsOf(key string) *budgets {
+	namespace, _, _ := wire.SplitKey(key)
+	b := h.budgets[namespace]
+	if b == nil {
+		sessions := budget{perSecond: sessionCostPerSecond, reserve: sessionReserve}
+		b = &budgets{
+			sessions: sessions, announcements: sessions,
+			reads: budget{perSecond: max(readCostPerSecond/int64(h.t.Cluster.Shards), minReadCostPerSecond), reserve: readReserve},
+			stale: budget{perSecond: stalePerSecond, reserve: staleReserve},
+		}
+		h.budgets[strings.Clone(namespace)] = b
+	}
+	return b
+}
+
+// budgetsOfHost goes by a host's first method. Hosts with no methods can run nothing, and share one set of budgets.
+func (h *Home) budgetsOfHost(m *wire.Heartbeat) *budgets {
+	if len(m.Methods) == 0 {
+		return h.budgetsOf("")
+	}
+	return h.budgetsOf(m.Methods[0])
+}
+
+// overdrawn reports whether to drop a frame that would be charged to a budget.
+func (h *Home) overdrawn(b *budget) bool {
+	if b.fullAt-h.t.Now <= b.duration(b.reserve) {
+		return false
+	}
+	h.t.Note("dropped a host's frame that was over its namespace's budget")
+	return true
+}
+
+// announce adds a host's methods to the catalog and charges for them, or reports that the budget is overdrawn.
+func (h *Home) announce(b *budget, m *wire.Heartbeat) bool {
+	if h.overdrawn(b) {
+		return false
+	}
+	cost := sessionCost + m.SizeVT() + methodCost*len(m.Methods)
+	cost += min(h.dir.Announce(m.Methods), maxCatalogCost)
+	b.charge(h.t.Now, cost)
+	return true
+}
+
+// Announce takes a host's methods while the shard does not serve. Hosts have no sessions then, so every heartbeat comes
+// here. It has a budget of its own, which leaves the one for sessions full for when the shard serves again.
+func (h *Home) Announce(m *wire.Heartbeat) { h.announce(&h.budgetsOfHost(m).announcements, m) }
+
+func (h *Home) chargeRead(key string, bytes int) {
+	h.budgetsOf(key).reads.charge(h.t.Now, max(bytes, minReadCost))
+}
+
+func (h *Home) mayReadAgain(key string) bool { return !h.overdrawn(&h.budgetsOf(key).reads) }

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/wire"
+)
+
+// blocksFile has the records of the namespaces that are suspended or have revoked subjects. A node serves before shard 0
+// has told it of the namespaces, so without the file a restart would let those callers in for a while.
+const blocksFile = "blocked.json"
+
+const saveBlocksAgainAfter = time.Second
+
+// loadBlocks must come before the first request.
+func (n *node) loadBlocks(dir string) error {
+	saved := new(wire.Namespaces)
+	err := cluster.LoadFile(filepath.Join(dir, blocksFile), saved)
+	n.namespaces.Learn(saved.Namespaces...)
+	return err
+}
+
+// keepBlocks saves the file whenever it should change, until ctx ends.
+func (n *node) keepBlocks(ctx context.Context, dir string) {
+	saved := new(wire.Namespaces)
+	var again <-chan time.Time
+	_ = cluster.LoadFile(filepath.Join(dir, blocksFile), saved) // loadBlocks has read it once already
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.namespaces.Learned():
+		case <-again:
+		}
+		blocks := new(wire.Namespaces)
+		for _, record := range n.namespaces.All() {
+			if record.Suspended || len(record.RevokedSubjects) > 0 {
+				blocks.Namespaces = append(blocks.Namespaces, record)
+			}
+		}
+		if proto.Equal(blocks, saved) {
+			continue
+		}
+		if err := cluster.SaveFile(filepath.Join(dir, blocksFile), blocks); err != nil {
+			again = time.After(saveBlocksAgainAfter) // a disk that cannot be written is the store's to report
+			continue
+		}
+		saved = blocks
+	}
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A heartbeat is a few bytes long, and every shard that the node leads answers it. A host needs to send two a second,
+// and one more for each new leader. Any beyond this rate are dropped.
+const heartbeatsPerSecond, spareHeartbeats = 8, 16
+
+// hostHeartbeats takes the heartbeats of one connection to a host, and passes them on to the node's leaders.
+type hostHeartbeats struct {
+	node    *node
+	guest   *guest
+	from    *sender
+	limiter *rate.Limiter
+	last    lastHeartbeat
+	// These are set by the first heartbeat.
+	size       uint32
+	namespaces []string // of its methods: only a host with no token can have several
+}
+
+func (n *node) newHeartbeats(g *guest, from *sender) *hostHeartbeats {
+	return &hostHeartbeats{node: n, guest: g, from: from, limiter: rate.NewLimiter(heartbeatsPerSecond, spareHeartbeats+2*len(n.leaders))}
+}
+
+func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
+	n := h.node
+	if err := m.Check(); err != nil {
+		h.guest.Dismiss(err)
+		return
+	}
+	if !h.guest.hosts(m.Methods...) {
+		return
+	}
+	before := h.last.Load()
+	if before == nil {
+		h.meet(f, m)
+	} else if !h.continues(before, m) {
+		return
+	}
+	// The gate's watch covers a host with a token. One without has no namespace until it names its methods.
+	if err := h.blocked(); err != nil {
+		h.guest.Dismiss(err)
+		return
+	}
+	h.last.Store(m)
+	f.Size = max(f.Size, h.size)
+	for _, l := range n.leaders {
+		if n.view.Load().Leader(n.self.DC(), l.shard) == n.self {
+			l.post(h.from, f)
+		}
+	}
+}
+
+func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
+	h.node.log.Info("met a host", "host", m.Name)
+	h.size = f.Size
+	for _, method := range m.Methods {
+		namespace, _, _ := wire.SplitKey(method)
+		if !slices.Contains(h.namespaces, namespace) {
+			h.namespaces = append(h.namespaces, namespace)
+		}
+	}
+}
+
+// continues completes a heartbeat from the one before, and reports whether to pass it on.
+func (h *hostHeartbeats) continues(before, m *wire.Heartbeat) bool {
+	m.Name, m.Methods, m.HostVersion = before.Name, before.Methods, before.HostVersion
+	// A host cannot take back that it has gone. If it could, two tiny frames would have every shard end its session and
+	// store a new one, with all of its methods.
+	m.Gone, m.Draining = m.Gone || before.Gone, m.Draining || before.Draining
+	return m.Gone != before.Gone || m.Draining != before.Draining || h.limiter.Allow()
+}
+
+// blocked returns an error if an operator has stopped the host.
+func (h *hostHeartbeats) blocked() *wire.Error {
+	for _, namespace := range h.namespaces {
+		if err := h.node.gate.Blocked(h.guest.pass, namespace); err != nil {
+			return err
+		}
+	}
+	return nil
+}
