@@ -239,6 +239,7 @@ paths:
         | 1007, 1009 | no | A message was text and not UTF-8, or was too large. |
         | 1008 | no | With `berth-refusal=close`, a refusal that is not retryable. |
         | 4401 | with another token | Its token has expired, or its key has been withdrawn. |
+        | 4403 | no | An operator has suspended its namespace, or revoked its token's subject. |
         | 4410 | no | The actor was destroyed. |
         | 1000, 3000 to 4999 | | The actor closed it. |
       parameters:
@@ -652,6 +653,8 @@ components:
         | 400 | `unknown_home` | no | No datacenter has that name. |
         | 401 | `unauthenticated` | no | There is no token, or it is bad, has expired, or its key has been withdrawn. |
         | 403 | `forbidden` | no | The token does not allow this, or the web page is not among the origins. |
+        | 403 | `namespace_suspended` | no | An operator has suspended the namespace. |
+        | 403 | `subject_revoked` | no | An operator has revoked the token's subject. |
         | 404 | `not_found` | no | The key has no actor. |
         | 404 | `unknown_namespace` | no | The cluster has no such namespace. |
         | 404 | `unknown_actor_name` | no | No host runs actors of that name. |
@@ -705,6 +708,11 @@ components:
           type: array
           description: The web pages that may use it, such as `https://app.example.com`, `https://*.example.com`, `http://localhost:*` or `*`.
           items: {type: string}
+        suspended: {type: boolean, description: "Its requests are refused, and its hosts are disconnected. Nothing is deleted."}
+        revoked_subjects:
+          type: array
+          description: Its tokens that have one of these as their `sub` are refused.
+          items: {type: string, minLength: 1}
         unconfirmed:
           type: array
           description: In the answer to a PUT, the datacenters that will learn of it only once they can be reached.
@@ -839,6 +847,26 @@ components:
               awake: {type: integer, description: How many actors it has awake.}
               draining: {type: boolean}
               silent: {type: boolean, description: "It has missed its heartbeats, and is about to lose its actors."}
+        traffic:
+          description: The 32 busiest namespaces of the last few seconds, busiest first, summed over the nodes that answered. Absent if there was none.
+          type: array
+          items:
+            type: object
+            required: [namespace, requests_per_second, refusals_per_second]
+            properties:
+              namespace: {type: string}
+              requests_per_second: {type: number, description: Including those that were refused.}
+              refusals_per_second: {type: number}
+              subjects:
+                description: Its 8 busiest subjects.
+                type: array
+                items:
+                  type: object
+                  required: [subject, requests_per_second, refusals_per_second]
+                  properties:
+                    subject: {type: string, description: "The token's `sub`. For a narrowed token with none, its bounds in parentheses."}
+                    requests_per_second: {type: number}
+                    refusals_per_second: {type: number}
         wait_bounds_ms:
           description: The upper bounds of the buckets of every `waits`, rising.
           type: array

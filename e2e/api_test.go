@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/wire"
 )
@@ -110,6 +112,9 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 
 		{200, "PUT " + namespaces + "/acme", `{"limits": {"requests_per_second": 5}, "origins": ["https://acme.example"]}`, nil},
 		{409, "PUT " + namespaces + "/acme", "", nil},
+		{200, "PUT " + namespaces + "/stopped", `{"suspended": true, "revoked_subjects": ["mallory"]}`, nil},
+		{400, "PUT " + namespaces + "/stopped", `{"version": 1, "revoked_subjects": [""]}`, nil},
+		{200, "GET " + namespaces + "/stopped", "", nil},
 		{200, "GET " + namespaces + "/acme", "", nil},
 		{404, "GET " + namespaces + "/nobody", "", nil},
 		{200, "GET " + namespaces, "", nil},
@@ -117,6 +122,12 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	} {
 		a.expect(c.status, node, c.line, c.body, c.headers...)
 	}
+
+	ann := bearing(w.sign(w.cluster.Manifest(), "ann", auth.Scope{Role: auth.RoleClient, Namespace: "default"}, time.Hour))
+	w.until("the status has a subject's traffic", func() bool {
+		a.expect(200, node, "GET "+notesAt+"k", "", ann...)
+		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), `"subject":"ann"`)
+	})
 
 	var backedUp wire.BackedUp
 	w.must(backedUp.UnmarshalVT(a.expect(200, node, "POST /v1/admin/backup", "")))

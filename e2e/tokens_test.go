@@ -42,12 +42,24 @@ var room = actor.Spec[int]{
 			inner, err := actor.Call[string](ctx, "room", "inner", "who", nil)
 			return []byte(ctx.Subject() + "," + inner), err
 		},
+		"later": func(ctx *actor.Context, _ *int, _ []byte) ([]byte, error) {
+			ctx.SetAlarm("add", ctx.Now().Add(alarmDelay), nil)
+			return nil, nil
+		},
+		"rung": func(ctx *actor.Context, _ *int, _ []byte) ([]byte, error) {
+			at, _ := ctx.Get("rung")
+			return at, nil
+		},
 		"endless": func(ctx *actor.Context, _ *int, _ []byte) ([]byte, error) {
 			for ctx.Emit([]byte("more")) == nil {
 				time.Sleep(100 * time.Millisecond)
 			}
 			return nil, errors.New("the reader has gone")
 		},
+	},
+	OnAlarm: func(ctx *actor.Context, _ *int, _ actor.Alarm) error {
+		ctx.Put("rung", strconv.AppendInt(nil, ctx.Now().UnixMilli(), 10))
+		return nil
 	},
 	OnMessage: func(ctx *actor.Context, _ *int, conn actor.Conn, m actor.Message) error {
 		if string(m.Data) == "who" {
@@ -71,6 +83,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 		"every route":        (*world).everyRouteAgainstEveryToken,
 		"every frame":        (*world).everyFrameAgainstEveryToken,
 		"in a browser":       (*world).useANarrowedToken,
+		"may not create":     (*world).callWithoutCreating,
 		"no such namespace":  (*world).askInNoNamespace,
 		"who is calling":     (*world).tellWhoCalls,
 		"a host that cheats": (*world).cheatAsAHost,

@@ -39,7 +39,7 @@ var (
 	// They take more requests at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{
 		"kept waiting behind a queue", "refused for overload", "waited for word of a new name",
-		"left a method out of a full catalog", "left versions out of a Renew",
+		"left a method out of a full catalog", "left versions out of a Renew", "dropped a host's frame that was over its namespace's budget",
 	}
 )
 

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// sentToHosts has a's leader drop what it sends to hosts, and counts the frames and their bytes.
+func (s *stage) sentToHosts(counts func(wire.Frame) bool) (frames, bytes *int) {
+	frames, bytes = new(int), new(int)
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if !f.To.IsHost() || !counts(f) {
+			s.send(f)
+			return
+		}
+		*frames, *bytes = *frames+1, *bytes+f.Body.SizeVT()
+	}
+	return frames, bytes
+}
+
+func TestANamespaceCannotStartSessionsWithoutEnd(t *testing.T) {
+	s := newStage(t, 3)
+	evil, methods := &host{addr: wire.HostAddr(100)}, []string(nil)
+	for i := range 2000 {
+		methods = append(methods, fmt.Sprintf("evil/flap/%016d", i))
+	}
+	leases, _ := s.sentToHosts(func(f wire.Frame) bool { return f.To == evil.addr })
+	for range 200 {
+		s.say(evil, &wire.Heartbeat{Methods: methods})
+		s.say(evil, &wire.Heartbeat{Gone: true})
+		s.run(5 * tick)
+	}
+	if *leases > 20 {
+		t.Errorf("%d sessions were started in a second", *leases)
+	}
+
+	var honest []*host
+	for i := range 1000 {
+		h := &host{addr: wire.HostAddr(uint64(200 + i))}
+		s.hosts[h.addr], honest = h, append(honest, h)
+		s.say(h, &wire.Heartbeat{Methods: []string{kind + "add"}})
+	}
+	s.run(100 * time.Millisecond)
+	for _, h := range honest {
+		if h.session == 0 {
+			t.Fatal("another namespace's host got no session")
+		}
+	}
+}
+
+func TestSmallFramesCannotHaveALeaderReadWithoutEnd(t *testing.T) {
+	for name, frame := range map[string]func(*bigLoad) wire.Message{
+		"the first page": func(l *bigLoad) wire.Message {
+			return &wire.Load{Session: l.host.session, Key: loadKey, Id: l.first.Id, Generation: 1}
+		},
+		"a later page": func(l *bigLoad) wire.Message {
+			return &wire.Load{Session: l.host.session, Key: loadKey, Id: l.first.Id, Generation: 1, From: []byte("0")}
+		},
+		"a receipt": func(l *bigLoad) wire.Message {
+			return &wire.Recall{Key: loadKey, Id: l.first.Id, Generation: 1, EntryKey: fmt.Append([]byte{wire.UserPrefix}, 0)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newBigLoad(t)
+			_, bytes := l.sentToHosts(func(f wire.Frame) bool { _, lease := f.Body.(*wire.Lease); return !lease })
+			for range 250 {
+				l.say(l.host, frame(l))
+				l.run(tick)
+			}
+			if *bytes == 0 || *bytes > 16<<20 {
+				t.Errorf("%d bytes were sent in a quarter of a second", *bytes)
+			}
+		})
+	}
+}
+
+func TestAHostCannotHaveALeaderLookUpKeysWithoutEnd(t *testing.T) {
+	s := newStage(t, 3)
+	evictions, _ := s.sentToHosts(func(f wire.Frame) bool { _, order := f.Body.(*wire.Order); return order })
+	for i := range 20_000 {
+		s.say(s.hostNamed(t, "a1"), &wire.Stopped{Key: fmt.Sprint(kind, i)})
+	}
+	if s.run(100 * time.Millisecond); *evictions == 0 || *evictions > 10_000 {
+		t.Errorf("%d keys were looked up", *evictions)
+	}
+}
