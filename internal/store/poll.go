@@ -24,6 +24,7 @@ type polling struct {
 	answers   map[wire.Addr]answer
 	answering []wire.Addr // whose answers wait for the disk
 	pollIn    int
+	polls     int
 }
 
 type question struct {
@@ -46,7 +47,7 @@ type answer struct {
 
 	term             uint64
 	end, floor, base raftlog.Position
-	witnessed        uint64
+	witnessed        raftlog.Position
 	joined           bool
 	vouches          bool
 	founding         bool
@@ -58,13 +59,17 @@ type answer struct {
 func (r *replica) voidAnswers() { r.voidUntil, r.pollIn = r.node.Now(), 0 }
 
 func (r *replica) tickPoll() {
+	if r.node.hung() {
+		return // its questions would keep its lease alive, and no takeover could leave it out
+	}
 	r.pollIn--
 	if r.pollIn <= 0 || r.stuck > 0 || r.member() && !r.joined {
 		r.poll()
 	}
 }
 
-// poll asks the nodes that hold the shard, and while it is stuck all the others too.
+// poll asks the nodes that hold the shard, and while it is stuck all the others too. Otherwise it asks one of those
+// in turn, or else two histories with no member in common, after an operator's mistake, would never find each other.
 func (r *replica) poll() {
 	r.pollIn = pollTicks
 	q := question{nonce: r.nonce, askedAt: r.node.Now(), loss: r.hard.Loss}
@@ -72,8 +77,11 @@ func (r *replica) poll() {
 		q.epoch, q.excluded = r.attempt.epoch, r.missing
 	}
 	nodes := append(r.hard.Members.Places(), r.hard.Members.Learner)
-	if r.stuck > 0 {
-		nodes = append(nodes, r.node.Nodes...)
+	r.polls++
+	if all := r.node.Nodes; r.stuck > 0 {
+		nodes = append(nodes, all...)
+	} else if len(all) > 0 {
+		nodes = append(nodes, all[r.polls%len(all)])
 	}
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
@@ -129,7 +137,7 @@ func (r *replica) answered(a answer) {
 	if a.askedAt <= r.voidUntil {
 		return
 	}
-	if a.vouches && a.epoch() != r.epoch() {
+	if r.joined && a.succeeds(r.epoch()) || a.vouches && a.epoch() != r.epoch() {
 		r.followEpoch(a)
 		return
 	}
