@@ -33,6 +33,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 - [Tokens and namespaces](tokens.md), and [believing a relayed frame](relays.md)
 - [One tenant must not starve another](limits.md)
+- [Finding and stopping a caller](stopping-a-caller.md)
 - [Adding and removing nodes](members.md)
 - [Drains, deploys and versions](deploys.md)
 - [Backup and restore](backup.md), and [keeping older state](older-state.md)

@@ -415,6 +415,11 @@ In Go, a late send that broke a limit could also turn the held reply of a call t
 **`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
 With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
 
+## Found in a review of what a host can cost
+
+**A host could fail half of another tenant's calls with 8 KB/s,** by alternating a heartbeat that said `gone` with an empty one. Reconnecting, and repeating a `Load` or a `Recall`, were as cheap.
+[Such work is now charged to its namespace](stopping-a-caller.md): `TestAHostCannotFloodLeadersWithHeartbeats`, `TestANamespaceCannotStartSessionsWithoutEnd`, `TestSmallFramesCannotHaveALeaderReadWithoutEnd`.
+
 ## Found in a review of deadlines, sockets and backups
 
 **One TypeScript actor could end its whole host,** by changing its frozen state in a timer, or with any exception or rejected promise that it left behind. [These are now logged](late-errors.md): `uncaught.test.ts`.

@@ -188,7 +188,7 @@ func (g *Gate) Admit(p *Pass, right Right, namespace, name, key string) *wire.Er
 		return err
 	}
 	if err != nil && !p.Anonymous() {
-		g.countRefusal(p, p.namespace)
+		g.countRefusalOf(p, p.namespace)
 		return err
 	}
 	if err != nil && p.rights == 0 {

@@ -45,7 +45,7 @@ func (g *Gate) charge(p *Pass, right Right, record *wire.Namespace) *wire.Error 
 		return nil // the cluster's admin must be able to examine a suspended namespace, and to clean up
 	}
 	if err := p.blockedBy(record); err != nil {
-		g.countRefusal(p, record.Name)
+		g.countRefusalOf(p, record.Name)
 		return err
 	}
 	if p.chargedTo.Name == "" {
@@ -89,15 +89,19 @@ func (p *Pass) blockedBy(record *wire.Namespace) *wire.Error {
 	return nil
 }
 
-// countRefusal counts nothing for a namespace that does not exist, so callers cannot make meters.
-func (g *Gate) countRefusal(p *Pass, namespace string) {
-	if g.namespaces.Get(namespace) == nil {
-		return
+// CountRefusal counts against a namespace a refusal that no gateway sees.
+// It counts nothing for a namespace that does not exist, so callers cannot make meters.
+func (g *Gate) CountRefusal(namespace string) {
+	if g.namespaces.Get(namespace) != nil {
+		g.meter(namespace).refusals.Add(1)
 	}
-	m := g.meter(namespace)
-	m.refusals.Add(1)
-	if p.chargedTo.Name != "" {
-		m.subjects.Refuse(clock.Now(), p.chargedTo)
+}
+
+// countRefusalOf is CountRefusal, and counts against the Pass's subject too.
+func (g *Gate) countRefusalOf(p *Pass, namespace string) {
+	g.CountRefusal(namespace)
+	if p.chargedTo.Name != "" && g.namespaces.Get(namespace) != nil {
+		g.meter(namespace).subjects.Refuse(clock.Now(), p.chargedTo)
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 
 // budget is a token bucket that may be overdrawn by one charge, so that no piece of work is too large ever to be done.
 type budget struct {
+	namespace          string
 	perSecond, reserve int64
 	fullAt             time.Duration
 }
@@ -50,13 +51,15 @@ func (h *Home) budgetsOf(key string) *budgets {
 	namespace, _, _ := wire.SplitKey(key)
 	b := h.budgets[namespace]
 	if b == nil {
-		sessions := budget{perSecond: sessionCostPerSecond, reserve: sessionReserve}
+		namespace = strings.Clone(namespace) // so that it does not keep the frame in memory
+		readRate := max(readCostPerSecond/int64(h.t.Cluster.Shards), minReadCostPerSecond)
+		sessions := budget{namespace: namespace, perSecond: sessionCostPerSecond, reserve: sessionReserve}
 		b = &budgets{
 			sessions: sessions, announcements: sessions,
-			reads: budget{perSecond: max(readCostPerSecond/int64(h.t.Cluster.Shards), minReadCostPerSecond), reserve: readReserve},
-			stale: budget{perSecond: stalePerSecond, reserve: staleReserve},
+			reads: budget{namespace: namespace, perSecond: readRate, reserve: readReserve},
+			stale: budget{namespace: namespace, perSecond: stalePerSecond, reserve: staleReserve},
 		}
-		h.budgets[strings.Clone(namespace)] = b
+		h.budgets[namespace] = b
 	}
 	return b
 }
@@ -75,6 +78,9 @@ func (h *Home) overdrawn(b *budget) bool {
 		return false
 	}
 	h.t.Note("dropped a host's frame that was over its namespace's budget")
+	if h.t.Refused != nil {
+		h.t.Refused(b.namespace)
+	}
 	return true
 }
 

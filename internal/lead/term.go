@@ -68,6 +68,8 @@ type Config struct {
 	Parallel func(n int, do func(i int))
 	// Note counts an event, for metrics and to show which rare branches a test reached.
 	Note func(event string)
+	// Refused is optional. It counts a host's frame that was dropped because its namespace was over a budget.
+	Refused func(namespace string)
 }
 
 // Term is a leader's view of its shard's data and of the time, and the messages that wait for its writes.

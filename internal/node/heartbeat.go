@@ -41,6 +41,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	if before == nil {
 		h.meet(f, m)
 	} else if !h.continues(before, m) {
+		n.gate.CountRefusal(h.guest.pass.Namespace())
 		return
 	}
 	// The gate's watch covers a host with a token. One without has no namespace until it names its methods.

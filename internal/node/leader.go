@@ -212,7 +212,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 			},
 			Transmit: func(f wire.Frame) { n.transmit(f) },
 			Random:   rand.Uint64, Secret: []byte(secure.Text()[:24]), Wall: time.Now, Note: l.note,
-			Aside: n.aside.add, Parallel: loop.Parallel,
+			Aside: n.aside.add, Parallel: loop.Parallel, Refused: n.gate.CountRefusal,
 		}, now)
 		l.term.Store(e.Term)
 		n.tellMesh(func(m *mesh.Mesh) { m.Lead(l.shard, e.Term) })
