@@ -41,7 +41,7 @@ func (w *world) openEverything(subject string) *caller {
 	request, err := http.NewRequestWithContext(w.ctx, http.MethodPost, w.roomURL(euWest, c.key+".stream")+"/call/endless?home="+usEast, nil)
 	w.must(err)
 	request.Header = http.Header{"Accept": {"text/event-stream"}, "Authorization": {"Bearer " + c.token}}
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // by the cleanup
+	response, err := http.DefaultClient.Do(request)
 	w.must(err)
 	w.Cleanup(func() { _ = errors.Join(response.Body.Close(), c.socket.CloseNow()) })
 	c.events = response.Body
