@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/coder/websocket"
 
 	"berth.dev/berth/client"
+	"berth.dev/berth/internal/status"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -152,8 +154,13 @@ func TestAnOperatorFindsAndStopsACaller(t *testing.T) {
 	mallory.add("2")
 
 	// The hosts of an open namespace have no token that names it.
+	hosted := func() bool {
+		_, out, _ := w.try("status --json") // which exits with an error while eu-central recovers, or has no host
+		return slices.ContainsFunc(decoded[status.Status](w, out).Hosts, func(h status.Host) bool { return slices.Contains(h.Kinds, "default/counter") })
+	}
+	w.until("its hosts are listed", hosted)
 	w.succeed("namespace", "suspend", "default")
-	w.until("its hosts are disconnected", func() bool { return !strings.Contains(w.succeed("status", "--json"), "default/counter") })
+	w.until("its hosts are disconnected", func() bool { return !hosted() })
 	w.succeed("namespace", "resume", "default")
 	w.add(usEast, "neighbour", 2)
 }
