@@ -103,7 +103,11 @@ type Shard struct {
 	Term     uint64   `json:"term,omitempty"`
 	Replicas []string `json:"replicas"`
 	Learner  string   `json:"learner"`
-	Waiting  string   `json:"waiting,omitempty"`
+	// Suspended is one of Replicas that fell silent, and does not vote until it has caught up.
+	Suspended string `json:"suspended"`
+	Waiting   string `json:"waiting,omitempty"`
+	// Vouched is true while it serves its own actors on an operator's word, and has no vote among the datacenters.
+	Vouched bool `json:"vouched"`
 }
 
 // Host is one host process.

@@ -477,6 +477,52 @@ func (x *Poll) GetSeq() uint64 {
 	return 0
 }
 
+// Vouch passes on an operator's word that no disk of the datacenter is an old copy, and that the nodes which do not answer are off.
+// A node takes it only from a node of its own datacenter, and answers with a Report.
+type Vouch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Vouch) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Report is what one node knows at first hand.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -506,7 +552,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	mi := &file_berth_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +564,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[6]
+	mi := &file_berth_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +577,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -661,7 +707,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +719,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[7]
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +732,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Traffic) GetName() string {
@@ -729,7 +775,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +787,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +800,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkReport) GetNode() uint32 {
@@ -780,15 +826,17 @@ type LeaderReport struct {
 	// A bit for each datacenter that has been declared lost.
 	Lost uint32 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Actors that have lost their state wait for a restore.
-	Holding       bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
-	Losses        []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	Holding bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
+	Losses  []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	// It serves its own actors on an operator's word, and has yet to rejoin.
+	Vouched       bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +848,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +861,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaderReport) GetShard() uint32 {
@@ -858,6 +906,13 @@ func (x *LeaderReport) GetLosses() []*Loss {
 	return nil
 }
 
+func (x *LeaderReport) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
 // HostReport is about a host that is connected to the reporter, as of its last heartbeat.
 type HostReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -875,7 +930,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +942,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +955,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -966,7 +1021,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1033,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1046,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tally) GetOp() Op {
@@ -1040,7 +1095,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[12]
+	mi := &file_berth_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1107,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[12]
+	mi := &file_berth_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1120,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1152,6 +1207,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	" \x01(\fR\x04next\x12\x1e\n" +
 	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
+	"\x05Vouch\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xd7\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1181,14 +1238,15 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xa8\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xc2\x01\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\rR\x04lost\x12\x18\n" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
-	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\"\xb7\x01\n" +
+	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x18\n" +
+	"\avouched\x182 \x01(\bR\avouched\"\xb7\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1223,7 +1281,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),         // 0: berth.v1.List
 	(*Listed)(nil),       // 1: berth.v1.Listed
@@ -1231,34 +1289,35 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Inspect)(nil),      // 3: berth.v1.Inspect
 	(*Inspected)(nil),    // 4: berth.v1.Inspected
 	(*Poll)(nil),         // 5: berth.v1.Poll
-	(*Report)(nil),       // 6: berth.v1.Report
-	(*Traffic)(nil),      // 7: berth.v1.Traffic
-	(*LinkReport)(nil),   // 8: berth.v1.LinkReport
-	(*LeaderReport)(nil), // 9: berth.v1.LeaderReport
-	(*HostReport)(nil),   // 10: berth.v1.HostReport
-	(*Tally)(nil),        // 11: berth.v1.Tally
-	(*Omens)(nil),        // 12: berth.v1.Omens
-	(*Error)(nil),        // 13: berth.v1.Error
-	(*Entry)(nil),        // 14: berth.v1.Entry
-	(*Members)(nil),      // 15: berth.v1.Members
-	(*Loss)(nil),         // 16: berth.v1.Loss
-	(Op)(0),              // 17: berth.v1.Op
+	(*Vouch)(nil),        // 6: berth.v1.Vouch
+	(*Report)(nil),       // 7: berth.v1.Report
+	(*Traffic)(nil),      // 8: berth.v1.Traffic
+	(*LinkReport)(nil),   // 9: berth.v1.LinkReport
+	(*LeaderReport)(nil), // 10: berth.v1.LeaderReport
+	(*HostReport)(nil),   // 11: berth.v1.HostReport
+	(*Tally)(nil),        // 12: berth.v1.Tally
+	(*Omens)(nil),        // 13: berth.v1.Omens
+	(*Error)(nil),        // 14: berth.v1.Error
+	(*Entry)(nil),        // 15: berth.v1.Entry
+	(*Members)(nil),      // 16: berth.v1.Members
+	(*Loss)(nil),         // 17: berth.v1.Loss
+	(Op)(0),              // 18: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	13, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	14, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	13, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	14, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	8,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	9,  // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	10, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	11, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	7,  // 8: berth.v1.Report.traffic:type_name -> berth.v1.Traffic
-	15, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
-	12, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	7,  // 11: berth.v1.Traffic.subjects:type_name -> berth.v1.Traffic
-	16, // 12: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	17, // 13: berth.v1.Tally.op:type_name -> berth.v1.Op
+	14, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	15, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	9,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	10, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	11, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	12, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	8,  // 8: berth.v1.Report.traffic:type_name -> berth.v1.Traffic
+	16, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
+	13, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	8,  // 11: berth.v1.Traffic.subjects:type_name -> berth.v1.Traffic
+	17, // 12: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	18, // 13: berth.v1.Tally.op:type_name -> berth.v1.Op
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1281,7 +1340,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

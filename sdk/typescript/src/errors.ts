@@ -65,7 +65,7 @@ export class BerthError extends Error {
   readonly executed: "no" | "maybe";
   /** The only actor that it can have reached. To repeat it safely, pin it to this, with the same idempotency key. */
   readonly actorId: string | undefined;
-  /** A datacenter that it needs has been out of reach for seconds, so a prompt retry would be wasted. */
+  /** A datacenter or a shard that it needs has been out of service for seconds, so a prompt retry would be wasted. */
   readonly cutOff: boolean;
   /** It asked for a stream, whose handler may have started. A repeat would be another run. */
   readonly streamOpened: boolean;
