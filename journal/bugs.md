@@ -461,5 +461,12 @@ The store now follows until the node exits. Found by the audit: `TestStoreThatHa
 
 **One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.
 
+**An actor that had just moved lost all its state, and was not told.** Its new home's disks went back by under half a second, to before the copy. Only the old home had heard a later beat, and the rejoin went on without it.
+A binding that names a copy which the disks lack now counts as a loss. Found by review: `TestAMoveThatLostItsCopyIsALoss`.
+
+**A lost datacenter's old disks could stop a live datacenter,** by telling of a declaration that had failed and that only they had saved. Found by review: `TestALostLifeCannotDeclareALiveDatacenterLost`.
 **A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
 Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
+
+**An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
+Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.
