@@ -38,6 +38,10 @@ var (
 	// The request would have taken its namespace or its actor past a quota. The detail says which, and how to raise it.
 	ErrQuotaExceeded = &Error{Code: wire.CodeQuotaExceeded}
 
+	// An operator has suspended the namespace, or revoked the token's subject.
+	ErrSuspended = &Error{Code: wire.CodeSuspended}
+	ErrRevoked   = &Error{Code: wire.CodeRevoked}
+
 	// The call reached its actor and failed there.
 	ErrActor        = &Error{Code: wire.CodeActorError}
 	ErrActorPanic   = &Error{Code: wire.CodeActorPanic}

@@ -44,6 +44,8 @@ var attacks = []attack{
 
 	{"creates", "A token for a prefix: creates keys of 1 KiB as fast as it can.", createKeys},
 	{"heartbeats", "A host: alternates a heartbeat that says it has gone with an empty one, at 8 KB/s.", alternateHeartbeats},
+	{"reconnects", "A host: starts a session at every shard and ends it, 20 times a second.", reconnectAsHost},
+	{"heartbeat-flood", "A host: sends heartbeats as fast as it can.", floodHeartbeats},
 	{"large-backup", "An ordinary actor: grows to -actor-mib, and is backed up.", backUpLargeActor},
 	{"writes", "An ordinary tenant: writes as fast as 256 callers can.", floodWrites},
 	{"poison-call", "One call: its TypeScript handler leaves a promise rejected. There are six hosts.", sendPoisonCall},

@@ -97,7 +97,9 @@ func (s *Session) printNamespaces(answer any, all ...namespace) error {
 		t.add(n.Name, n.Version, cmp.Or(strings.Join(limits, ","), "-"), cmp.Or(strings.Join(n.Origins, ","), "-"),
 			n.used("actors", n.Usage.Actors), n.used("keys", n.Usage.Keys), n.used("state_bytes", n.Usage.StateBytes))
 	}
-	return t.print(s.Out)
+	err := t.print(s.Out)
+	s.printBlocks(all)
+	return err
 }
 
 // used shows a count beside its quota, if it has one.

@@ -193,6 +193,23 @@ func (s *socket) read(ctx context.Context, hangUp func(), conn *websocket.Conn, 
 	}
 }
 
+// pause blocks the reader for some time, or until the socket is closed.
+func (s *socket) pause(wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	over := false
+	timer := time.AfterFunc(wait, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		over = true
+		s.readable.Broadcast()
+	})
+	defer timer.Stop()
+	for !over && !s.closed {
+		s.readable.Wait()
+	}
+}
+
 // readMessage waits for as long as it takes a message to begin, and hangs up if that is not finished in time.
 func (s *socket) readMessage(ctx context.Context, hangUp func(), conn *websocket.Conn) (
 	kind websocket.MessageType, data []byte, reserved int, err error,

@@ -71,6 +71,8 @@ type Config struct {
 	Elsewhere func(namespace string) wire.Standing
 	// Note counts an event, for metrics and to show which rare branches a test reached.
 	Note func(event string)
+	// Refused is optional. It counts a host's frame that was dropped because its namespace was over a budget.
+	Refused func(namespace string)
 }
 
 // Term is a leader's view of its shard's data and of the time, and the messages that wait for its writes.

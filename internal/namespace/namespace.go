@@ -20,11 +20,12 @@ type Set struct {
 	records  atomic.Pointer[map[string]*wire.Namespace]
 	complete atomic.Bool
 	founding []string
+	learned  chan struct{}
 }
 
 // NewSet returns a Set of the namespaces that the cluster was founded with.
 func NewSet(founding []string) *Set {
-	s, records := &Set{founding: founding}, map[string]*wire.Namespace{}
+	s, records := &Set{founding: founding, learned: make(chan struct{}, 1)}, map[string]*wire.Namespace{}
 	for _, name := range founding {
 		records[name] = &wire.Namespace{Name: name}
 	}
@@ -63,7 +64,14 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 		}
 	}
 	s.records.Store(&records)
+	select {
+	case s.learned <- struct{}{}:
+	default:
+	}
 }
+
+// Learned signals to a single receiver that records may have changed.
+func (s *Set) Learned() <-chan struct{} { return s.learned }
 
 // MarkComplete notes that the Set has had all that its datacenter knows.
 func (s *Set) MarkComplete() { s.complete.Store(true) }

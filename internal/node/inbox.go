@@ -43,8 +43,8 @@ func (s *senders) hostsOf(namespace string) *sender {
 
 // weigh estimates the memory of a host's frame.
 func weigh(f wire.Frame) int {
-	if m, ok := f.Body.(*wire.Heartbeat); ok { // it may have been given the methods of an earlier one
-		return frameOverhead + max(int(f.Size), m.SizeVT()+itemOverhead*len(m.Methods))
+	if m, ok := f.Body.(*wire.Heartbeat); ok { // if it has been given the methods of an earlier one, it has been given that one's size too
+		return frameOverhead + int(f.Size) + itemOverhead*len(m.Methods)
 	}
 	return frameOverhead + int(f.Size)
 }

@@ -13,6 +13,9 @@ export type ErrorCode =
   | "idempotency_key_reused"
   // It would have taken its namespace or its actor past a quota.
   | "quota_exceeded"
+  // An operator has stopped the caller.
+  | "namespace_suspended"
+  | "subject_revoked"
   // The call reached its actor and failed there.
   | "actor_error"
   | "actor_panic"
