@@ -51,7 +51,7 @@ type node struct {
 	log     *slog.Logger
 	metrics *metrics
 	omens   omens
-	traffic atomic.Pointer[[]*wire.Traffic] // the last sample
+	traffic atomic.Pointer[[]*wire.NamespaceTraffic] // the last sample
 	tracer  *telemetry.Tracer
 	store   *store.Store
 

@@ -46,13 +46,14 @@ func (n *node) sampleTraffic(ctx context.Context) {
 		rates := func(name string, c limit.Counts) *wire.Traffic {
 			return &wire.Traffic{Name: name, RequestsPerSecond: float64(c.Requests) / seconds, RefusalsPerSecond: float64(c.Refusals) / seconds}
 		}
-		var sample []*wire.Traffic
+		var sample []*wire.NamespaceTraffic
 		for namespace, now := range counts {
 			was := before[namespace]
 			if now == was {
 				continue
 			}
-			traffic := rates(namespace, limit.Counts{Requests: now.Requests - was.Requests, Refusals: now.Refusals - was.Refusals})
+			total := limit.Counts{Requests: now.Requests - was.Requests, Refusals: now.Refusals - was.Refusals}
+			traffic := &wire.NamespaceTraffic{Total: rates(namespace, total)}
 			for subject, c := range n.gate.DrainSubjects(namespace) {
 				traffic.Subjects = append(traffic.Subjects, rates(subject, c))
 			}

@@ -31,46 +31,53 @@ type Rates struct {
 }
 
 // Busiest sorts namespaces and their subjects in place, and keeps the busiest of each.
-func Busiest(namespaces []*wire.Traffic) []*wire.Traffic {
+func Busiest(namespaces []*wire.NamespaceTraffic) []*wire.NamespaceTraffic {
 	for _, namespace := range namespaces {
-		namespace.Subjects = top(namespace.Subjects, maxSubjects)
+		slices.SortFunc(namespace.Subjects, busiestFirst)
+		namespace.Subjects = namespace.Subjects[:min(len(namespace.Subjects), maxSubjects)]
 	}
-	return top(namespaces, maxNamespaces)
+	slices.SortFunc(namespaces, func(a, b *wire.NamespaceTraffic) int { return busiestFirst(a.Total, b.Total) })
+	return namespaces[:min(len(namespaces), maxNamespaces)]
 }
 
-func top(all []*wire.Traffic, count int) []*wire.Traffic {
-	slices.SortFunc(all, func(a, b *wire.Traffic) int {
-		return cmp.Or(cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond), cmp.Compare(a.Name, b.Name))
-	})
-	return all[:min(len(all), count)]
+func busiestFirst(a, b *wire.Traffic) int {
+	return cmp.Or(cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond), cmp.Compare(a.Name, b.Name))
 }
 
-// sumByName adds up the entries that have the same name, and likewise their subjects. It changes none of them.
+// sumByName adds up the entries that have the same name. It changes none of them.
 func sumByName(entries []*wire.Traffic) (sums []*wire.Traffic) {
 	byName := map[string]*wire.Traffic{}
 	for _, entry := range entries {
-		sum := byName[entry.Name]
+		sum := byName[entry.GetName()]
 		if sum == nil {
-			sum = &wire.Traffic{Name: entry.Name}
-			byName[entry.Name], sums = sum, append(sums, sum)
+			sum = &wire.Traffic{Name: entry.GetName()}
+			byName[sum.Name], sums = sum, append(sums, sum)
 		}
-		sum.RequestsPerSecond += entry.RequestsPerSecond
-		sum.RefusalsPerSecond += entry.RefusalsPerSecond
-		sum.Subjects = append(sum.Subjects, entry.Subjects...)
+		sum.RequestsPerSecond += entry.GetRequestsPerSecond()
+		sum.RefusalsPerSecond += entry.GetRefusalsPerSecond()
 	}
-	for _, sum := range sums {
-		sum.Subjects = sumByName(sum.Subjects)
+	return sums
+}
+
+// sumReports adds up what all the nodes have reported for each namespace and subject.
+func (a *assembly) sumReports() (sums []*wire.NamespaceTraffic) {
+	var totals []*wire.Traffic
+	subjects := map[string][]*wire.Traffic{}
+	for _, node := range a.cluster.Nodes() {
+		for _, namespace := range a.reports[node].GetTraffic() {
+			name := namespace.Total.GetName()
+			totals, subjects[name] = append(totals, namespace.Total), append(subjects[name], namespace.Subjects...)
+		}
+	}
+	for _, total := range sumByName(totals) {
+		sums = append(sums, &wire.NamespaceTraffic{Total: total, Subjects: sumByName(subjects[total.Name])})
 	}
 	return sums
 }
 
 func (a *assembly) traffic() (all []Traffic) {
-	var reported []*wire.Traffic
-	for _, node := range a.cluster.Nodes() {
-		reported = append(reported, a.reports[node].GetTraffic()...)
-	}
-	for _, namespace := range Busiest(sumByName(reported)) {
-		traffic := Traffic{Namespace: namespace.Name, Rates: ratesOf(namespace)}
+	for _, namespace := range Busiest(a.sumReports()) {
+		traffic := Traffic{Namespace: namespace.Total.Name, Rates: ratesOf(namespace.Total)}
 		for _, subject := range namespace.Subjects {
 			traffic.Subjects = append(traffic.Subjects, SubjectTraffic{subject.Name, ratesOf(subject)})
 		}

@@ -542,7 +542,7 @@ type Report struct {
 	FastDecisions uint64          `protobuf:"varint,12,opt,name=fast_decisions,json=fastDecisions,proto3" json:"fast_decisions,omitempty"`
 	SlowDecisions uint64          `protobuf:"varint,13,opt,name=slow_decisions,json=slowDecisions,proto3" json:"slow_decisions,omitempty"`
 	// The busiest namespaces.
-	Traffic []*Traffic `protobuf:"bytes,80,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	Traffic []*NamespaceTraffic `protobuf:"bytes,80,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// By shard, for the reporter's datacenter.
 	Members       []*Members `protobuf:"bytes,90,rep,name=members,proto3" json:"members,omitempty"`
 	Omens         *Omens     `protobuf:"bytes,120,opt,name=omens,proto3" json:"omens,omitempty"`
@@ -671,7 +671,7 @@ func (x *Report) GetSlowDecisions() uint64 {
 	return 0
 }
 
-func (x *Report) GetTraffic() []*Traffic {
+func (x *Report) GetTraffic() []*NamespaceTraffic {
 	if x != nil {
 		return x.Traffic
 	}
@@ -699,10 +699,8 @@ type Traffic struct {
 	// Including those that were refused.
 	RequestsPerSecond float64 `protobuf:"fixed64,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	RefusalsPerSecond float64 `protobuf:"fixed64,3,opt,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty"`
-	// Of a namespace: the busiest.
-	Subjects      []*Traffic `protobuf:"bytes,4,rep,name=subjects,proto3" json:"subjects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Traffic) Reset() {
@@ -756,7 +754,53 @@ func (x *Traffic) GetRefusalsPerSecond() float64 {
 	return 0
 }
 
-func (x *Traffic) GetSubjects() []*Traffic {
+// NamespaceTraffic is a namespace's Traffic, and that of its busiest subjects.
+type NamespaceTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Total         *Traffic               `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"`
+	Subjects      []*Traffic             `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceTraffic) Reset() {
+	*x = NamespaceTraffic{}
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceTraffic) ProtoMessage() {}
+
+func (x *NamespaceTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceTraffic.ProtoReflect.Descriptor instead.
+func (*NamespaceTraffic) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NamespaceTraffic) GetTotal() *Traffic {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *NamespaceTraffic) GetSubjects() []*Traffic {
 	if x != nil {
 		return x.Subjects
 	}
@@ -775,7 +819,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +831,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +844,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkReport) GetNode() uint32 {
@@ -836,7 +880,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +892,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +905,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaderReport) GetShard() uint32 {
@@ -930,7 +974,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +986,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +999,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -1021,7 +1065,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[12]
+	mi := &file_berth_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1077,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[12]
+	mi := &file_berth_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1090,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tally) GetOp() Op {
@@ -1095,7 +1139,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[13]
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1151,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[13]
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1164,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1209,7 +1253,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
 	"\x05Vouch\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xd7\x04\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xe0\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1226,15 +1270,17 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x14.berth.v1.HostReportR\x05hosts\x12)\n" +
 	"\atallies\x18\v \x03(\v2\x0f.berth.v1.TallyR\atallies\x12%\n" +
 	"\x0efast_decisions\x18\f \x01(\x04R\rfastDecisions\x12%\n" +
-	"\x0eslow_decisions\x18\r \x01(\x04R\rslowDecisions\x12+\n" +
-	"\atraffic\x18P \x03(\v2\x11.berth.v1.TrafficR\atraffic\x12+\n" +
+	"\x0eslow_decisions\x18\r \x01(\x04R\rslowDecisions\x124\n" +
+	"\atraffic\x18P \x03(\v2\x1a.berth.v1.NamespaceTrafficR\atraffic\x12+\n" +
 	"\amembers\x18Z \x03(\v2\x11.berth.v1.MembersR\amembers\x12%\n" +
-	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\"\xac\x01\n" +
+	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\"}\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12.\n" +
-	"\x13refusals_per_second\x18\x03 \x01(\x01R\x11refusalsPerSecond\x12-\n" +
-	"\bsubjects\x18\x04 \x03(\v2\x11.berth.v1.TrafficR\bsubjects\"D\n" +
+	"\x13refusals_per_second\x18\x03 \x01(\x01R\x11refusalsPerSecond\"j\n" +
+	"\x10NamespaceTraffic\x12'\n" +
+	"\x05total\x18\x01 \x01(\v2\x11.berth.v1.TrafficR\x05total\x12-\n" +
+	"\bsubjects\x18\x02 \x03(\v2\x11.berth.v1.TrafficR\bsubjects\"D\n" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
@@ -1281,48 +1327,50 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_admin_proto_goTypes = []any{
-	(*List)(nil),         // 0: berth.v1.List
-	(*Listed)(nil),       // 1: berth.v1.Listed
-	(*Listing)(nil),      // 2: berth.v1.Listing
-	(*Inspect)(nil),      // 3: berth.v1.Inspect
-	(*Inspected)(nil),    // 4: berth.v1.Inspected
-	(*Poll)(nil),         // 5: berth.v1.Poll
-	(*Vouch)(nil),        // 6: berth.v1.Vouch
-	(*Report)(nil),       // 7: berth.v1.Report
-	(*Traffic)(nil),      // 8: berth.v1.Traffic
-	(*LinkReport)(nil),   // 9: berth.v1.LinkReport
-	(*LeaderReport)(nil), // 10: berth.v1.LeaderReport
-	(*HostReport)(nil),   // 11: berth.v1.HostReport
-	(*Tally)(nil),        // 12: berth.v1.Tally
-	(*Omens)(nil),        // 13: berth.v1.Omens
-	(*Error)(nil),        // 14: berth.v1.Error
-	(*Entry)(nil),        // 15: berth.v1.Entry
-	(*Members)(nil),      // 16: berth.v1.Members
-	(*Loss)(nil),         // 17: berth.v1.Loss
-	(Op)(0),              // 18: berth.v1.Op
+	(*List)(nil),             // 0: berth.v1.List
+	(*Listed)(nil),           // 1: berth.v1.Listed
+	(*Listing)(nil),          // 2: berth.v1.Listing
+	(*Inspect)(nil),          // 3: berth.v1.Inspect
+	(*Inspected)(nil),        // 4: berth.v1.Inspected
+	(*Poll)(nil),             // 5: berth.v1.Poll
+	(*Vouch)(nil),            // 6: berth.v1.Vouch
+	(*Report)(nil),           // 7: berth.v1.Report
+	(*Traffic)(nil),          // 8: berth.v1.Traffic
+	(*NamespaceTraffic)(nil), // 9: berth.v1.NamespaceTraffic
+	(*LinkReport)(nil),       // 10: berth.v1.LinkReport
+	(*LeaderReport)(nil),     // 11: berth.v1.LeaderReport
+	(*HostReport)(nil),       // 12: berth.v1.HostReport
+	(*Tally)(nil),            // 13: berth.v1.Tally
+	(*Omens)(nil),            // 14: berth.v1.Omens
+	(*Error)(nil),            // 15: berth.v1.Error
+	(*Entry)(nil),            // 16: berth.v1.Entry
+	(*Members)(nil),          // 17: berth.v1.Members
+	(*Loss)(nil),             // 18: berth.v1.Loss
+	(Op)(0),                  // 19: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	14, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	15, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	14, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	15, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	9,  // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	10, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	11, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	12, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	8,  // 8: berth.v1.Report.traffic:type_name -> berth.v1.Traffic
-	16, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
-	13, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	8,  // 11: berth.v1.Traffic.subjects:type_name -> berth.v1.Traffic
-	17, // 12: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	18, // 13: berth.v1.Tally.op:type_name -> berth.v1.Op
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	16, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	10, // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	11, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	12, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	13, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	9,  // 8: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
+	17, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
+	14, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	8,  // 11: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
+	8,  // 12: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
+	18, // 13: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	19, // 14: berth.v1.Tally.op:type_name -> berth.v1.Op
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1340,7 +1388,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
