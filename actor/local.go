@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"io"
+	"runtime/debug"
 )
 
 // Local is something that each awake actor keeps in memory, and can make again from its state:
@@ -35,7 +36,7 @@ func (l *Local[T]) Get(ctx *Context) (T, error) {
 	}
 	drop := func() {
 		if closer, ok := any(value).(io.Closer); ok {
-			go closer.Close()
+			go closeLocal(sh, closer)
 		}
 	}
 	sh.mu.Lock()
@@ -49,4 +50,14 @@ func (l *Local[T]) Get(ctx *Context) (T, error) {
 		return *new(T), context.Canceled
 	}
 	return value, nil
+}
+
+// closeLocal runs the program's code outside any handler, where a panic would otherwise end the host.
+func closeLocal(sh *shard, closer io.Closer) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			sh.server.log.Error("closing a local panicked", "panic", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	_ = closer.Close()
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"berth.dev/berth/internal/bearer"
@@ -112,6 +113,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	}
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.grace = cfg.Version, cfg.Grace
+	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.tokens = bearer.Keep(cfg.Token)
 	s.connect(cfg.Nodes, cfg.TLS)

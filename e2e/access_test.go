@@ -94,7 +94,7 @@ var (
 	whoMaySend = map[wire.Hello_Role]map[protoreflect.Name]string{
 		wire.Hello_CLIENT: {"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone},
 		wire.Hello_HOST: {
-			"Heartbeat": "host", "Load": "host", "Save": "host", "Nudge": "host", "Recall": "host", "Stopped": "host",
+			"Heartbeat": "host", "Load": "host", "Save": "host", "Nudge": "host", "Recall": "host", "Stopped": "host", "Trial": "host",
 			"Request": anyone, "Refresh": anyone, "Ping": anyone,
 			// These name no key. See TestOnlyTheHostThatWasCalledCanAnswer and TestAHostCannotClaimABeatThatItNeverSaw.
 			"Reply": anyone, "Part": anyone, "Witness": anyone,

@@ -33,12 +33,7 @@ var stories = map[string]func(*story){
 
 func TestConformance(t *testing.T) {
 	w := start(t, 3)
-	probe := filepath.Join(t.TempDir(), "probe")
-	run(t, ".", "go", append(append([]string{"build"}, buildFlags...), "-o", probe, "./probe")...)
-	languages := []language{
-		{"go", []string{probe}},
-		{"typescript", []string{"node", filepath.Join(typescript(t), "dist/e2e/probe.js")}},
-	}
+	languages := buildProbes(t)
 
 	// These two harm nodes, so each has a datacenter to itself, and takes the languages in turn.
 	harmful := []struct {
@@ -71,6 +66,15 @@ func TestConformance(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+func buildProbes(t *testing.T) []language {
+	probe := filepath.Join(t.TempDir(), "probe")
+	run(t, ".", "go", append(append([]string{"build"}, buildFlags...), "-o", probe, "./probe")...)
+	return []language{
+		{"go", []string{probe}},
+		{"typescript", []string{"node", filepath.Join(typescript(t), "dist/e2e/probe.js")}},
+	}
 }
 
 // language says how to start a host like e2e/probe.

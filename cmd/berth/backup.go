@@ -19,10 +19,9 @@ var errNoRate = errors.New("a rate must be above 0")
 type backupCmd struct {
 	sessionFlags
 	Take struct {
-		File         string        `arg:"" help:"Where to write it, or - for the standard output."`
-		Rate         float64       `default:"32" help:"At most so many megabytes a second."`
-		Round        time.Duration `default:"24h" help:"At least how long it takes to back up all datacenters. Actors that moved away this recently are read from their new homes."`
-		MaxActorSize uint32        `default:"1024" help:"Fail an actor that has more megabytes of state, since its node must hold all of it in memory. 0 is no limit."`
+		File  string        `arg:"" help:"Where to write it, or - for the standard output."`
+		Rate  float64       `default:"32" help:"At most so many megabytes a second."`
+		Round time.Duration `default:"24h" help:"At least how long it takes to back up all datacenters. Actors that moved away this recently are read from their new homes."`
 	} `cmd:"" default:"withargs" help:"Back up the actors that are homed in the node's datacenter, or have just left it. This is the default."`
 	Verify struct {
 		File string `arg:"" help:"The backup, or - for the standard input."`
@@ -39,7 +38,7 @@ func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
 	case c.Take.Round < 0 || c.Take.Round > maxRound:
 		return errors.New("a round must be between 0 and 100 years long")
 	}
-	options := backup.Options{Round: c.Take.Round, MaxActorBytes: uint64(c.Take.MaxActorSize) * 1e6}
+	options := backup.Options{Round: c.Take.Round}
 	return s.End(s.Backup(ctx, c.Take.File, c.Take.Rate, options))
 }
 

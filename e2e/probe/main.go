@@ -38,12 +38,14 @@ func main() {
 			"who":  actor.JSON(func(c *actor.Context, _ *state, _ none) (string, error) { return c.Subject(), nil }),
 			"hold": actor.JSON(addAndHold), "block": actor.JSON(block), "fail": actor.JSON(fail),
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
+			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
 		},
 		OnWake:  func(c *actor.Context, s *state) error { s.noteHook(c, "wake"); return nil },
 		OnSleep: func(c *actor.Context, s *state) error { s.noteHook(c, "sleep"); fmt.Println("slept"); return nil },
 		OnDestroy: func(c *actor.Context, _ *state) error {
+			exitIf(c.Key() == "crash-on-destroy")
 			_, err := actor.Call[int](c, os.Args[1], "witness", "relay", route{})
 			return err
 		},
@@ -70,6 +72,7 @@ func (s *state) add(c *actor.Context) int {
 }
 
 func (s *state) noteHook(c *actor.Context, hook string) {
+	exitIf(c.Key() == "crash-on-"+hook)
 	if c.Key() == "hooked" {
 		s.Log += hook + ";"
 	}
@@ -115,6 +118,36 @@ func fail(c *actor.Context, s *state, how string) (_ none, err error) {
 		err = errors.New("no")
 	}
 	return none{}, err
+}
+
+// exitIf ends the host, as a fatal error would. Version 2 of the program is the one with the fix.
+func exitIf(poison bool) {
+	if poison && os.Getenv("BERTH_HOST_VERSION") != "2" {
+		fmt.Println("crashing")
+		os.Exit(3)
+	}
+}
+
+func crash(*actor.Context, *state, none) (none, error) {
+	exitIf(true)
+	return none{}, nil
+}
+
+func pause(c *actor.Context, s *state, ms int) (int, error) {
+	time.Sleep(time.Duration(ms) * time.Millisecond)
+	return s.add(c), nil
+}
+
+type brittle struct{}
+
+func (brittle) Close() error { panic("left behind") }
+
+var brittleLocal = actor.NewLocal(func(*actor.Context) (brittle, error) { return brittle{}, nil })
+
+// stray fails, and leaves behind a mistake that the SDK must log and survive.
+func stray(c *actor.Context, _ *state, _ none) (none, error) {
+	_, err := brittleLocal.Get(c)
+	return none{}, errors.Join(err, errors.New("no"))
 }
 
 func put(c *actor.Context, _ *state, entries map[string]*string) (none, error) {
@@ -198,6 +231,7 @@ func alarms(c *actor.Context, _ *state, _ none) (string, error) {
 }
 
 func onAlarm(_ *actor.Context, s *state, alarm actor.Alarm) error {
+	exitIf(alarm.Name == "crash")
 	s.Log += fmt.Sprintf("%s %s %d;", alarm.Name, unquote(alarm.Payload), alarm.Failures)
 	if alarm.Name == "flaky" && alarm.Failures == 0 {
 		return errors.New("not yet")
@@ -222,6 +256,7 @@ func onConnect(c *actor.Context, _ *state, conn actor.Conn, request actor.Connec
 var overran atomic.Bool
 
 func onMessage(c *actor.Context, _ *state, conn actor.Conn, m actor.Message) error {
+	exitIf(string(m.Data) == "crash")
 	switch text := string(m.Data); text {
 	case "bye":
 		conn.Close(4000, "bye")

@@ -22,7 +22,7 @@ import (
 // Each checksum covers all that came before it but the checksums, so no record can be dropped, repeated or moved.
 const (
 	magic   = "berth backup\n"
-	version = 2
+	version = 3
 )
 
 var (
@@ -69,14 +69,18 @@ func (w *Writer) write(data []byte) error {
 // Reader reads a file. What it returns is as it was written, but only io.EOF shows that it was all.
 type Reader struct {
 	Header *wire.BackupHeader
+	// LeaveParts keeps large actors out of memory. Each then has PartOffsets in place of its entries, for ReadPart.
+	LeaveParts bool
 
-	r   io.Reader
-	sum uint32
+	r      io.Reader
+	sum    uint32
+	offset uint64
+	large  map[uint32]*largeActor // by shard: the one whose parts are being read
 }
 
 // NewReader reads as far as the header.
 func NewReader(r io.Reader) (*Reader, error) {
-	in := &Reader{r: r, Header: new(wire.BackupHeader)}
+	in := &Reader{r: r, Header: new(wire.BackupHeader), large: map[uint32]*largeActor{}}
 	start, err := in.read(len(magic) + 4)
 	switch {
 	case !bytes.HasPrefix([]byte(magic), start[:min(len(start), len(magic))]):
@@ -93,8 +97,8 @@ func NewReader(r io.Reader) (*Reader, error) {
 	return in, err
 }
 
-// Next returns a Bundle, or io.EOF at the end of a file that is whole.
-func (r *Reader) Next() (*wire.Bundle, error) {
+// nextRecord returns a Bundle as it was written.
+func (r *Reader) nextRecord() (*wire.Bundle, error) {
 	message, err := r.record()
 	switch {
 	case err != nil:
@@ -140,5 +144,6 @@ func (r *Reader) read(length int) ([]byte, error) {
 		err = errTruncated
 	}
 	r.sum = crc32.Update(r.sum, castagnoli, buf.Bytes())
+	r.offset += uint64(buf.Len())
 	return buf.Bytes(), err
 }

@@ -70,7 +70,7 @@ func TestARefusalSaysWhy(t *testing.T) {
 	file, _ := sample(t)
 	for text, want := range map[string]string{
 		"PK\x03\x04":                     "not a Berth backup",
-		magic + "\x00\x00\x00\x03":       "has format 3",
+		magic + "\x00\x00\x00\x04":       "has format 4",
 		string(file[:len(file)-1]):       "cut short",
 		string(file[:len(file)-1]) + "?": "damaged",
 	} {

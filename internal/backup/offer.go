@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"io"
 	"slices"
 
 	"berth.dev/berth/internal/wire"
@@ -10,6 +11,9 @@ import (
 // Offer brings one Bundle's actors to their homes, a question at a time. It keeps nothing that must
 // outlast it: a restore that was interrupted is simply run again.
 type Offer struct {
+	// File is where to read the parts of actors that have PartOffsets, one for each question.
+	File io.ReaderAt
+
 	header *wire.BackupHeader
 	token  uint64
 	shard  uint32
@@ -36,7 +40,11 @@ type offered struct {
 func NewOffer(header *wire.BackupHeader, token uint64, bundle *wire.Bundle, done func(key string, verdict *wire.Verdict)) *Offer {
 	o := &Offer{header: header, token: token, shard: bundle.Shard, done: done}
 	for _, a := range bundle.Actors {
-		o.waiting = append(o.waiting, &offered{ActorState: a, pages: paginate(a.Entries)})
+		pages := paginate(a.Entries)
+		if len(a.PartOffsets) > 0 {
+			pages = make([][]*wire.Entry, len(a.PartOffsets))
+		}
+		o.waiting = append(o.waiting, &offered{ActorState: a, pages: pages})
 	}
 	return o
 }
@@ -76,9 +84,21 @@ func (o *Offer) Next() *wire.Restore {
 		if a.home != m.Datacenter || (a.page == 0) != first || len(m.Pieces) == wire.MaxBundle {
 			return false
 		}
+		entries := a.pages[a.page]
+		if len(a.PartOffsets) > 0 {
+			if size > 0 { // a part is about a page, so it would be read in vain
+				return false
+			}
+			var err error
+			entries, err = ReadPart(o.File, a.PartOffsets[a.page])
+			if err != nil {
+				o.done(a.Key, &wire.Verdict{Error: wire.Errorf(wire.CodeBadRequest, "%v", err)})
+				return true
+			}
+		}
 		piece := &wire.Piece{
 			Key: a.Key, Id: a.Id, HostVersion: a.HostVersion, Version: a.version,
-			Page: uint32(a.page), Last: a.page == len(a.pages)-1, Entries: a.pages[a.page],
+			Page: uint32(a.page), Last: a.page == len(a.pages)-1, Entries: entries,
 		}
 		if size > 0 && size+piece.RestoreSize() > wire.PageBytes {
 			return false
@@ -86,6 +106,9 @@ func (o *Offer) Next() *wire.Restore {
 		m.Pieces, o.asked, size = append(m.Pieces, piece), append(o.asked, a), size+piece.RestoreSize()
 		return true
 	})
+	if len(m.Pieces) == 0 { // their parts could not be read
+		return o.Next()
+	}
 	return m
 }
 

@@ -12,6 +12,7 @@ import (
 
 // AwakeFirst visits each of a file's actors once, in bundles of its own making. Those that were awake come
 // before all others: they are few and get most of the calls, so their callers need not wait for the whole file.
+// Large actors stay in the file: see Offer.File.
 func AwakeFirst(file io.ReadSeeker, visit func(*wire.BackupHeader, *wire.Bundle) error) error {
 	for _, awake := range []bool{true, false} {
 		if _, err := file.Seek(0, io.SeekStart); err != nil {
@@ -21,6 +22,7 @@ func AwakeFirst(file io.ReadSeeker, visit func(*wire.BackupHeader, *wire.Bundle)
 		if err != nil {
 			return err
 		}
+		in.LeaveParts = true
 		if err := in.gather(awake, visit); err != nil {
 			return err
 		}
@@ -44,7 +46,7 @@ func (r *Reader) gather(awake bool, visit func(*wire.BackupHeader, *wire.Bundle)
 				continue
 			}
 			shard := read.Shard
-			actors[shard], sizes[shard] = append(actors[shard], a), sizes[shard]+a.SizeVT()
+			actors[shard], sizes[shard] = append(actors[shard], a), sizes[shard]+a.SizeVT()+int(a.PartBytes)
 			if wire.BundleFull(len(actors[shard]), sizes[shard]) {
 				if err := flush(shard); err != nil {
 					return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -11,12 +12,13 @@ import (
 // maxLookups bounds how often a backup asks for one actor that is always said to be elsewhere.
 const maxLookups = 16
 
+// maxRestarts bounds how often in a row a shard may lose the reading of a large actor. Each leaves useless parts in the file.
+const maxRestarts = 8
+
 // Options are an operator's choices for a backup.
 type Options struct {
 	// Round is at least how long it takes to back up all datacenters. The backup also has the actors that left so recently.
 	Round time.Duration
-	// MaxActorBytes bounds the state of one actor, which its leader holds in memory. 0 is no bound.
-	MaxActorBytes uint64
 }
 
 // Taker writes one datacenter's backup. Each shard has at most one question under way. They take turns,
@@ -36,7 +38,7 @@ type Taker struct {
 }
 
 type shardProgress struct {
-	encoded   []byte           // as much of the present reading as has come
+	restarts  int
 	elsewhere []*wire.Location // actors that are yet to be asked for at their homes
 	lookups   map[string]int   // by key: how often an actor has been said to be elsewhere
 }
@@ -48,9 +50,12 @@ type Tally struct {
 	Failed int `json:"failed"`
 }
 
-// Count adds a Bundle.
+// Count adds a Bundle. A large actor counts with its last part.
 func (t *Tally) Count(b *wire.Bundle) {
-	t.Actors, t.Bytes, t.Failed = t.Actors+len(b.Actors), t.Bytes+b.SizeVT(), t.Failed+len(b.Omitted)
+	t.Bytes, t.Failed = t.Bytes+Size(b), t.Failed+len(b.Omitted)
+	if !unfinished(b) {
+		t.Actors += len(b.Actors)
+	}
 }
 
 // NewTaker is given the time, in milliseconds since 1970, before it asks anything.
@@ -69,8 +74,7 @@ func (t *Taker) startShard(shard uint32) {
 func (t *Taker) Next() (question *wire.Backup) {
 	if len(t.due) > 0 {
 		question, t.due = t.due[0], t.due[1:]
-		question.Taken = t.Header.Taken
-		question.RoundSeconds, question.MaxActorBytes = uint32(t.options.Round/time.Second), t.options.MaxActorBytes
+		question.RoundSeconds = uint32(t.options.Round / time.Second)
 	}
 	return question
 }
@@ -84,18 +88,26 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 	}
 	s := t.shards[question.Shard]
 	next := &wire.Backup{Datacenter: m.Datacenter, Shard: question.Shard, Term: m.Term}
-	if m.Reading != question.Reading { // parts of two readings would be of two moments
-		s.encoded = nil
-	}
-	s.encoded = append(s.encoded, m.Data...)
-	if uint64(len(s.encoded)) < m.Size {
-		next.From, next.Wanted, next.Reading, next.Offset = question.From, question.Wanted, m.Reading, uint64(len(s.encoded))
-		t.due = slices.Insert(t.due, 0, next) // first, so that few are held in memory
-		return nil
-	}
-	if err := t.takeBundle(s); err != nil {
+	bundle := new(wire.Bundle)
+	if err := bundle.UnmarshalVT(m.Data); err != nil {
 		return err
 	}
+	resumed := len(bundle.Actors) == 1 && bundle.Actors[0].Part > 0
+	if question.Reading != 0 && !resumed {
+		s.restarts++
+	}
+	if s.restarts > maxRestarts {
+		return fmt.Errorf("shard %d keeps losing its place in a large actor: its leader keeps changing, or the rate is too low", question.Shard)
+	}
+	if err := t.takeBundle(s, bundle, m.Data); err != nil {
+		return err
+	}
+	if unfinished(bundle) {
+		next.From, next.Wanted, next.Reading, next.Part = question.From, question.Wanted, m.Reading, bundle.Actors[0].Part+1
+		t.due = slices.Insert(t.due, 0, next) // first, since the leader keeps a cursor open meanwhile
+		return nil
+	}
+	s.restarts = 0
 	unread := slices.IndexFunc(question.Wanted, func(l *wire.Location) bool { return l.Key == string(m.Next) })
 	switch {
 	case len(m.Next) == 0:
@@ -119,7 +131,6 @@ func (t *Taker) Fail(question *wire.Backup, why error) error {
 	for _, l := range question.Wanted {
 		bundle.Omitted = append(bundle.Omitted, &wire.Omission{Key: l.Key, Reason: "it could not be read from " + l.Home + ": " + why.Error()})
 	}
-	t.shards[question.Shard].encoded = nil
 	if err := t.write(bundle, nil); err != nil {
 		return err
 	}
@@ -135,13 +146,8 @@ func (t *Taker) begin(m *wire.BackedUp) (err error) {
 	return err
 }
 
-// takeBundle writes a reading that has come in full, and keeps what that says of actors that are elsewhere.
-func (t *Taker) takeBundle(s *shardProgress) error {
-	bundle, encoded := new(wire.Bundle), s.encoded
-	s.encoded = nil
-	if err := bundle.UnmarshalVT(encoded); err != nil {
-		return err
-	}
+// takeBundle writes a Bundle, and keeps what that says of actors that are elsewhere.
+func (t *Taker) takeBundle(s *shardProgress, bundle *wire.Bundle, encoded []byte) error {
 	if len(bundle.Elsewhere) == 0 {
 		return t.write(bundle, encoded)
 	}

@@ -221,6 +221,7 @@ func (s *Session) verify(in io.Reader) (Contents, error) {
 	r, err := backup.NewReader(bufio.NewReader(in))
 	var tally backup.Tally
 	for err == nil {
+		r.LeaveParts = true
 		var bundle *wire.Bundle
 		if bundle, err = r.Next(); err == nil {
 			backup.OmitUnrestorable(r.Header, bundle)

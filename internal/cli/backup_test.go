@@ -128,7 +128,7 @@ func TestABackupNamesEachFailureAndHasTheRest(t *testing.T) {
 		default:
 			return nil
 		}
-		answer.Data, answer.Size = wire.Marshal(bundle), uint64(bundle.SizeVT())
+		answer.Data = wire.Marshal(bundle)
 		return answer
 	})
 	path := filepath.Join(t.TempDir(), "backup")

@@ -110,14 +110,14 @@ type restorer struct {
 	outcome Outcome
 }
 
-func (r *restorer) run(ctx context.Context, file io.ReadSeeker, pace Pace) error {
+func (r *restorer) run(ctx context.Context, file *os.File, pace Pace) error {
 	offers, ctx := errgroup.WithContext(ctx)
 	offers.SetLimit(MaxOffers)
 	room := semaphore.NewWeighted(maxOfferedBytes)
 	var p pacer
 	err := backup.AwakeFirst(file, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
 		backup.OmitUnrestorable(header, bundle) // these were named when the file was verified
-		size := bundle.SizeVT()
+		size := backup.Size(bundle)
 		weight := int64(min(size, maxOfferedBytes))
 		if err := room.Acquire(ctx, weight); err != nil {
 			return err
@@ -127,7 +127,9 @@ func (r *restorer) run(ctx context.Context, file io.ReadSeeker, pace Pace) error
 		}
 		offers.Go(func() error {
 			defer room.Release(weight)
-			return r.offer(ctx, backup.NewOffer(header, r.token, bundle, r.count))
+			offer := backup.NewOffer(header, r.token, bundle, r.count)
+			offer.File = file
+			return r.offer(ctx, offer)
 		})
 		return nil
 	})

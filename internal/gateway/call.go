@@ -36,11 +36,13 @@ func (g *Gateway) call(r *request, route *route) {
 		Seq: g.next(r), Op: wire.Op_CALL, Key: r.Key, Id: id, Method: r.Method, Body: r.Body,
 		IdempotencyKey: r.IdempotencyKey, KeepReceipt: r.KeepReceipt, Stream: r.Stream, Chain: r.Chain, Trace: r.Trace,
 		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())), TimeoutFrom: int64(g.now),
+		Repeat: r.Repeat || r.maybe,
 	}
 	r.acts, r.id = true, id
 	switch {
 	case route.host != 0:
 		m.Generation, r.host = route.generation, route.host
+		r.generation = route.generation
 		g.pass(r, route.host, m, patience)
 	case g.reachable(r, route.home):
 		// The node that leads the shard there can find a route without leaving its process.

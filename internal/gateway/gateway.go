@@ -100,6 +100,9 @@ type request struct {
 	standing standing
 	position int // among its key's calls at the host, when it joined them
 
+	generation   uint64 // the last that it was sent to
+	unansweredBy uint64 // the last generation whose host left an attempt unanswered
+
 	attempt
 	overdue *attempt // the first at a call that went unanswered
 }

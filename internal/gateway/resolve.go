@@ -14,7 +14,7 @@ const AskPatience = patience
 func (g *Gateway) resolve(r *request) {
 	ask := &wire.Ask{
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: r.pin, Home: r.home, Method: r.Method,
-		Create: r.creates(), Learned: r.learned, Deadline: int64(r.deadline),
+		Create: r.creates(), Learned: r.learned, Deadline: int64(r.deadline), UnansweredBy: r.unansweredBy,
 	}
 	switch {
 	case r.Op == wire.Op_INQUEST:

@@ -69,6 +69,9 @@ func (g *Gateway) again(r *request) {
 		if r.acts {
 			r.mayHaveActed()
 		}
+		if r.to.IsHost() {
+			r.unansweredBy = r.generation
+		}
 		r.lastErr = wire.Errorf(wire.CodeTimeout, "%s did not answer in time", g.describe(r.to))
 		g.routes.drop(r.Key)
 	}

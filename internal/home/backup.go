@@ -1,17 +1,17 @@
 package home
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
-// A backup stops no actor, and writes nothing. Each actor's state is read aside in one Scan, which sees
-// one moment of the store. What does not fit in one answer is kept in memory until it has been asked for.
+// A backup stops no actor, and writes nothing. Each actor's state is read aside through one cursor, which sees
+// one moment of the store. A state of more than a page is sent in parts, and the cursor stays open between them. So the
+// leader holds only a page of it, whatever its size.
 //
 // An actor can move from a datacenter whose backup has yet to begin to one whose backup is over. So a backup also covers
 // the actors that have left during the round of backups, and those that may be arriving. The leader says where they
@@ -22,16 +22,17 @@ const (
 	readingLife = wire.MaxTimeout
 )
 
-// reading is an encoded Bundle. Readings are touched only aside.
+// reading is one actor's state on its way out. Readings are touched only aside.
 type reading struct {
-	number  uint64
-	request string // see requestIdentity
-	bundle  []byte
-	next    []byte
-	idle    bool
+	number       uint64
+	cursor       kv.Cursor
+	prefixLength int
+	state        *wire.ActorState // the part that was read last, which a repeated request gets again
+	next         []byte           // where the backup goes on after this actor
+	idle         bool
 }
 
-// Backup answers with a part of a Bundle. The lead must have been proved since the backup began.
+// Backup answers with a Bundle. The lead must have been proved since the backup began.
 func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	if !h.backedUp {
 		h.backedUp = true
@@ -46,45 +47,82 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		h: h, request: m, number: h.t.Random() | 1, hasHome: h.dir.HasHome(),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
-	identity := requestIdentity(m)
 	h.t.Aside(func() {
-		var r *reading
-		i := slices.IndexFunc(h.readings, func(r *reading) bool { return r.request == identity })
-		if i >= 0 {
-			r = h.readings[i]
-		} else {
-			r = reader.read()
-			r.request = identity
-			h.keepReading(r)
+		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
+		r := h.resumeReading(m)
+		if r == nil {
+			answer.Next, r = reader.read(bundle), reader.large
 		}
-		var offset uint64
-		if r.number == m.Reading {
-			offset = min(m.Offset, uint64(len(r.bundle)))
+		if r != nil {
+			bundle.Actors, answer.Next = []*wire.ActorState{r.state}, r.next
+			if r.state.More {
+				answer.Reading = r.number
+			}
 		}
-		r.idle = false
-		answer.Reading, answer.Size, answer.Next = r.number, uint64(len(r.bundle)), r.next
-		answer.Data = r.bundle[offset:min(offset+wire.PageBytes, answer.Size)]
+		answer.Data = wire.Marshal(bundle)
 		h.t.SendFromAside(to, answer)
 	})
 }
 
-// requestIdentity is the same for all requests for one Bundle of one backup. A repeat of the first request thus finds its
-// reading. Otherwise an actor that takes longer to read than a request may last would be read again and again.
-func requestIdentity(m *wire.Backup) string {
-	same := m.CloneVT()
-	same.Seq, same.Datacenter, same.Reading, same.Offset, same.Term = 0, "", 0, 0, 0
-	return string(wire.Marshal(same))
+// resumeReading returns the reading that a request names, at the part that it asks for, or nil if that cannot be had.
+func (h *Home) resumeReading(m *wire.Backup) *reading {
+	i := slices.IndexFunc(h.readings, func(r *reading) bool { return r.number == m.Reading })
+	if i < 0 {
+		return nil
+	}
+	r := h.readings[i]
+	if r.state.More && m.Part == r.state.Part+1 {
+		r.readPart(m.Part)
+	}
+	if m.Part != r.state.Part {
+		return nil
+	}
+	r.idle = false
+	return r
 }
 
-// keepReading keeps a reading that does not fit in one answer.
-func (h *Home) keepReading(r *reading) {
-	if len(r.bundle) > wire.PageBytes {
-		h.readings = append(slices.Delete(h.readings, 0, max(0, len(h.readings)+1-maxReadings)), r)
+// readPart reads a page, or one entry that is larger. It reads nothing of an actor that is being restored.
+// If the store has closed the cursor, it leaves the reading as it was.
+func (r *reading) readPart(part uint32) {
+	state := &wire.ActorState{Key: r.state.Key, Id: r.state.Id, HostVersion: r.state.HostVersion, Awake: r.state.Awake, Part: part}
+	size := 0
+	open := r.cursor.Each(func(key, value []byte) bool {
+		key = key[r.prefixLength:]
+		if !wire.BackedUpEntry(key) {
+			return !isPartial(key, value)
+		}
+		entry := &wire.Entry{Key: key, Value: value}
+		size += entry.RestoreSize()
+		state.More = len(state.Entries) > 0 && size > wire.PageBytes
+		if !state.More {
+			state.Entries = append(state.Entries, entry.CloneVT())
+		}
+		return !state.More
+	})
+	if open {
+		r.state = state
+	}
+	if !r.state.More {
+		r.cursor.Close()
 	}
 }
 
+// keepReading makes room for a reading by dropping the oldest.
+func (h *Home) keepReading(r *reading) {
+	if len(h.readings) == maxReadings {
+		h.readings[0].cursor.Close()
+		h.readings = slices.Delete(h.readings, 0, 1)
+	}
+	h.readings = append(h.readings, r)
+}
+
 func (h *Home) dropIdleReadings() {
-	h.readings = slices.DeleteFunc(h.readings, func(r *reading) bool { return r.idle })
+	h.readings = slices.DeleteFunc(h.readings, func(r *reading) bool {
+		if r.idle {
+			r.cursor.Close()
+		}
+		return r.idle
+	})
 	for _, r := range h.readings {
 		r.idle = true
 	}
@@ -100,21 +138,34 @@ type bundleReader struct {
 
 	bundle *wire.Bundle
 	size   int
+
+	// An actor of several parts has its Bundles to itself, so that nothing else is written twice if it has to be begun again.
+	large    *reading // that begins this Bundle
+	leftOver string   // the key of one that must wait for the next
 }
 
-func (r *bundleReader) read() *reading {
-	r.bundle, r.size = &wire.Bundle{Shard: uint32(r.h.t.Shard)}, 0
-	var next []byte
+// read fills a Bundle, unless that begins with a large actor, and returns the key to go on from.
+func (r *bundleReader) read(bundle *wire.Bundle) (next []byte) {
+	r.bundle = bundle
 	if len(r.request.Wanted) > 0 {
 		next = r.readWanted()
 	} else {
 		next = r.readRange()
 	}
-	return &reading{number: r.number, bundle: wire.Marshal(r.bundle), next: next}
+	if r.leftOver != "" {
+		return []byte(r.leftOver)
+	}
+	if r.large != nil {
+		r.large.next = next
+		r.h.keepReading(r.large)
+	}
+	return next
 }
 
+func (r *bundleReader) count() int { return len(r.bundle.Actors) + len(r.bundle.Elsewhere) }
+
 func (r *bundleReader) full() bool {
-	return wire.BundleFull(len(r.bundle.Actors)+len(r.bundle.Elsewhere)+len(r.bundle.Omitted), r.size)
+	return r.large != nil || r.leftOver != "" || wire.BundleFull(r.count(), r.size)
 }
 
 // readRange reads the next actors that this datacenter's backup must cover, and returns the key to go on from.
@@ -162,15 +213,21 @@ func (r *bundleReader) add(b *wire.Binding) {
 		return
 	}
 	loss := r.h.storedUnmarkedLoss(b)
-	entries, fits := r.h.readWhole(b, r.request.MaxActorBytes)
+	read := &reading{number: r.number, state: &wire.ActorState{Key: b.Key, Id: b.Id}}
+	read.cursor, read.prefixLength = r.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
+	read.readPart(0)
+	state := read.state
 	switch {
-	case !fits:
-		reason := fmt.Sprintf("its state is over %d bytes; if its node has the memory, raise --max-actor-size", r.request.MaxActorBytes)
-		r.bundle.Omitted = append(r.bundle.Omitted, &wire.Omission{Key: b.Key, Reason: reason})
-	case entries != nil:
-		state := &wire.ActorState{Key: b.Key, Id: b.Id, Entries: withMark(entries, loss)}
+	case state.More && r.count() > 0:
+		read.cursor.Close()
+		r.leftOver = b.Key
+	case state.Entries != nil:
+		state.Entries = withMark(state.Entries, loss)
 		state.HostVersion, state.Awake = r.h.writerOf(b)
 		r.bundle.Actors, r.size = append(r.bundle.Actors, state), r.size+state.SizeVT()
+		if state.More {
+			r.large = read
+		}
 	default: // it may have moved since its binding was read, which erased its state here
 		now := r.storedBinding(b.Key)
 		if now.GetVersion() > b.Version && now.Id == b.Id {
@@ -200,23 +257,7 @@ func leftSince(b *wire.Binding, dc wire.DC, since uint64) bool {
 	return int(dc) < len(b.LeftAt) && b.LeftAt[dc] >= max(1, since)
 }
 
-// readWhole returns no entries if the actor has saved nothing, is being restored, or has left since its binding was read.
-// It stops at a limit, unless that is 0, so that one actor cannot exhaust the memory of a node that others depend on.
-func (h *Home) readWhole(b *wire.Binding, limit uint64) (entries []*wire.Entry, fits bool) {
-	var size uint64
-	fits = true
-	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey), func(key, value []byte) bool {
-		if wire.BackedUpEntry(key) {
-			entry := &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)}
-			entries, size = append(entries, entry), size+uint64(entry.RestoreSize())
-			fits = limit == 0 || size <= limit
-		}
-		return fits && !isPartial(key, value)
-	})
-	return entries, fits
-}
-
-// writerOf returns the highest version of host that can have written what readWhole has just read, and whether a host still runs it.
+// writerOf returns the highest version of host that can have written what a cursor that was just opened sees, and whether a host still runs it.
 func (h *Home) writerOf(b *wire.Binding) (hostVersion uint64, awake bool) {
 	var (
 		p    wire.Placement

@@ -184,6 +184,7 @@ func (h *Home) stop(c *change) {
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt = true, nil, nil
 		h.propose(c, tombstone)
 	default:
+		h.endQuarantine(c.Binding.Key)
 		route, err := h.wake(c.Binding, c.ranOn)
 		h.finish(c, func() {
 			if err != nil {
@@ -198,7 +199,11 @@ func (h *Home) stop(c *change) {
 
 // owesHook reports whether a destroy must wait for its actor's hook. With no host left that has one and may run it, it need not.
 // Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
+// The same goes for one that is quarantined, perhaps for that very hook.
 func (h *Home) owesHook(c *change, last past) bool {
+	if h.quarantineOf(c.Binding.Key) != nil {
+		return false
+	}
 	kind := wire.KindOf(c.Binding.Key)
 	return c.Op == wire.Op_DESTROY && !c.ready && (!h.Cold(c.Binding.Key) || h.mayWake(c.Binding, last) == nil) &&
 		slices.ContainsFunc(h.byKind[kind].from(last.hostVersion), func(s *session) bool { return slices.Contains(s.hooked, kind) })
@@ -208,6 +213,7 @@ func (h *Home) owesHook(c *change, last past) bool {
 func (h *Home) askForHook(c *change) {
 	if route, err := h.wake(c.Binding, nil); err == nil {
 		h.t.Note("asked for the hook of a destroy")
+		h.NoteUnanswered(c.Binding, route.Generation)
 		h.t.Send(route.Host, &wire.Order{
 			Term: h.t.Number(), Kind: wire.Order_STOP, Destroying: true,
 			Key: c.Binding.Key, Id: c.Binding.Id, Generation: route.Generation,

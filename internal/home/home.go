@@ -14,10 +14,13 @@
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
+//   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
 package home
 
 import (
+	"time"
+
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/outbox"
@@ -41,6 +44,7 @@ type Home struct {
 	copier   copier
 	loader   loader
 	ringer   ringer
+	suspects suspects
 	outboxes *outbox.Outboxes
 
 	losses  *wire.Losses    // replaced and never changed, since other threads read it
@@ -58,6 +62,8 @@ type actor struct {
 	saved      uint64 // the last Save taken in this term
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	load       *load
+
+	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
 }
 
 // Route is where calls to an actor go.
@@ -84,6 +90,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h.loadArrivals()
 	h.loadRemains()
 	h.loadAlarms()
+	h.loadSuspects()
 	return h
 }
 
@@ -102,6 +109,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onNudge(from, m)
 	case *wire.Stopped:
 		h.onStopped(from, m)
+	case *wire.Trial:
+		h.onTrial(from, m)
 	case *wire.Follow:
 		h.outboxes.Receive(from, m)
 	case *wire.Copy:
@@ -133,6 +142,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 			return Route{}, errHeld()
 		}
 		if err := h.mayWake(b, last); err != nil {
+			return Route{}, err
+		}
+		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
 		s, err := h.place(b.Key, last, avoid)
@@ -244,6 +256,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		}
 		h.t.Delete(lead.Placements, old.Key)
 		h.unlistAlarm(old)
+		h.forgetSuspect(old.Key)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)
 		} else {

@@ -91,7 +91,7 @@ func (h *Home) sendLoads() {
 func (h *Home) sendState(a *actor, from []byte, blank bool) *wire.State {
 	m := &wire.State{
 		Term: h.t.Number(), Session: a.session.number, Key: a.binding.Key, Id: a.binding.Id, Generation: a.generation,
-		From: from, Lost: h.stateLost(a.binding),
+		From: from, Lost: h.stateLost(a.binding), Crashes: h.crashesBefore(a),
 	}
 	m.Restored = m.Lost && h.restoration(a.binding).Token != 0
 	if !blank {

@@ -58,6 +58,8 @@ type ring struct {
 	listing listing
 	tries   int
 	repeat  timer.Timer
+
+	generation uint64 // that was last rung, or 0
 }
 
 func (r *ring) recent() bool { return 0 < r.tries && r.tries <= recentTries }
@@ -188,12 +190,16 @@ func (h *Home) ring(r *ring) {
 		h.t.Note("held an alarm for a change")
 		h.tryAgain(r)
 	default:
+		if r.generation != 0 {
+			h.NoteUnanswered(b, r.generation)
+		}
 		route, err := h.Wake(b)
 		if err != nil {
 			h.giveUp(r)
 			return
 		}
 		h.t.Note("rang an alarm")
+		r.generation = route.Generation
 		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now}
 		h.t.Once(lead.Placements, key, func() { h.t.SendNow(route.Host, m) })
 		h.tryAgain(r)

@@ -30,6 +30,7 @@ type session struct {
 	draining bool
 	load     uint64
 	expiry   timer.Timer
+	trial    trial
 }
 
 func (h *Home) loadSessions() {
@@ -58,6 +59,7 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	}
 	s.expiry.Fire = func() {
 		h.t.Note("declared a host dead")
+		h.findSuspects(s)
 		h.endSession(s)
 		// A frozen host keeps its connections, so the gateways cannot tell that their calls wait in vain.
 		for _, node := range h.t.Roster.NodesOf(h.t.DC()) {

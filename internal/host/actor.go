@@ -226,6 +226,7 @@ func (s *Shard) evict(a *actor) {
 	s.dropLocals(a)
 	a.setWatch(nil)
 	delete(s.alarms, a)
+	delete(s.trials.suspects, a)
 	a.phase, a.state, a.receipts, a.sockets = over, nil, nil, nil
 	s.awake--
 	// A late State would otherwise be taken for leave to run. Each was sent before the generation ended.

@@ -93,6 +93,8 @@ func (s *Shard) bidFarewell(a *actor) {
 		w.farewell = nothingOwed
 	case !a.kind.Destroys || a.garbled || a.lost && !a.kind.Restores:
 		w.farewell = readyToDestroy
+	case s.leased() && s.needsTrial(a, nil):
+		s.awaitTrial(a, HookDestroy, s.now+destroyLimit)
 	case s.leased():
 		hook := a.prelude()
 		if w.parting = true; hook == "" {

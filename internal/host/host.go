@@ -14,6 +14,7 @@
 //
 // A frame comes in at shard.go. run.go queues a call, runs it and releases its result; state.go loads and saves;
 // actor.go is one generation's life. receipts.go, slots.go and recall.go are how a repeat gets the first answer.
+// trial.go runs, one at a time, the actors that may have killed their last host.
 //
 // docs/host-protocol.md gives the same rules in prose.
 package host
@@ -74,6 +75,8 @@ type Config struct {
 	Kinds   []*Kind
 	// Wall reads the wall clock, which may be wrong or step. Only alarms look at it.
 	Wall func() time.Time
+	// Trials is optional. Without it, suspects run like any other actor, and so are never quarantined.
+	Trials *TrialSlot
 }
 
 // Kind describes the actors of one name.

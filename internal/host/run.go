@@ -125,6 +125,9 @@ func (s *Shard) startNext(a *actor) bool {
 		s.hold(w.queued.pop(), nil, wire.Errorf(wire.CodeOverloaded, "too many handlers are running on past their deadlines"))
 	case c == w.ring && !s.pickAlarm(c):
 		s.forget(w.queued.pop())
+	case s.needsTrial(a, c):
+		s.awaitTrial(a, c.Request.Method, c.expires)
+		return false
 	case a.prelude() == "" && c.Request.Method == wire.SocketMethod:
 		a.woken = true
 		s.runEvent(w.queued.pop())
@@ -146,6 +149,7 @@ func (s *Shard) run(c *Call) {
 	}
 	c.Deadline = min(c.expires, s.now+limit)
 	c.hurried = c.Deadline < s.now+limit
+	s.coverByTrial(c)
 	if c.actor.work.running = c; c.stream != nil {
 		s.offerStream(c)
 	} else {
@@ -162,6 +166,7 @@ func (s *Shard) Finish(now time.Duration, c *Call, reply []byte, err *wire.Error
 	} else if c.runaway {
 		c.runaway, c.actor.runaways, s.runaways = false, c.actor.runaways-1, s.runaways-1
 	}
+	s.advanceTrials()
 }
 
 // abandon counts a handler that is given up on until it returns.
@@ -315,6 +320,9 @@ func (s *Shard) forget(c *Call) {
 	a.work.heldBytes -= len(c.reply)
 	if a.work.ring == c {
 		a.work.ring = nil
+	}
+	if t := s.trials.current; t != nil && t.call == c {
+		t.answered = true
 	}
 	a.lastUsed, a.tidy = s.now, false
 }

@@ -48,6 +48,8 @@ type Shard struct {
 
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
+
+	trials trials
 }
 
 type callKey struct {
@@ -105,6 +107,8 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		s.onRing(m)
 	case *wire.Recalled:
 		s.onRecalled(m)
+	case *wire.Trial:
+		s.onTrial(m)
 	case *wire.Witness:
 		s.send(f.From, &wire.Witness{Beat: s.beat, Seal: s.seal})
 	}
@@ -112,6 +116,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		s.driver.Heartbeat()
 		s.eachBusy(s.advance)
 	}
+	s.advanceTrials()
 }
 
 // Tick enforces deadlines, repeats unanswered questions and puts idle actors to sleep.
@@ -124,6 +129,7 @@ func (s *Shard) Tick(now time.Duration) {
 	if s.leased() { // or an outage would leave every actor asking to sleep, over and over
 		s.timers.Run(now)
 	}
+	s.advanceTrials()
 }
 
 // NextTimer returns when Tick next has something to do, if no actor is busy.
@@ -144,7 +150,7 @@ func (s *Shard) Close(now time.Duration) {
 func (s *Shard) Awake() int { return s.awake }
 
 // Busy reports whether any actor has something under way.
-func (s *Shard) Busy() bool { return len(s.busy) > 0 }
+func (s *Shard) Busy() bool { return len(s.busy) > 0 || s.trials.active() }
 
 // Patient reports whether the lease's renewal may wait for company.
 func (s *Shard) Patient(now time.Duration) bool { return s.leasedUntil-now >= ampleLease }

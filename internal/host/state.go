@@ -73,6 +73,7 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 			s.loadAlarms(a, w.load.own)
 		}
 		w.load = nil
+		s.suspect(a, m.Crashes)
 	}
 }
 

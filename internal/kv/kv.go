@@ -3,6 +3,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -15,6 +16,44 @@ type Reader interface {
 	// Scan visits [from, to) in order until visit returns false. The slices are valid only during the visit.
 	Scan(from, to []byte, visit func(key, value []byte) bool)
 }
+
+// Cursor is a Scan that can be paused. However long that takes, it sees the data as it was when the cursor was opened.
+// It is for one goroutine at a time.
+type Cursor interface {
+	// Each visits keys in order until visit refuses one, which is where the next call begins.
+	// It reports false if the store has closed the cursor, which it may do to one that is left unused.
+	Each(visit func(key, value []byte) bool) (open bool)
+	Close()
+}
+
+// CursorReader is a Reader that can keep a moment of its data without copying it.
+type CursorReader interface {
+	Cursor(from, to []byte) Cursor
+}
+
+// OpenCursor returns a cursor over [from, to). Unless r is a CursorReader, as the real store is, it copies the whole range.
+func OpenCursor(r Reader, from, to []byte) Cursor {
+	if opener, ok := r.(CursorReader); ok {
+		return opener.Cursor(from, to)
+	}
+	c := new(copied)
+	r.Scan(from, to, func(key, value []byte) bool {
+		c.left = append(c.left, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		return true
+	})
+	return c
+}
+
+type copied struct{ left [][2][]byte }
+
+func (c *copied) Each(visit func(key, value []byte) bool) bool {
+	for len(c.left) > 0 && visit(c.left[0][0], c.left[0][1]) {
+		c.left = c.left[1:]
+	}
+	return true
+}
+
+func (c *copied) Close() { c.left = nil }
 
 // Bulk is the first byte of the keys that take most of the writes, and are read mostly by Scan.
 // The store keeps them apart from those that sort later. That changes what things cost, and nothing else.

@@ -30,6 +30,7 @@ const (
 	Ages       Table = 't' // one duration: see Term.Age
 	Votes      Table = 'v' // key → Vote: its version in flight
 	Losses     Table = 'x' // one Losses: when this shard has lost data
+	Suspects   Table = 'z' // key → Suspect: it may have killed a host
 )
 
 // Number makes a key that sorts as n does.
@@ -120,6 +121,12 @@ func (t *Term) Scan(table Table, prefix string, from []byte, visit func(key, val
 	t.Reader.Scan(append(start[:len(start):len(start)], from...), kv.PrefixEnd(start), func(key, value []byte) bool {
 		return visit(key[len(start):], value)
 	})
+}
+
+// Cursor is a Scan that can be paused. Its keys come with their table and prefix, whose length it also returns.
+func (t *Term) Cursor(table Table, prefix string, from []byte) (_ kv.Cursor, prefixLength int) {
+	start := append([]byte{byte(table)}, prefix...)
+	return kv.OpenCursor(t.Reader, append(start[:len(start):len(start)], from...), kv.PrefixEnd(start)), len(start)
 }
 
 func (t *Term) put(table Table, key string, value []byte) {

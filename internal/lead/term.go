@@ -62,7 +62,7 @@ type Config struct {
 	Secret []byte
 	// Wall reads the wall clock, which may be wrong or step. Only alarms, backups and the dating of losses look at it.
 	Wall func() time.Time
-	// Aside runs slow work on another thread, one piece at a time, or drops it. Of a Term the work may use only Scan, Stored and SendFromAside.
+	// Aside runs slow work on another thread, one piece at a time, or drops it. Of a Term the work may use only Scan, Cursor, Stored and SendFromAside.
 	Aside func(work func())
 	// Parallel calls do for each of 0 to n-1, on any threads, and returns once all have. Only Prefetch needs it.
 	Parallel func(n int, do func(i int))

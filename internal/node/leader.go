@@ -65,6 +65,8 @@ type leader struct {
 	lost    atomic.Uint32 // see shard.Leader.Lost
 	holding atomic.Bool   // and Holding
 	losses  atomic.Pointer[wire.Losses]
+
+	quarantined atomic.Pointer[[]*wire.Suspect]
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
 	vitalsAt time.Duration
@@ -188,6 +190,7 @@ func (l *leader) publishWaiting() {
 		l.lost.Store(l.core.Lost())
 		l.holding.Store(l.core.Holding())
 		l.losses.Store(l.core.Losses())
+		l.quarantined.Store(l.core.Quarantined())
 	}
 	l.waiting.Store(waiting)
 }

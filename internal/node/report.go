@@ -46,6 +46,9 @@ func (n *node) report() *wire.Report {
 		if term := l.term.Load(); term != 0 {
 			led := &wire.LeaderReport{Shard: uint32(l.shard), Term: term, Lost: l.lost.Load(), Holding: l.holding.Load()}
 			led.Losses = l.losses.Load().GetLosses()
+			if quarantined := l.quarantined.Load(); quarantined != nil {
+				led.Quarantined = *quarantined
+			}
 			if err := l.waiting.Load(); err != nil {
 				led.Waiting = (*err).Error()
 			}

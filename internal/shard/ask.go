@@ -78,6 +78,9 @@ func (a *ask) route(r directory.Result) {
 	case !a.ours(r):
 		a.tell(r)
 	case !a.l.home.Hold(a.Key, a.resolve):
+		if a.UnansweredBy != 0 {
+			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
+		}
 		var route home.Route
 		route, r.Err = a.l.home.Wake(r.Binding)
 		a.tellRoute(r, route)

@@ -192,8 +192,13 @@ func TestANewHomeLearnsOfAMoveFromABackup(t *testing.T) {
 	b := s.latest()
 	s.cut[1] = false
 	answer := s.ask(1, &wire.Backup{Wanted: []*wire.Location{{Key: savedKey, Id: b.Id, Version: b.Version}}}).(*wire.BackedUp)
-	if answer.Size < savedPages*wire.PageBytes {
-		t.Fatalf("incomplete round: b reads only %d bytes", answer.Size)
+	size := len(answer.Data)
+	for part := uint32(1); answer.Reading != 0; part++ {
+		answer = s.ask(1, &wire.Backup{Reading: answer.Reading, Part: part}).(*wire.BackedUp)
+		size += len(answer.Data)
+	}
+	if size < savedPages*wire.PageBytes {
+		t.Fatalf("incomplete round: b reads only %d bytes", size)
 	}
 }
 
@@ -215,26 +220,49 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 	s := newBackupStage(t)
 	s.moveTo(1)
 	s.run(2 * time.Second)
-	if answer := s.ask(0, &wire.Backup{RoundSeconds: 1}).(*wire.BackedUp); answer.Size != 0 {
-		t.Fatalf("the backup has %d bytes", answer.Size)
+	if answer := s.ask(0, &wire.Backup{RoundSeconds: 1}).(*wire.BackedUp); len(answer.Data) != 0 {
+		t.Fatalf("the backup has %d bytes", len(answer.Data))
 	}
 }
 
-func TestAnActorOverTheLimitIsNamedAndStopsNoOther(t *testing.T) {
+func TestALargeActorIsBackedUpAndRestoredAPageAtATime(t *testing.T) {
 	s := newBackupStage(t)
-	s.create(kind+"small", []*wire.Entry{{Key: []byte("u")}})
-	answer := s.ask(0, &wire.Backup{MaxActorBytes: wire.PageBytes}).(*wire.BackedUp)
-	var bundle wire.Bundle
-	if err := bundle.UnmarshalVT(answer.Data); err != nil || len(bundle.Actors) != 1 || len(bundle.Omitted) != 1 || bundle.Omitted[0].Key != savedKey {
-		t.Fatalf("%d actors, and {%v} omitted: %v", len(bundle.Actors), bundle.Omitted, err)
+	for _, key := range []string{"before", "later"} {
+		s.create(kind+key, []*wire.Entry{{Key: []byte("u")}})
 	}
-}
-
-func TestARepeatedRequestDoesNotReadALargeActorAgain(t *testing.T) {
-	s := newBackupStage(t)
-	reading := func(taken uint64) uint64 { return s.ask(0, &wire.Backup{Taken: taken}).(*wire.BackedUp).Reading }
-	first, repeat, other := reading(1), reading(1), reading(2)
-	if repeat != first || other == first {
-		t.Fatalf("reading %d is followed by %d for a repeat, and by %d for another backup", first, repeat, other)
+	var file bytes.Buffer
+	taker := backup.NewTaker(&file, takenAt, backup.Options{})
+	for m := taker.Next(); m != nil; m = taker.Next() {
+		answer := s.ask(0, m).(*wire.BackedUp)
+		if m.Reading != 0 && !bytes.Equal(s.ask(0, m).(*wire.BackedUp).Data, answer.Data) {
+			t.Fatalf("a repeated request for part %d gets another answer", m.Part)
+		}
+		if err := taker.Take(m, answer); err != nil || len(answer.Data) > wire.PageBytes+1<<10 {
+			t.Fatalf("unbounded answer: it has %d bytes: %v", len(answer.Data), err)
+		}
+	}
+	s.wipe()
+	restored := 0
+	err := backup.AwakeFirst(bytes.NewReader(file.Bytes()), func(header *wire.BackupHeader, bundle *wire.Bundle) error {
+		if bundle.SizeVT() > 1<<10 {
+			t.Fatalf("the restore holds %d bytes", bundle.SizeVT())
+		}
+		offer := backup.NewOffer(header, 1, bundle, func(_ string, v *wire.Verdict) {
+			if v.Kind == wire.Verdict_RESTORED {
+				restored++
+			}
+		})
+		offer.File = bytes.NewReader(file.Bytes())
+		for m := offer.Next(); m != nil; m = offer.Next() {
+			offer.Take(s.ask(0, m).(*wire.Restored).Verdicts)
+		}
+		return nil
+	})
+	if err != nil || taker.Actors != 3 || restored != 3 {
+		t.Fatalf("%d actors were backed up, and %d restored: %v", taker.Actors, restored, err)
+	}
+	answer := s.ask(0, &wire.Inspect{Key: savedKey, Id: s.latest().Id, From: []byte("2"), Limit: 1}).(*wire.Inspected)
+	if len(answer.Entries) != 1 || len(answer.Entries[0].Value) != wire.PageBytes {
+		t.Fatal("the last page was not restored")
 	}
 }

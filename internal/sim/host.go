@@ -33,6 +33,7 @@ func (w *world) startHost(dc *datacenter, index int) {
 	h.process = w.newProcess(dc, firstHost+index, wire.HostAddr(uint64(h.number)), fmt.Sprintf(hostName, dc.index, h.number))
 	h.receive, h.hangUp, h.restart = h.onFrame, h.closeLinks, func() { w.startHost(dc, index) }
 	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
+	h.config.Trials = &hosting.TrialSlot{Freed: func() { h.after(wakeTime, func() { h.eachShard((*hosting.Shard).ResumeTrials) }) }}
 	if w.agents != nil {
 		h.config.Kinds = append(h.config.Kinds, w.agentKind())
 	}

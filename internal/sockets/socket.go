@@ -186,7 +186,7 @@ func (k *Socket) pump() {
 		}
 		k.sent, k.inFlight = k.sent+1, k.inFlight+1
 		call := request(k.party.key, k.actor, event)
-		call.Subject = k.subject
+		call.Subject, call.Repeat = k.subject, k.failures > 0
 		k.s.Call(call, func(reply *wire.Reply) { k.onReply(event, reply.Error) })
 	}
 }

@@ -27,6 +27,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseHosts(dc)
 			a.diagnoseOmens(dc)
 			a.diagnoseLosses(dc)
+			a.diagnoseQuarantines(dc)
 		}
 	}
 	a.diagnoseVersions()

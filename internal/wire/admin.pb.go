@@ -700,8 +700,10 @@ type LeaderReport struct {
 	// A bit for each datacenter that has been declared lost.
 	Lost uint32 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Actors that have lost their state wait for a restore.
-	Holding       bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
-	Losses        []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	Holding bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
+	Losses  []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The first few, by key.
+	Quarantined   []*Suspect `protobuf:"bytes,130,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +776,13 @@ func (x *LeaderReport) GetHolding() bool {
 func (x *LeaderReport) GetLosses() []*Loss {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetQuarantined() []*Suspect {
+	if x != nil {
+		return x.Quarantined
 	}
 	return nil
 }
@@ -1095,14 +1104,15 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xa8\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xde\x01\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\rR\x04lost\x12\x18\n" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
-	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\"\xb7\x01\n" +
+	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x124\n" +
+	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xb7\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1155,7 +1165,8 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Entry)(nil),        // 13: berth.v1.Entry
 	(*Members)(nil),      // 14: berth.v1.Members
 	(*Loss)(nil),         // 15: berth.v1.Loss
-	(Op)(0),              // 16: berth.v1.Op
+	(*Suspect)(nil),      // 16: berth.v1.Suspect
+	(Op)(0),              // 17: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	12, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -1169,12 +1180,13 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	14, // 8: berth.v1.Report.members:type_name -> berth.v1.Members
 	11, // 9: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	15, // 10: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	16, // 11: berth.v1.Tally.op:type_name -> berth.v1.Op
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 11: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	17, // 12: berth.v1.Tally.op:type_name -> berth.v1.Op
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }

@@ -166,7 +166,7 @@ func (x *BackupHeader) GetShards() uint32 {
 	return 0
 }
 
-// Bundle is the whole states of some of one shard's actors. It is every later record of the file.
+// Bundle is the whole states of some of one shard's actors, or else one part of one large actor's. It is every later record of the file.
 type Bundle struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -367,7 +367,14 @@ type ActorState struct {
 	// No host of a higher version had run it.
 	HostVersion uint64 `protobuf:"varint,4,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// It had a host, so callers are likely to want it soon.
-	Awake         bool `protobuf:"varint,5,opt,name=awake,proto3" json:"awake,omitempty"`
+	Awake bool `protobuf:"varint,5,opt,name=awake,proto3" json:"awake,omitempty"`
+	// A state of more than a page comes in parts, numbered from 0. In a file they are consecutive among their shard's records.
+	// Parts that break off before the last count for nothing: the leader lost its reading, and the backup began the actor again.
+	Part uint32 `protobuf:"varint,130,opt,name=part,proto3" json:"part,omitempty"`
+	More bool   `protobuf:"varint,131,opt,name=more,proto3" json:"more,omitempty"`
+	// Never in a file or a message. A reader that leaves the parts in their file says where each starts, and their total size.
+	PartOffsets   []uint64 `protobuf:"varint,132,rep,packed,name=part_offsets,json=partOffsets,proto3" json:"part_offsets,omitempty"`
+	PartBytes     uint64   `protobuf:"varint,133,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,7 +444,35 @@ func (x *ActorState) GetAwake() bool {
 	return false
 }
 
-// Backup asks a leader to read its next Bundle, or for more of one that it has read.
+func (x *ActorState) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ActorState) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ActorState) GetPartOffsets() []uint64 {
+	if x != nil {
+		return x.PartOffsets
+	}
+	return nil
+}
+
+func (x *ActorState) GetPartBytes() uint64 {
+	if x != nil {
+		return x.PartBytes
+	}
+	return 0
+}
+
+// Backup asks a leader to read its next Bundle.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -446,19 +481,15 @@ type Backup struct {
 	Shard      uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The first key that is wanted.
 	From []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
-	// With an offset: the reading that is meant. If the leader no longer has it, it makes another, and answers from 0.
+	// With a part: the reading of a large actor that is meant. If the leader no longer has it, it starts again at "from".
 	Reading uint64 `protobuf:"fixed64,5,opt,name=reading,proto3" json:"reading,omitempty"`
-	Offset  uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	Part    uint32 `protobuf:"varint,130,opt,name=part,proto3" json:"part,omitempty"`
 	// Of the last leader of this shard to have answered for this backup, which need not prove its lead again.
 	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// If there are any: read these actors, in this order, and not the range that starts at "from".
 	Wanted []*Location `protobuf:"bytes,8,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// The range also covers actors that left the datacenter no longer ago than this.
-	RoundSeconds uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
-	// An actor with more state is omitted. 0 is no bound.
-	MaxActorBytes uint64 `protobuf:"varint,10,opt,name=max_actor_bytes,json=maxActorBytes,proto3" json:"max_actor_bytes,omitempty"`
-	// As in BackupHeader. It tells a repeat of a request from the same request in another backup.
-	Taken         uint64 `protobuf:"varint,11,opt,name=taken,proto3" json:"taken,omitempty"`
+	RoundSeconds  uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,9 +559,9 @@ func (x *Backup) GetReading() uint64 {
 	return 0
 }
 
-func (x *Backup) GetOffset() uint64 {
+func (x *Backup) GetPart() uint32 {
 	if x != nil {
-		return x.Offset
+		return x.Part
 	}
 	return 0
 }
@@ -556,20 +587,6 @@ func (x *Backup) GetRoundSeconds() uint32 {
 	return 0
 }
 
-func (x *Backup) GetMaxActorBytes() uint64 {
-	if x != nil {
-		return x.MaxActorBytes
-	}
-	return 0
-}
-
-func (x *Backup) GetTaken() uint64 {
-	if x != nil {
-		return x.Taken
-	}
-	return 0
-}
-
 type BackedUp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Seq        uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -577,10 +594,10 @@ type BackedUp struct {
 	Cluster    string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Datacenter string                 `protobuf:"bytes,4,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
 	Shards     uint32                 `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
-	Reading    uint64                 `protobuf:"fixed64,6,opt,name=reading,proto3" json:"reading,omitempty"`
-	// A part of the encoded Bundle, and the size of the whole. It starts where the question asked, or at 0 if the reading is another.
+	// If the Bundle is a part of a large actor that has more: what to ask for those with. Otherwise 0.
+	Reading uint64 `protobuf:"fixed64,6,opt,name=reading,proto3" json:"reading,omitempty"`
+	// An encoded Bundle.
 	Data []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
-	Size uint64 `protobuf:"varint,9,opt,name=size,proto3" json:"size,omitempty"`
 	// The "from" of the next Bundle, or the first wanted key that was not read. Empty on the last.
 	Next          []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
 	Term          uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
@@ -665,13 +682,6 @@ func (x *BackedUp) GetData() []byte {
 		return x.Data
 	}
 	return nil
-}
-
-func (x *BackedUp) GetSize() uint64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
 }
 
 func (x *BackedUp) GetNext() []byte {
@@ -1230,14 +1240,19 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\tR\x04home\"\x92\x01\n" +
+	"\x04home\x18\x04 \x01(\tR\x04home\"\x80\x02\n" +
 	"\n" +
 	"ActorState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12)\n" +
 	"\aentries\x18\x03 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12!\n" +
 	"\fhost_version\x18\x04 \x01(\x04R\vhostVersion\x12\x14\n" +
-	"\x05awake\x18\x05 \x01(\bR\x05awake\"\xb9\x02\n" +
+	"\x05awake\x18\x05 \x01(\bR\x05awake\x12\x13\n" +
+	"\x04part\x18\x82\x01 \x01(\rR\x04part\x12\x13\n" +
+	"\x04more\x18\x83\x01 \x01(\bR\x04more\x12\"\n" +
+	"\fpart_offsets\x18\x84\x01 \x03(\x04R\vpartOffsets\x12\x1e\n" +
+	"\n" +
+	"part_bytes\x18\x85\x01 \x01(\x04R\tpartBytes\"\x8a\x02\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1245,14 +1260,12 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"datacenter\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x18\n" +
-	"\areading\x18\x05 \x01(\x06R\areading\x12\x16\n" +
-	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x12\n" +
+	"\areading\x18\x05 \x01(\x06R\areading\x12\x13\n" +
+	"\x04part\x18\x82\x01 \x01(\rR\x04part\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12*\n" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
-	"\rround_seconds\x18\t \x01(\rR\froundSeconds\x12&\n" +
-	"\x0fmax_actor_bytes\x18\n" +
-	" \x01(\x04R\rmaxActorBytes\x12\x14\n" +
-	"\x05taken\x18\v \x01(\x04R\x05taken\"\x85\x02\n" +
+	"\rround_seconds\x18\t \x01(\rR\froundSecondsJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xf7\x01\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -1263,10 +1276,10 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x18\n" +
 	"\areading\x18\x06 \x01(\x06R\areading\x12\x12\n" +
 	"\x04data\x18\a \x01(\fR\x04data\x12\x12\n" +
-	"\x04size\x18\t \x01(\x04R\x04size\x12\x12\n" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04termJ\x04\b\b\x10\t\"\xc0\x01\n" +
+	"\x04term\x18\v \x01(\x04R\x04termJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xc0\x01\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +

@@ -125,12 +125,20 @@ func (m *ActorState) CloneVT() *ActorState {
 	r.Id = m.Id
 	r.HostVersion = m.HostVersion
 	r.Awake = m.Awake
+	r.Part = m.Part
+	r.More = m.More
+	r.PartBytes = m.PartBytes
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.PartOffsets; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PartOffsets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -152,11 +160,9 @@ func (m *Backup) CloneVT() *Backup {
 	r.Datacenter = m.Datacenter
 	r.Shard = m.Shard
 	r.Reading = m.Reading
-	r.Offset = m.Offset
+	r.Part = m.Part
 	r.Term = m.Term
 	r.RoundSeconds = m.RoundSeconds
-	r.MaxActorBytes = m.MaxActorBytes
-	r.Taken = m.Taken
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -191,7 +197,6 @@ func (m *BackedUp) CloneVT() *BackedUp {
 	r.Datacenter = m.Datacenter
 	r.Shards = m.Shards
 	r.Reading = m.Reading
-	r.Size = m.Size
 	r.Term = m.Term
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -642,6 +647,54 @@ func (m *ActorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.PartOffsets) > 0 {
+		var pksize2 int
+		for _, num := range m.PartOffsets {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.PartOffsets {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.More {
+		i--
+		if m.More {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Part != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Part))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Awake {
 		i--
 		if m.Awake {
@@ -716,15 +769,12 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Taken != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Taken))
+	if m.Part != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Part))
 		i--
-		dAtA[i] = 0x58
-	}
-	if m.MaxActorBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxActorBytes))
+		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x90
 	}
 	if m.RoundSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundSeconds))
@@ -747,11 +797,6 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
 		dAtA[i] = 0x38
-	}
-	if m.Offset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.Reading != 0 {
 		i -= 8
@@ -827,11 +872,6 @@ func (m *BackedUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Next)))
 		i--
 		dAtA[i] = 0x52
-	}
-	if m.Size != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
-		i--
-		dAtA[i] = 0x48
 	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
@@ -1478,6 +1518,22 @@ func (m *ActorState) SizeVT() (n int) {
 	if m.Awake {
 		n += 2
 	}
+	if m.Part != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Part))
+	}
+	if m.More {
+		n += 3
+	}
+	if len(m.PartOffsets) > 0 {
+		l = 0
+		for _, e := range m.PartOffsets {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PartBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1505,9 +1561,6 @@ func (m *Backup) SizeVT() (n int) {
 	if m.Reading != 0 {
 		n += 9
 	}
-	if m.Offset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
-	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
@@ -1520,11 +1573,8 @@ func (m *Backup) SizeVT() (n int) {
 	if m.RoundSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundSeconds))
 	}
-	if m.MaxActorBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxActorBytes))
-	}
-	if m.Taken != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Taken))
+	if m.Part != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Part))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1560,9 +1610,6 @@ func (m *BackedUp) SizeVT() (n int) {
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Size != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
 	l = len(m.Next)
 	if l > 0 {
@@ -2529,6 +2576,140 @@ func (m *ActorState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awake = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
+			}
+			m.Part = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Part |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field More", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.More = bool(v != 0)
+		case 132:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.PartOffsets = append(m.PartOffsets, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.PartOffsets) == 0 {
+					m.PartOffsets = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.PartOffsets = append(m.PartOffsets, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartOffsets", wireType)
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartBytes", wireType)
+			}
+			m.PartBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2694,25 +2875,6 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reading = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
-			}
-			m.Offset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Offset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
@@ -2785,11 +2947,11 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		case 130:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxActorBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
 			}
-			m.MaxActorBytes = 0
+			m.Part = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2799,26 +2961,7 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxActorBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Taken", wireType)
-			}
-			m.Taken = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Taken |= uint64(b&0x7F) << shift
+				m.Part |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3056,25 +3199,6 @@ func (m *BackedUp) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)
-			}
-			m.Size = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Size |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Next", wireType)

@@ -147,7 +147,9 @@ type Request struct {
 	// Of a call: the `sub` of the token that let it in. The node that checked the token sets it, whatever the caller said.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The sender's span, if the caller traces.
-	Trace         *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
+	// Of a call: an earlier attempt went unanswered, so it may be what killed a host. See Trial.
+	Repeat        bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Request) GetTrace() *Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Request) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
@@ -631,7 +640,9 @@ type Ask struct {
 	// Of the call that an inquest is about.
 	IdempotencyKey string `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The deadline of the request that it serves, translated like Request.timeout_from. The leader starts nothing after it.
-	Deadline      int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Of a call: the generation whose host left an earlier attempt unanswered, or 0.
+	UnansweredBy  uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +764,13 @@ func (x *Ask) GetIdempotencyKey() string {
 func (x *Ask) GetDeadline() int64 {
 	if x != nil {
 		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Ask) GetUnansweredBy() uint64 {
+	if x != nil {
+		return x.UnansweredBy
 	}
 	return 0
 }
@@ -882,7 +900,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xcb\x04\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xe4\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -910,7 +928,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12%\n" +
-	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\"5\n" +
+	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
+	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\xe0\x02\n" +
@@ -937,7 +956,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
-	"\x04full\x18\x83\x01 \x01(\bR\x04full\"\xdc\x02\n" +
+	"\x04full\x18\x83\x01 \x01(\bR\x04full\"\x82\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -953,7 +972,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
-	"\bdeadline\x18\r \x01(\x03R\bdeadline\"\xae\x02\n" +
+	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
+	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xae\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

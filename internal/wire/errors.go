@@ -26,6 +26,10 @@ const (
 	CodeStateLost    = "state_lost"
 )
 
+// CodeQuarantined says that the actor has been killing its hosts, and is not woken for a while.
+// It is not retryable, so that no SDK keeps a call that kills hosts alive until the quarantine ends.
+const CodeQuarantined = "quarantined"
+
 // Of streams, and of calls between actors.
 const (
 	CodeStreamBroken = "stream_broken" // retryable, but only by the caller, who then gets the parts of a new run

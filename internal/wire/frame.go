@@ -71,6 +71,7 @@ var kinds = [...]func() Message{
 	110: of[Sealed],
 	100: of[Refresh], 101: of[Define], 102: of[Defined], 103: of[Census], 104: of[Namespaces],
 	140: of[Backup], 141: of[BackedUp], 142: of[Restore], 143: of[Restored], 144: of[Hold], 145: of[Held],
+	170: of[Trial],
 }
 
 func of[T any, P interface {

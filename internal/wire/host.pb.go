@@ -437,7 +437,9 @@ type State struct {
 	// The session in which the generation was placed. A host takes the page in no other.
 	Session uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
 	// If the state is marked as older: an operator restored it from a backup. Otherwise it is what a loss of data left.
-	Restored      bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.
+	Crashes       uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,110 @@ func (x *State) GetRestored() bool {
 	return false
 }
 
+func (x *State) GetCrashes() uint32 {
+	if x != nil {
+		return x.Crashes
+	}
+	return 0
+}
+
+// Trial tells a leader that a suspect is about to run a handler, and that its host runs no other suspect's meanwhile.
+// The leader sends it back. If the host dies before the trial has ended, the actor is quarantined.
+type Trial struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Rises with each trial of one host in one shard.
+	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// Of the call or hook that the trial begins with.
+	Method string `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
+	Ended  bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	// With ended: its handlers finished. Otherwise the trial was cut short, and shows nothing.
+	Passed        bool `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_berth_v1_host_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Trial) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Trial) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Trial) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Trial) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Trial) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Trial) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Trial) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never empty.
@@ -554,7 +660,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +672,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +685,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -625,7 +731,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +743,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +756,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Save) GetTerm() uint64 {
@@ -734,7 +840,7 @@ type Rider struct {
 
 func (x *Rider) Reset() {
 	*x = Rider{}
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +852,7 @@ func (x *Rider) String() string {
 func (*Rider) ProtoMessage() {}
 
 func (x *Rider) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +865,7 @@ func (x *Rider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rider.ProtoReflect.Descriptor instead.
 func (*Rider) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rider) GetNode() uint32 {
@@ -821,7 +927,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +939,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +952,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Saved) GetTerm() uint64 {
@@ -908,7 +1014,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1026,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1039,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Nudge) GetKey() string {
@@ -956,7 +1062,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1074,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1087,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recall) GetKey() string {
@@ -1024,7 +1130,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1142,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1155,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recalled) GetId() string {
@@ -1086,7 +1192,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1204,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1217,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1145,7 +1251,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1263,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1276,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1249,7 +1355,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\fR\x04from\"\xfa\x01\n" +
+	"\x04from\x18\x05 \x01(\fR\x04from\"\x95\x02\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1262,7 +1368,18 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x10\n" +
 	"\x03key\x18\b \x01(\tR\x03key\x12\x18\n" +
 	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\"I\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12\x19\n" +
+	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\"\xa7\x01\n" +
+	"\x05Trial\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06method\x18\x05 \x01(\tR\x06method\x12\x14\n" +
+	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x16\n" +
+	"\x06passed\x18\a \x01(\bR\x06passed\"I\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1336,7 +1453,7 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),   // 0: berth.v1.Order.Kind
 	(*Heartbeat)(nil), // 1: berth.v1.Heartbeat
@@ -1344,24 +1461,25 @@ var file_berth_v1_host_proto_goTypes = []any{
 	(*Order)(nil),     // 3: berth.v1.Order
 	(*Load)(nil),      // 4: berth.v1.Load
 	(*State)(nil),     // 5: berth.v1.State
-	(*Entry)(nil),     // 6: berth.v1.Entry
-	(*Save)(nil),      // 7: berth.v1.Save
-	(*Rider)(nil),     // 8: berth.v1.Rider
-	(*Saved)(nil),     // 9: berth.v1.Saved
-	(*Nudge)(nil),     // 10: berth.v1.Nudge
-	(*Recall)(nil),    // 11: berth.v1.Recall
-	(*Recalled)(nil),  // 12: berth.v1.Recalled
-	(*Witness)(nil),   // 13: berth.v1.Witness
-	(*Stopped)(nil),   // 14: berth.v1.Stopped
-	(*Outbox)(nil),    // 15: berth.v1.Outbox
+	(*Trial)(nil),     // 6: berth.v1.Trial
+	(*Entry)(nil),     // 7: berth.v1.Entry
+	(*Save)(nil),      // 8: berth.v1.Save
+	(*Rider)(nil),     // 9: berth.v1.Rider
+	(*Saved)(nil),     // 10: berth.v1.Saved
+	(*Nudge)(nil),     // 11: berth.v1.Nudge
+	(*Recall)(nil),    // 12: berth.v1.Recall
+	(*Recalled)(nil),  // 13: berth.v1.Recalled
+	(*Witness)(nil),   // 14: berth.v1.Witness
+	(*Stopped)(nil),   // 15: berth.v1.Stopped
+	(*Outbox)(nil),    // 16: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
-	6,  // 1: berth.v1.State.entries:type_name -> berth.v1.Entry
-	6,  // 2: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	8,  // 3: berth.v1.Save.riders:type_name -> berth.v1.Rider
-	15, // 4: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	6,  // 5: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	7,  // 1: berth.v1.State.entries:type_name -> berth.v1.Entry
+	7,  // 2: berth.v1.Save.entries:type_name -> berth.v1.Entry
+	9,  // 3: berth.v1.Save.riders:type_name -> berth.v1.Rider
+	16, // 4: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	7,  // 5: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1381,7 +1499,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -236,6 +236,131 @@ func (x *Session) GetDraining() bool {
 	return false
 }
 
+// Suspect notes an actor whose host died while it owed that actor an answer. Times are the shard's age, in nanoseconds.
+type Suspect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The generation that ended so.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// How many have in a row, with no trial passed in between.
+	Crashes uint32 `protobuf:"varint,3,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// How often it has been quarantined.
+	Quarantines uint32 `protobuf:"varint,4,opt,name=quarantines,proto3" json:"quarantines,omitempty"`
+	// While it is quarantined: when that ends. Otherwise 0.
+	QuarantinedUntil int64 `protobuf:"varint,5,opt,name=quarantined_until,json=quarantinedUntil,proto3" json:"quarantined_until,omitempty"`
+	// The same time on the leader's wall clock, in milliseconds since 1970. It is only shown to operators.
+	QuarantinedUntilUnixMs uint64 `protobuf:"varint,6,opt,name=quarantined_until_unix_ms,json=quarantinedUntilUnixMs,proto3" json:"quarantined_until_unix_ms,omitempty"`
+	// A host of a higher version than this ends the quarantine.
+	HostVersion uint64 `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// The host that died in its last trial, and what that trial began with.
+	Host   string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	Method string `protobuf:"bytes,9,opt,name=method,proto3" json:"method,omitempty"`
+	// When to delete this record.
+	Expires       int64 `protobuf:"varint,10,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspect) Reset() {
+	*x = Suspect{}
+	mi := &file_berth_v1_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspect) ProtoMessage() {}
+
+func (x *Suspect) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
+func (*Suspect) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Suspect) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Suspect) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Suspect) GetCrashes() uint32 {
+	if x != nil {
+		return x.Crashes
+	}
+	return 0
+}
+
+func (x *Suspect) GetQuarantines() uint32 {
+	if x != nil {
+		return x.Quarantines
+	}
+	return 0
+}
+
+func (x *Suspect) GetQuarantinedUntil() int64 {
+	if x != nil {
+		return x.QuarantinedUntil
+	}
+	return 0
+}
+
+func (x *Suspect) GetQuarantinedUntilUnixMs() uint64 {
+	if x != nil {
+		return x.QuarantinedUntilUnixMs
+	}
+	return 0
+}
+
+func (x *Suspect) GetHostVersion() uint64 {
+	if x != nil {
+		return x.HostVersion
+	}
+	return 0
+}
+
+func (x *Suspect) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Suspect) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Suspect) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
 // Arrival notes a copy of state for a move that is not yet decided.
 type Arrival struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +376,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_berth_v1_record_proto_msgTypes[3]
+	mi := &file_berth_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +388,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[3]
+	mi := &file_berth_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +401,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Arrival) GetId() string {
@@ -324,7 +449,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +461,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[4]
+	mi := &file_berth_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +474,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Losses) GetLosses() []*Loss {
@@ -377,7 +502,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +514,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +527,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Loss) GetNumber() uint32 {
@@ -459,7 +584,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +596,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +609,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Remains) GetId() string {
@@ -573,7 +698,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +710,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +723,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -759,7 +884,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +896,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +909,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -855,7 +980,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +992,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1005,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -914,7 +1039,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1051,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1064,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -971,7 +1096,21 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"\xa5\x01\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\"\xc8\x02\n" +
+	"\aSuspect\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\acrashes\x18\x03 \x01(\rR\acrashes\x12 \n" +
+	"\vquarantines\x18\x04 \x01(\rR\vquarantines\x12+\n" +
+	"\x11quarantined_until\x18\x05 \x01(\x03R\x10quarantinedUntil\x129\n" +
+	"\x19quarantined_until_unix_ms\x18\x06 \x01(\x04R\x16quarantinedUntilUnixMs\x12!\n" +
+	"\fhost_version\x18\a \x01(\x04R\vhostVersion\x12\x12\n" +
+	"\x04host\x18\b \x01(\tR\x04host\x12\x16\n" +
+	"\x06method\x18\t \x01(\tR\x06method\x12\x18\n" +
+	"\aexpires\x18\n" +
+	" \x01(\x03R\aexpires\"\xa5\x01\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1050,26 +1189,27 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),     // 0: berth.v1.Record
 	(*Placement)(nil),  // 1: berth.v1.Placement
 	(*Session)(nil),    // 2: berth.v1.Session
-	(*Arrival)(nil),    // 3: berth.v1.Arrival
-	(*Losses)(nil),     // 4: berth.v1.Losses
-	(*Loss)(nil),       // 5: berth.v1.Loss
-	(*Remains)(nil),    // 6: berth.v1.Remains
-	(*Progress)(nil),   // 7: berth.v1.Progress
-	(*Seat)(nil),       // 8: berth.v1.Seat
-	(*Unsurveyed)(nil), // 9: berth.v1.Unsurveyed
-	(*History)(nil),    // 10: berth.v1.History
-	(*Binding)(nil),    // 11: berth.v1.Binding
+	(*Suspect)(nil),    // 3: berth.v1.Suspect
+	(*Arrival)(nil),    // 4: berth.v1.Arrival
+	(*Losses)(nil),     // 5: berth.v1.Losses
+	(*Loss)(nil),       // 6: berth.v1.Loss
+	(*Remains)(nil),    // 7: berth.v1.Remains
+	(*Progress)(nil),   // 8: berth.v1.Progress
+	(*Seat)(nil),       // 9: berth.v1.Seat
+	(*Unsurveyed)(nil), // 10: berth.v1.Unsurveyed
+	(*History)(nil),    // 11: berth.v1.History
+	(*Binding)(nil),    // 12: berth.v1.Binding
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	11, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
-	5,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
-	8,  // 2: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	9,  // 3: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	12, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	6,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
+	9,  // 2: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	10, // 3: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -1089,7 +1229,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,8 @@ type DB struct {
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
 	broken      error        // why a flush failed, after which another would leave a hole
 
+	cursors sync.Map // those that are open, as keys
+
 	stopping  atomic.Bool
 	noRoom    chan error // a write has found the disk full, and the node is stopping
 	closing   chan struct{}
@@ -189,5 +191,6 @@ func (db *DB) Close() error {
 	db.Hurry()
 	close(db.closing)
 	db.regulator.Wait()
+	db.closeCursors()
 	return db.pebble.Close()
 }

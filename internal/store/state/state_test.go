@@ -282,3 +282,31 @@ func TestSnapshotReplacesOneShardDurably(t *testing.T) {
 	sent.check(t, to.Reader(1))
 	neighbour.check(t, to.Reader(2))
 }
+
+func TestACursorSeesOneMomentThroughWritesAndFlushes(t *testing.T) {
+	db, random, m := open(t, vfs.NewMem(), "data"), rand.New(rand.NewPCG(3, 3)), model{}
+	for i := range 100 {
+		apply(t, db, 0, m.randomBatch(random))
+		if i == 50 {
+			must(t, db.Flush(0))
+		}
+	}
+	want, got := maps.Clone(m), model{}
+	c := db.Reader(0).(kv.CursorReader).Cursor(nil, []byte{0xff}) // which is left for DB.Close to close
+	for more := true; more; {
+		before := len(got)
+		more = false
+		c.Each(func(key, value []byte) bool {
+			more = len(got) == before+5
+			if !more {
+				got[string(key)] = string(value)
+			}
+			return !more
+		})
+		apply(t, db, 0, m.randomBatch(random))
+		must(t, db.Flush(0))
+	}
+	if len(want) <= 5 || !maps.Equal(got, want) {
+		t.Fatalf("the cursor saw %v; want %v", got, want)
+	}
+}

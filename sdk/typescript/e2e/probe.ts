@@ -38,6 +38,12 @@ async function hold(c: C, host: string | undefined): Promise<void> {
   if (c.signal.aborted) console.log("aborted");
 }
 
+function exitIf(poison: boolean): void {
+  if (!poison || process.env.BERTH_HOST_VERSION === "2") return;
+  console.log("crashing");
+  process.exit(3);
+}
+
 const probe = actor({
   name,
   state: { count: 0, log: "" },
@@ -65,6 +71,15 @@ const probe = actor({
       c.kv.put("failed", "");
       if (how === "large") c.kv.put("large", "x".repeat(3 << 20));
       else throw how === "panic" ? new TypeError("a bug") : new Error("no");
+    },
+    crash: () => exitIf(true),
+    async pause(c, ms: number) {
+      await sleep(ms);
+      return add(c);
+    },
+    stray() {
+      void Promise.reject(new Error("left behind"));
+      throw new Error("no");
     },
     put(c, entries: Record<string, string | null>) {
       for (const [key, value] of Object.entries(entries)) {
@@ -107,17 +122,24 @@ const probe = actor({
         .join(""),
   },
 
-  onWake: (c) => c.key === "hooked" && note(c, "wake"),
+  onWake(c) {
+    exitIf(c.key === "crash-on-wake");
+    if (c.key === "hooked") note(c, "wake");
+  },
   onSleep(c) {
     if (c.key === "hooked") note(c, "sleep");
     console.log("slept");
   },
-  onDestroy: (c) => c.actor<Self>(name, "witness").call.relay({}),
+  onDestroy(c) {
+    exitIf(c.key === "crash-on-destroy");
+    return c.actor<Self>(name, "witness").call.relay({});
+  },
   onStateLost(c) {
     c.state.count += 1000;
     if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
   },
   onAlarm(c, { name, payload, failures }) {
+    exitIf(name === "crash");
     note(c, `${name} ${payload} ${failures}`);
     if (name === "flaky" && failures === 0) throw new Error("not yet");
     console.log(`rang ${name}`);
@@ -129,6 +151,7 @@ const probe = actor({
     connection.send(`hello ${who}, one of ${[...c.connections()].length}`);
   },
   async onMessage(c, connection, message) {
+    exitIf(message === "crash");
     if (message === "overrun once" && !overran) {
       overran = true;
       await once(c.signal, "abort");

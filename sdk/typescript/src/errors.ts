@@ -18,6 +18,8 @@ export type ErrorCode =
   | "state_lost"
   | "call_cycle"
   | "parts_lost"
+  // Two hosts in a row died under the actor, so it is not woken for a while.
+  | "quarantined"
   // It may succeed if repeated.
   | "stale_actor"
   | "unavailable"

@@ -77,16 +77,47 @@ test("a part of the state that was kept cannot be changed", async () => {
   let kept = { done: false };
   const jobs = actor({
     name: "jobs",
-    state: { jobs: [] as { done: boolean }[] },
+    state: { jobs: [{ done: false }] },
     methods: {
-      add(c) {
-        kept = { done: false };
-        c.state.jobs.push(kept);
+      keep(c) {
+        kept = c.state.jobs[0] ?? kept;
       },
     },
   });
-  await new TestCluster([jobs]).actor(jobs, "k").call.add();
+  await new TestCluster([jobs]).actor(jobs, "k").call.keep();
   throws(() => (kept.done = true), TypeError);
+});
+
+test("an object of the program's own can still be changed after it was put into the state", async () => {
+  const settings = { limits: [1] };
+  const user = actor({
+    name: "user",
+    state: { settings: { limits: [0] } },
+    methods: {
+      adopt(c) {
+        settings.limits.push(2);
+        c.state.settings = settings;
+      },
+    },
+  });
+  const ada = new TestCluster([user]).actor(user, "k");
+  await ada.call.adopt();
+  await ada.call.adopt();
+  settings.limits.push(3);
+  deepEqual(ada.state, { settings: { limits: [1, 2, 2] } });
+});
+
+test("a property may be deleted, unless its initial value would come back", async () => {
+  const user = actor({
+    name: "user",
+    state: { name: "Ada" } as Record<string, string>,
+    methods: { set: (c, key: string) => (c.state[key] = "x"), remove: (c, key: string) => delete c.state[key] },
+  });
+  const ada = new TestCluster([user], { log: { info() {}, warn() {}, error() {} } }).actor(user, "k");
+  await ada.call.set("other");
+  await ada.call.remove("other");
+  await rejects(ada.call.remove("name"), { detail: /state.name was deleted/ });
+  deepEqual(ada.state, { name: "Ada" });
 });
 
 class Point {

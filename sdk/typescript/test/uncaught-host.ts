@@ -7,10 +7,18 @@ import { TestCluster } from "@berth/sdk/testing";
 
 type Mistake = (c: Context<{ count: number }, undefined>, state: { count: number }) => unknown;
 
+// A promise that is made outside any handler.
+let rejectShared: (error: Error) => void;
+void new Promise((_, reject) => {
+  rejectShared = reject;
+});
+
 const mistakes: Record<string, Mistake> = {
   timer: (_, state) => setTimeout(() => state.count++),
   promise: (_, state) => sleep(1).then(() => state.count++),
   listener: (c, state) => c.signal.addEventListener("abort", () => state.count++),
+  microtask: (c) => queueMicrotask(() => BigInt(c.connection("nobody") as never)),
+  shared: () => rejectShared(new Error("the pool is closed")),
   nothing: () => {},
 };
 

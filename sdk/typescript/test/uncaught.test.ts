@@ -6,13 +6,19 @@ import { fileURLToPath } from "node:url";
 const program = fileURLToPath(new URL("uncaught-host.js", import.meta.url));
 const run = (mistake: string) => spawnSync(process.execPath, [program, mistake], { encoding: "utf8" });
 
-for (const mistake of ["timer", "promise", "listener"]) {
+for (const mistake of ["timer", "promise", "listener", "microtask"]) {
   test(`a host logs an error in a ${mistake} that a handler left behind, and serves on`, () => {
     const { status, stdout, stderr } = run(mistake);
     equal(status, 0, stderr);
     match(stdout, /default\/counter\/culprit: uncaught error 1 .*TypeError.*counted 1 1/s);
   });
 }
+
+test("a host logs a rejection that it cannot attribute, and serves on", () => {
+  const { status, stdout, stderr } = run("shared");
+  equal(status, 0, stderr);
+  match(stdout, /the pool is closed.*counted 1 1/s);
+});
 
 test("an uncaught error that no handler caused still ends the process", () => {
   const { status, stderr } = run("nothing");

@@ -11,6 +11,7 @@ import { Runner } from "./runner.js";
 import type { Shard } from "./shard.js";
 import { decodeSlot } from "./slots.js";
 import { Storage } from "./storage.js";
+import { Suspect } from "./trials.js";
 
 /** Where a generation is in its life: see docs/host-protocol.md. It only ever moves on. */
 export type Phase = "loading" | "serving" | "stopping" | "stopped" | "over";
@@ -37,6 +38,8 @@ export class Actor implements Generation {
   phase: Phase;
   sleepAfter: number;
   locals: Locals | undefined;
+  /** Set while it may be the actor that killed its last host. */
+  suspect: Suspect | undefined;
   /** How many alarms this generation has set. */
   alarmsSet = 0;
   /** The typed state as this generation last encoded it. */
@@ -82,6 +85,7 @@ export class Actor implements Generation {
       if (!this.storage.loading) {
         this.phase = "serving";
         this.calls.lastUsed = this.shard.host.now();
+        if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);
         if (this.#destroying) this.stop(true);
       }
     }

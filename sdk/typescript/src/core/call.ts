@@ -27,6 +27,8 @@ export class Call {
   outcome: Outcome = NO_REPLY;
   /** It wrote, now or in an earlier attempt. */
   wrote = false;
+  /** The host is done with it. */
+  answered = false;
   /** The reply to its first attempt is in the Save in flight. */
   riding = false;
   /** The Save that must be acknowledged before its outcome leaves. */

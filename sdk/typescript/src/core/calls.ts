@@ -229,6 +229,7 @@ export class Calls {
     this.#actor.shard.admitted.count(call, -1);
     this.#heldBytes -= call.reply.length;
     if (call.ring) this.#ringing = false;
+    call.answered = true;
     this.lastUsed = this.#now();
   }
 

@@ -12,6 +12,7 @@
 import type { Message } from "../wire/frame.js";
 import type { Pacer } from "./pacer.js";
 import type { Allowance } from "./receipts.js";
+import type { Trials } from "./trials.js";
 import type { Turn } from "./turn.js";
 
 /** What the shards of one host share. */
@@ -22,6 +23,8 @@ export interface Host {
   readonly kinds: ReadonlyMap<string, Kind>;
   readonly pacer: Pacer;
   readonly receipts: Allowance;
+  /** Without it, suspects run like any other actor, and so are never quarantined. */
+  readonly trials?: Trials;
   /** The clock of leases and deadlines, in milliseconds. */
   now(): number;
   /** Milliseconds since 1970. Only alarms use it. */

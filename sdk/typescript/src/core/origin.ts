@@ -13,3 +13,12 @@ export const asHost = <T>(run: () => T): T => origins.run(undefined, run);
 
 /** Returns the turn whose handler started the code that is running, if any did. */
 export const currentOrigin = (): Turn | undefined => origins.getStore();
+
+/** Ends the process for a bug in the host's own asynchronous code. As a rejected promise it would only be logged. */
+export function failHost(error: unknown): void {
+  asHost(() =>
+    process.nextTick(() => {
+      throw error;
+    }),
+  );
+}

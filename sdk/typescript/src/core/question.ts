@@ -1,6 +1,7 @@
 import type { Load, Save, Stopped } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { MIN_BULK, PAGE_BYTES, patience, type Ticket } from "./bulk.js";
+import { asHost } from "./origin.js";
 
 /** Says when to send an actor's one open question to the leader: a Load, a Save or Stopped. */
 export class Question {
@@ -22,7 +23,8 @@ export class Question {
   isDue(size: number | "page"): boolean {
     const { shard } = this.#actor;
     const bytes = size === "page" ? PAGE_BYTES : size;
-    if (bytes >= MIN_BULK) this.#ticket ??= shard.bulk.join(bytes, () => queueMicrotask(() => this.#actor.advance()));
+    if (bytes >= MIN_BULK)
+      this.#ticket ??= shard.bulk.join(bytes, () => asHost(() => queueMicrotask(() => this.#actor.advance())));
     if (!shard.leader || this.#ticket?.state === "waiting") return false;
     return this.#askedIn !== shard.term || shard.host.now() >= this.#againAt;
   }

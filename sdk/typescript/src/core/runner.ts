@@ -13,7 +13,7 @@ import {
   STALE_ROUTE,
   tooLarge,
 } from "./host.js";
-import { asHandler } from "./origin.js";
+import { asHandler, failHost } from "./origin.js";
 import { SOCKET_METHOD, socketTask } from "./sockets.js";
 import { Stream } from "./stream.js";
 import { type Task, Turn } from "./turn.js";
@@ -118,6 +118,8 @@ export class Runner {
       return true;
     }
     const hook = this.#owedHook(kind);
+    const { suspect } = this.#actor;
+    if (suspect && shard.host.trials?.admits(suspect, call, task) === false) return false;
     if (hook)
       return this.#run(
         kind,
@@ -160,6 +162,8 @@ export class Runner {
     const runs =
       !this.#actor.storage.garbled && kind.hooks.has(hook) && (last === "$destroy" || (this.#awake && shard.leased));
     if (runs && !this.#paced()) return false;
+    const { suspect } = this.#actor;
+    if (runs && last === "$destroy" && suspect && shard.host.trials?.admits(suspect) === false) return false;
     if (hook === last || !runs) this.#farewell = undefined;
     const limit = last === "$sleep" ? SLEEP_LIMIT : DESTROY_LIMIT;
     return runs && this.#run(kind, { job: { type: "hook", name: hook } }, undefined, limit);
@@ -182,14 +186,23 @@ export class Runner {
 
   #start(kind: Kind, turn: Turn): void {
     void asHandler(turn, () => kind.run(turn)).then((outcome) => {
-      turn.returned = true;
-      if (turn.over) {
-        this.#runaways--;
-        return;
+      try {
+        this.#onReturn(turn, outcome);
+      } catch (error) {
+        failHost(error);
       }
-      this.#settle(turn, outcome);
-      this.#actor.advance();
     });
+  }
+
+  #onReturn(turn: Turn, outcome: Outcome): void {
+    turn.returned = true;
+    if (turn.over) {
+      this.#runaways--;
+      return;
+    }
+    this.#settle(turn, outcome);
+    this.#actor.advance();
+    this.#actor.shard.host.trials?.advance();
   }
 
   /** Counts a handler that is given up on, until it returns. */

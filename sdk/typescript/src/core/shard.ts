@@ -82,6 +82,7 @@ export class Shard {
       this.host.heartbeat();
       this.#advanceAll();
     }
+    this.host.trials?.advance();
   }
 
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */
@@ -90,6 +91,7 @@ export class Shard {
     this.#drain?.stopDue();
     // Without a lease, an outage would leave every actor asking to sleep, over and over.
     if (this.leased) this.timers.run(this.host.now());
+    this.host.trials?.advance();
   }
 
   /**
@@ -138,6 +140,9 @@ export class Shard {
         break;
       case "berth.v1.Reply":
         this.outgoing.onReply(m);
+        break;
+      case "berth.v1.Trial":
+        this.host.trials?.onEcho(m);
         break;
       case "berth.v1.Witness":
         this.send(from, create(WitnessSchema, { beat: this.#witnessed.beat, seal: this.#witnessed.seal }));

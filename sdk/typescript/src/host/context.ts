@@ -14,7 +14,7 @@ import { keyValuesOf } from "./kv.js";
 import { isLate, logLate } from "./late.js";
 import type { Log } from "./options.js";
 import { ActorConnection, encodeMessage } from "./sockets.js";
-import { checkStorable } from "./storable.js";
+import { checkStorable, objectsIn } from "./storable.js";
 
 const STATE_KEY = USER as Bytes;
 
@@ -37,7 +37,7 @@ export class ActorContext implements Context<unknown, unknown> {
   readonly #turn: Turn;
   readonly #program: Program;
   readonly #trace: Trace | undefined;
-  #state: { value: unknown; before: string | undefined } | undefined;
+  #state: { value: unknown; before: string | undefined; loaded: Set<object> } | undefined;
   /** The handler has returned, so no change to the state can be saved any more. */
   #finished = false;
   #kv: KeyValues | undefined;
@@ -163,14 +163,15 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   /**
-   * Writes the typed state, if the handler has changed it. It also freezes the state, so that a later change
-   * through a reference that was kept throws, where it would otherwise be lost without a word.
+   * Writes the typed state, if the handler has changed it. It also freezes the objects that were loaded, so that a later
+   * change through a reference that was kept throws, where it would otherwise be lost without a word.
+   * An object that the handler put into the state is not frozen: it may belong to a module or a local too.
    */
   saveState(): void {
     if (!this.#state || this.#turn.over) return;
-    const { value, before } = this.#state;
-    if (value !== undefined) checkStorable(value, "state", true);
-    this.#refuseUndefinedDefaults(value);
+    const { value, before, loaded } = this.#state;
+    if (value !== undefined) checkStorable(value, "state", loaded);
+    this.#refuseMissingDefaults(value);
     const after: string | undefined = JSON.stringify(value);
     if (after === before || this.#onlyRespells(after)) return;
     const { actor } = this.#turn;
@@ -184,13 +185,14 @@ export class ActorContext implements Context<unknown, unknown> {
     this.#state = undefined;
   }
 
-  /** JSON leaves such a property out, and the next call would find its initial value there. */
-  #refuseUndefinedDefaults(state: unknown): void {
-    if (typeof state !== "object" || state === null) return;
+  /** The next call would find the initial value in place of a property that is deleted, or that JSON leaves out. */
+  #refuseMissingDefaults(state: unknown): void {
+    if (typeof state !== "object" || state === null || Array.isArray(state)) return;
     for (const key of this.#program.initialProperties) {
-      if ((state as Record<string, unknown>)[key] === undefined && key in state) {
-        throw new TypeError(`state.${key} is undefined, which would read back as its initial value: use null`);
-      }
+      const present = Object.hasOwn(state, key);
+      if (present && (state as Record<string, unknown>)[key] !== undefined) continue;
+      const how = present ? "is undefined" : "was deleted";
+      throw new TypeError(`state.${key} ${how}, which would read back as its initial value: use null`);
     }
   }
 
@@ -206,7 +208,8 @@ export class ActorContext implements Context<unknown, unknown> {
     if (!this.#state) {
       const saved = this.#turn.draft.get(STATE_KEY);
       const before = saved === undefined ? this.#program.initialState : toText(saved);
-      this.#state = { value: parseState(before, this.#program.initialState), before };
+      const value = parseState(before, this.#program.initialState);
+      this.#state = { value, before, loaded: objectsIn(value) };
     }
     return this.#state;
   }

@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContext } from "node:tls";
 import { create } from "@bufbuild/protobuf";
+import { failHost } from "../core/origin.js";
 import type { Tokens } from "../token.js";
 import type { Frame, Message } from "../wire/frame.js";
 import { RefreshSchema, type Welcome } from "../wire/messages.js";
@@ -58,7 +59,7 @@ export class Links {
 
   #dial(addresses: readonly string[]): void {
     for (const address of addresses) {
-      if (!this.#byAddress.has(address)) this.#dialers.push(this.#keep(address));
+      if (!this.#byAddress.has(address)) this.#dialers.push(this.#keep(address).catch(failHost));
     }
   }
 

@@ -3,8 +3,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { getHeapStatistics } from "node:v8";
 import { create } from "@bufbuild/protobuf";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
+import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
 import { Shard } from "../core/shard.js";
+import { Trials } from "../core/trials.js";
 import type { ActorDefinition } from "../definition.js";
 import { type Message, toNanoseconds } from "../wire/frame.js";
 import { type Heartbeat, HeartbeatSchema, type Welcome } from "../wire/messages.js";
@@ -48,6 +50,7 @@ class Server implements Host {
   datacenter = "";
   readonly pacer = new Pacer(now);
   readonly receipts = { left: Math.floor(getHeapStatistics().heap_size_limit / HEAP_PER_RECEIPT) };
+  readonly trials = new Trials(now);
   readonly now = now;
   readonly wall = Date.now;
 
@@ -85,7 +88,7 @@ class Server implements Host {
   heartbeat(): void {
     if (this.#beatDue) return;
     this.#beatDue = true;
-    queueMicrotask(() => this.#sendBeat(false));
+    asHost(() => queueMicrotask(() => this.#sendBeat(false)));
   }
 
   async leave(): Promise<void> {

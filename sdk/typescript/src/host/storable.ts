@@ -5,15 +5,15 @@ const MAX_DEPTH = 1000;
 
 /**
  * Throws a TypeError unless JSON keeps the value. A property that is undefined passes, since it reads back so.
- * With `freeze`, it also freezes every object and array in it.
+ * It also freezes each object and array in the value that is in `freeze`.
  */
-export function checkStorable(value: unknown, name: string, freeze = false): void {
+export function checkStorable(value: unknown, name: string, freeze?: ReadonlySet<object>): void {
   const flaw = findFlaw(value, freeze, 0);
   if (flaw) throw new TypeError(`${name}${flaw}, which JSON cannot keep`);
 }
 
 /** Returns a path and what is there, such as ".users[0] is an instance of Map". The path costs nothing until then. */
-function findFlaw(value: unknown, freeze: boolean, depth: number): string | undefined {
+function findFlaw(value: unknown, freeze: ReadonlySet<object> | undefined, depth: number): string | undefined {
   if (typeof value === "string" || typeof value === "boolean" || value === null) return undefined;
   if (typeof value === "number") return Number.isFinite(value) ? undefined : ` is ${value}`;
   if (typeof value !== "object") return value === undefined ? " is undefined" : ` is a ${typeof value}`;
@@ -33,7 +33,7 @@ function findFlaw(value: unknown, freeze: boolean, depth: number): string | unde
   } else {
     return ` is an instance of ${value.constructor?.name}`;
   }
-  if (freeze) Object.freeze(value);
+  if (freeze?.has(value)) Object.freeze(value);
   return undefined;
 }
 
@@ -41,4 +41,17 @@ function findFlaw(value: unknown, freeze: boolean, depth: number): string | unde
 function isPlain(value: object): value is Record<string, unknown> {
   const prototype = Object.getPrototypeOf(value);
   return prototype === Object.prototype || prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+/** Returns every object and array in a value that JSON.parse has made. */
+export function objectsIn(value: unknown): Set<object> {
+  const found = new Set<object>();
+  if (typeof value === "object" && value !== null) found.add(value);
+  // A Set's iterator also visits what is added on the way, so no depth can overflow the stack.
+  for (const object of found) {
+    for (const child of Array.isArray(object) ? object : Object.values(object)) {
+      if (typeof child === "object" && child !== null) found.add(child);
+    }
+  }
+  return found;
 }

@@ -3,29 +3,64 @@
 
 import { inspect } from "node:util";
 import { currentOrigin } from "../core/origin.js";
+import type { Turn } from "../core/turn.js";
 import type { Log } from "./options.js";
 
 let log: Log | undefined;
+let strayRejections = 0;
 
 /**
- * From now on, logs each such error that comes from something which a handler started, and carries on.
- * It stays in force when `serve` returns, since a handler's timers can outlast that.
+ * From now on, logs each such rejection, and each such exception that comes from something which a handler started,
+ * and carries on. It stays in force when `serve` returns, since a handler's timers can outlast that.
  */
 export function containHandlerErrors(to: Log): void {
-  if (!log) process.on("uncaughtException", onUncaught); // by default, Node reports rejections here too
+  if (!log) {
+    process.on("uncaughtException", onUncaught); // by default, Node reports rejections here too
+    containMicrotasks();
+  }
   log = to;
 }
 
-function onUncaught(error: unknown): void {
+/** By the time that Node reports an exception in a microtask, it no longer says who queued it. So it is caught there. */
+function containMicrotasks(): void {
+  const queue = globalThis.queueMicrotask;
+  globalThis.queueMicrotask = function queueMicrotask(callback) {
+    const turn = currentOrigin();
+    if (!turn || typeof callback !== "function") return queue(callback);
+    queue(() => {
+      try {
+        callback();
+      } catch (error) {
+        logAgainst(turn, error);
+      }
+    });
+  };
+}
+
+function onUncaught(error: unknown, origin: NodeJS.UncaughtExceptionOrigin): void {
   const turn = currentOrigin();
-  if (!turn) {
+  if (turn) {
+    logAgainst(turn, error);
+  } else if (origin === "unhandledRejection") {
+    // A handler can reject a promise that was made outside it, such as by a shared pool of connections.
+    // The host's own promises never end up here: see failHost.
+    strayRejections++;
+    if (!worthLogging(strayRejections)) return;
+    log?.error(
+      `berth: unhandled rejection ${strayRejections} that no handler is known to have caused: ${inspect(error)}`,
+    );
+  } else if (process.listenerCount("uncaughtException") === 1) {
     // The host's own state may be half changed, so it must not go on. A program with a listener decides that itself.
-    if (process.listenerCount("uncaughtException") > 1) return;
     console.error(error);
     process.exit(1);
   }
-  // Only a turn's 1st, 2nd, 4th, 8th and so on are logged, which an interval cannot turn into a flood.
+}
+
+function logAgainst(turn: Turn, error: unknown): void {
   const count = ++turn.uncaughtErrors;
-  if ((count & (count - 1)) !== 0) return;
+  if (!worthLogging(count)) return;
   log?.error(`berth: ${turn.actor.key}: uncaught error ${count} in code that a handler started: ${inspect(error)}`);
 }
+
+/** Only the 1st, 2nd, 4th, 8th and so on are logged, which an interval cannot turn into a flood. */
+const worthLogging = (count: number): boolean => (count & (count - 1)) === 0;

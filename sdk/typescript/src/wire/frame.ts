@@ -37,6 +37,7 @@ const kinds = {
   71: wire.FlowSchema,
   80: wire.RingSchema,
   100: wire.RefreshSchema,
+  170: wire.TrialSchema,
 } as const;
 
 const schemas: Readonly<Record<number, DescMessage>> = kinds;

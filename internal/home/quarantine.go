@@ -1,0 +1,251 @@
+package home
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/wire"
+)
+
+// A call or alarm that kills its host is retried on another, and would kill them all in turn. Many actors share a host, so
+// a death alone does not say which was at fault. The home finds out in two steps.
+//
+//  1. When a host dies, each actor for which it owed an answer becomes a suspect.
+//  2. A suspect's next host runs it in a trial: it tells the home first, and runs no other suspect meanwhile (host/trial.go).
+//     If that host dies during the trial, the actor is quarantined: it is not woken for a while.
+//
+// Nothing is written until a host has died. Trials are kept only in the leader's memory, so an election in the middle of one
+// costs another host, and blames nobody. A host can also die by chance during a trial, so every quarantine ends by itself.
+// journal/poison.md has the options that lost.
+const (
+	// Each quarantine of an actor lasts four times as long as the one before.
+	firstQuarantine, longestQuarantine = 2 * time.Minute, 24 * time.Hour
+	// A suspect is forgotten this long after its last crash or quarantine.
+	suspectLife = 10 * time.Minute
+	// Evidence counts against an actor only if it is at most this much older than the dead host's last heartbeat.
+	// Hosts repeat a Trial more often, so a trial whose end was lost cannot be blamed for a much later death.
+	evidenceLife = time.Second
+
+	sweepSuspectsEvery = time.Minute
+	// maxSuspects bounds a shard's records. Quarantines may take as many again, so that mere suspects cannot crowd them out.
+	maxSuspects = 8 << 10
+	// maxReported bounds the quarantines that one shard shows in the status.
+	maxReported = 8
+)
+
+// suspects is a copy of the table of that name.
+type suspects struct {
+	byKey    map[string]*wire.Suspect
+	reported *[]*wire.Suspect // replaced and never changed, since other threads read it
+	timer    timer.Timer
+	sweepAt  time.Duration // the shard's age for which the timer is set, or 0
+}
+
+// trial is what a host last said of its trials in this shard.
+type trial struct {
+	number  uint64
+	actor   *actor // nil once it has ended
+	method  string
+	heardAt time.Duration
+	ended   bool
+}
+
+func (h *Home) loadSuspects() {
+	h.suspects.byKey, h.suspects.timer.Fire = map[string]*wire.Suspect{}, h.sweepSuspects
+	h.t.Scan(lead.Suspects, "", nil, func(_, value []byte) bool {
+		record := new(wire.Suspect)
+		lead.Decode(value, record)
+		h.suspects.byKey[record.Key] = record
+		return true
+	})
+	if len(h.suspects.byKey) > 0 {
+		h.sweepSuspectsBy(h.t.Age())
+	}
+}
+
+// Quarantined lists the first few actors that are quarantined. It may return nil.
+func (h *Home) Quarantined() *[]*wire.Suspect { return h.suspects.reported }
+
+// NoteUnanswered hears that a generation's host owes an answer to a call, an alarm or a request for a hook.
+// That is usual for a slow handler, and so writes nothing unless the host has been declared dead.
+func (h *Home) NoteUnanswered(b *wire.Binding, generation uint64) {
+	a, _ := h.placement(b)
+	if a != nil {
+		if a.generation == generation {
+			a.unansweredAt = h.t.Now
+		}
+		return
+	}
+	var p wire.Placement
+	h.t.Get(lead.Placements, b.Key, &p)
+	if p.Generation == generation && p.Session != 0 { // a generation that stopped in good order names no session
+		h.addSuspect(b.Key, generation, maxSuspects)
+	}
+}
+
+func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
+	s := h.byHost[host]
+	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
+		return
+	}
+	s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
+	record := h.suspects.byKey[m.Key]
+	if record != nil {
+		// The host may be a tenant's, so it is believed only about a suspect that it runs.
+		a := h.current(host, m.Key, m.Id, m.Generation)
+		switch {
+		case a == nil:
+		case !m.Ended:
+			s.trial.actor, s.trial.method = a, m.Method[:min(len(m.Method), 64)]
+		case m.Passed:
+			record.Crashes = 0 // only in memory: it just sets how long the actor's next trial may take
+		}
+	}
+	h.t.SendNow(host, m)
+}
+
+// findSuspects is called when a host is declared dead, before its session ends.
+func (h *Home) findSuspects(s *session) {
+	since := s.heardAt - evidenceLife
+	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.trial.heardAt >= since {
+		h.quarantine(a, s.trial.method)
+	}
+	var keys []string
+	for key, a := range h.awake {
+		if a.session == s && a.unansweredAt != 0 && a.unansweredAt >= since {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys[:min(len(keys), maxSuspects)] {
+		h.addSuspect(key, h.awake[key].generation, maxSuspects)
+	}
+}
+
+// addSuspect counts the death of a generation's host, once. It returns nil if that would take a record beyond the limit.
+func (h *Home) addSuspect(key string, generation uint64, limit int) *wire.Suspect {
+	record := h.suspects.byKey[key]
+	switch {
+	case record == nil && len(h.suspects.byKey) >= limit:
+		return nil
+	case record == nil:
+		record = &wire.Suspect{Key: key}
+		h.suspects.byKey[key] = record
+	case record.Generation == generation:
+		return record
+	}
+	h.t.Note("suspected an actor of killing its host")
+	record.Generation, record.Expires = generation, int64(h.t.Age()+suspectLife)
+	record.Crashes++
+	h.t.Put(lead.Suspects, key, record)
+	h.sweepSuspectsBy(h.t.Age() + sweepSuspectsEvery)
+	return record
+}
+
+// crashesBefore returns wire.State's Crashes for a generation.
+func (h *Home) crashesBefore(a *actor) uint32 {
+	record := h.suspects.byKey[a.binding.Key]
+	if record == nil || record.Generation+1 != a.generation {
+		return 0
+	}
+	return max(1, record.Crashes)
+}
+
+func (h *Home) quarantine(a *actor, method string) {
+	record := h.addSuspect(a.binding.Key, a.generation, 2*maxSuspects)
+	if record == nil {
+		return
+	}
+	h.t.Note("quarantined an actor")
+	length := min(firstQuarantine<<(2*min(record.Quarantines, 8)), longestQuarantine)
+	until := h.t.Age() + length
+	record.Quarantines++
+	record.QuarantinedUntil, record.Expires = int64(until), int64(until+suspectLife)
+	record.QuarantinedUntilUnixMs = wire.Millis(h.t.Wall().Add(length))
+	// A version that is already running is no news of a fix, and must not end the quarantine at once.
+	record.HostVersion = max(a.session.version, h.newest(wire.KindOf(record.Key)))
+	record.Host, record.Method = a.session.name, method
+	h.t.Put(lead.Suspects, record.Key, record)
+	h.sweepSuspectsBy(h.t.Age())
+}
+
+// quarantineOf returns an actor's record if it is quarantined.
+func (h *Home) quarantineOf(key string) *wire.Suspect {
+	record := h.suspects.byKey[key]
+	if record == nil || h.t.Age() >= time.Duration(record.QuarantinedUntil) || h.newest(wire.KindOf(key)) > record.HostVersion {
+		return nil
+	}
+	return record
+}
+
+// checkQuarantine returns an error if an actor may not wake. If a deploy has ended its quarantine, it is sent to the new version.
+func (h *Home) checkQuarantine(key string, last *past) *wire.Error {
+	record := h.suspects.byKey[key]
+	if record.GetQuarantinedUntil() == 0 {
+		return nil
+	}
+	if h.quarantineOf(key) == nil {
+		last.handedTo = max(last.handedTo, h.newest(wire.KindOf(key)))
+		h.endQuarantine(key)
+		return nil
+	}
+	left := (time.Duration(record.QuarantinedUntil) - h.t.Age()).Round(time.Second)
+	return wire.Errorf(wire.CodeQuarantined, "two hosts in a row died under this actor, the last while it ran %q, so it is not woken for another %v; "+
+		"to end that sooner, deploy a fix under a higher host version, or reschedule the actor", record.Method, left)
+}
+
+// endQuarantine leaves the actor a suspect. If it is not mended, it then costs one more host and not two.
+func (h *Home) endQuarantine(key string) {
+	record := h.suspects.byKey[key]
+	if record.GetQuarantinedUntil() == 0 {
+		return
+	}
+	h.t.Note("ended a quarantine")
+	record.QuarantinedUntil, record.Expires = 0, int64(h.t.Age()+suspectLife)
+	h.t.Put(lead.Suspects, key, record)
+	h.sweepSuspectsBy(h.t.Age())
+}
+
+func (h *Home) forgetSuspect(key string) {
+	record := h.suspects.byKey[key]
+	if record == nil {
+		return
+	}
+	delete(h.suspects.byKey, key)
+	h.t.Delete(lead.Suspects, key)
+	if record.QuarantinedUntil != 0 {
+		h.sweepSuspectsBy(h.t.Age())
+	}
+}
+
+// sweepSuspectsBy has the next sweep come no later than an age of the shard.
+func (h *Home) sweepSuspectsBy(age time.Duration) {
+	if k := &h.suspects; k.sweepAt == 0 || age < k.sweepAt {
+		k.sweepAt = age
+		h.t.Timers.Set(&k.timer, h.t.Now+age-h.t.Age())
+	}
+}
+
+// sweepSuspects deletes the records that have expired, and lists the quarantines for the status.
+func (h *Home) sweepSuspects() {
+	now := h.t.Age()
+	next := now + sweepSuspectsEvery
+	var reported []*wire.Suspect
+	for _, key := range slices.Sorted(maps.Keys(h.suspects.byKey)) {
+		record := h.suspects.byKey[key]
+		switch {
+		case now >= time.Duration(record.Expires):
+			h.forgetSuspect(key)
+		case h.quarantineOf(key) != nil && len(reported) < maxReported:
+			reported = append(reported, record.CloneVT())
+			next = now + time.Second // time or a deploy may end it with no other event
+		}
+	}
+	h.suspects.reported, h.suspects.sweepAt = &reported, 0
+	if len(h.suspects.byKey) > 0 {
+		h.sweepSuspectsBy(next)
+	}
+}

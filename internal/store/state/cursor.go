@@ -1,0 +1,66 @@
+package state
+
+import (
+	"sync"
+	"time"
+
+	"berth.dev/berth/internal/kv"
+)
+
+// cursorLife is how long a cursor may go unused. An open one keeps Pebble from deleting the files that it reads,
+// and a leader that is deposed forgets its cursors without closing them.
+const cursorLife = time.Minute
+
+// cursor is a view that outlasts one call.
+type cursor struct {
+	reader *reader
+
+	mu     sync.Mutex
+	view   *view // nil once closed
+	expiry *time.Timer
+}
+
+// Cursor implements kv.CursorReader.
+func (r *reader) Cursor(from, to []byte) kv.Cursor {
+	v, err := r.db.view(r.shard, span{from, to})
+	r.check(err)
+	c := &cursor{reader: r, view: v}
+	r.db.cursors.Store(c, nil)
+	return c
+}
+
+func (c *cursor) Each(visit func(key, value []byte) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.view == nil {
+		return false
+	}
+	if c.expiry == nil {
+		c.expiry = time.AfterFunc(cursorLife, c.Close)
+	}
+	c.expiry.Reset(cursorLife)
+	_, err := c.view.each(visit)
+	c.reader.check(err)
+	return true
+}
+
+func (c *cursor) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.view == nil {
+		return
+	}
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
+	_ = c.view.it.Close() // it only repeats an error that Each has reported
+	c.view = nil
+	c.reader.db.cursors.Delete(c)
+}
+
+// closeCursors must come before Pebble is closed, which fails while it has iterators.
+func (db *DB) closeCursors() {
+	for c := range db.cursors.Range {
+		c.(*cursor).Close()
+	}
+}

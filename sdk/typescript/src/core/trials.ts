@@ -1,0 +1,174 @@
+// An actor is a suspect if its last host died while it owed that actor an answer. Whatever may have caused that runs in a
+// trial: the home is told first, and no other suspect runs on this host meanwhile. If this host dies too, the home knows
+// which actor to quarantine. Actors that are not suspects never wait for any of this.
+//
+// Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
+// runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
+
+import { create } from "@bufbuild/protobuf";
+import { MAX_FRAME_AGE } from "../wire/frame.js";
+import { type Trial as TrialMessage, TrialSchema } from "../wire/messages.js";
+import type { Actor } from "./actor.js";
+import type { Call } from "./call.js";
+import { MAX_TIMEOUT, TICK_EVERY } from "./host.js";
+import type { Task } from "./turn.js";
+
+/** A trial is cut short after this if other suspects need one. It doubles with each further crash. */
+const FIRST_LENGTH = 50;
+/** A suspect waits this long for its trial. It is four times as long with each further crash. */
+const FIRST_WAIT = 750;
+const MAX_DOUBLINGS = 4;
+/** No repeat of a call that was sent to the last host can arrive later than this. */
+const SUSPECT_FOR = MAX_TIMEOUT + MAX_FRAME_AGE;
+
+export class Suspect {
+  readonly doublings: number;
+  readonly until: number;
+  /** A call has started in a trial. */
+  tried = false;
+  readonly #wokeAt: number;
+
+  constructor(
+    readonly actor: Actor,
+    crashes: number,
+  ) {
+    this.doublings = Math.min(crashes - 1, MAX_DOUBLINGS);
+    this.until = actor.shard.host.now() + SUSPECT_FOR;
+    this.#wokeAt = actor.shard.host.wall();
+  }
+
+  /** Reports whether a call may be the one that killed the last host. The hook for a destroy has no call. */
+  suspicious(call?: Call, task?: Task): boolean {
+    if (!call || !this.tried || call.request.repeat) return true;
+    return task?.job.type === "alarm" && task.job.alarm.saved.due <= this.#wokeAt;
+  }
+}
+
+interface Trial {
+  readonly suspect: Suspect;
+  readonly number: bigint;
+  readonly method: string;
+  /** The last to have needed it. */
+  call?: Call | undefined;
+  /** The home knows of it. */
+  begun: boolean;
+  ended: boolean;
+  passed: boolean;
+  /** Of the wait for the home, or once it has begun, of its guaranteed length. */
+  deadline: number;
+  sendAt: number;
+}
+
+/** Holds one trial at a time, for all of a host's shards. */
+export class Trials {
+  readonly #now: () => number;
+  /** In order of arrival. */
+  readonly #waiting = new Map<Suspect, { method: string; until: number }>();
+  #current: Trial | undefined;
+  #number = 0n;
+  // A suspect that runs without a trial could kill the host during another's, which would then get the blame.
+  // So no trial starts just after one has been let go, and none is long for as long as its handler may run.
+  #closedUntil = 0;
+  #shortUntil = 0;
+
+  constructor(now: () => number) {
+    this.#now = now;
+  }
+
+  /** Reports whether a call, and any hook before it, may start now. If not, the actor is advanced when it may. */
+  admits(suspect: Suspect, call?: Call, task?: Task): boolean {
+    const now = this.#now();
+    const trial = this.#current;
+    if (trial?.suspect === suspect && !trial.ended) {
+      if (trial.begun && suspect.suspicious(call, task)) {
+        trial.call = call;
+        suspect.tried = true;
+      }
+      return trial.begun;
+    }
+    if (now >= suspect.until || !suspect.suspicious(call, task)) return true;
+    if (!this.#waiting.has(suspect)) {
+      const method = !call ? "$destroy" : call.ring ? "$alarm" : call.request.method;
+      // It never waits for more than half of the time that its call has left.
+      const spare = call ? (call.expires - now) / 2 : 1000;
+      this.#waiting.set(suspect, { method, until: now + Math.min(FIRST_WAIT * 4 ** suspect.doublings, spare) });
+    }
+    return false;
+  }
+
+  onEcho({ number, ended }: TrialMessage): void {
+    const trial = this.#current;
+    if (!trial || trial.number !== number || trial.ended !== ended) return;
+    if (ended) {
+      this.#current = undefined;
+    } else if (!trial.begun) {
+      trial.begun = true;
+      trial.deadline = this.#now() + FIRST_LENGTH * 2 ** trial.suspect.doublings;
+      trial.suspect.actor.advance();
+    }
+  }
+
+  /** Comes last in every event, since it advances actors other than the one that the event was for. */
+  advance(): void {
+    if (this.#current) this.#watch(this.#current);
+    if (!this.#current && this.#waiting.size > 0) this.#start();
+    const trial = this.#current;
+    if (!trial || this.#now() < trial.sendAt) return;
+    trial.sendAt = this.#now() + TICK_EVERY;
+    const { shard, key, id, generation } = trial.suspect.actor;
+    const { number, method, ended, passed } = trial;
+    shard.send(shard.leader, create(TrialSchema, { key, id, generation, number, method, ended, passed }));
+  }
+
+  /**
+   * Ends a trial that is over or out of time. The next starts only once the home has heard of the end,
+   * or it could kill the host while this suspect still stood to get the blame.
+   */
+  #watch(trial: Trial): void {
+    const now = this.#now();
+    const { suspect } = trial;
+    if (trial.ended) {
+      if (now >= trial.deadline) this.#current = undefined;
+    } else if (trial.call?.answered || !hasWork(suspect)) {
+      this.#end(trial, trial.begun);
+    } else if (now >= trial.deadline && (!trial.begun || this.#waiting.size > 0 || now < this.#shortUntil)) {
+      this.#end(trial, false);
+      this.#shortUntil = Math.max(this.#shortUntil, Math.min(trial.call?.expires ?? 0, now + MAX_TIMEOUT));
+      letGo(suspect);
+    }
+  }
+
+  #end(trial: Trial, passed: boolean): void {
+    Object.assign(trial, { ended: true, passed, deadline: this.#now() + FIRST_WAIT, sendAt: 0 });
+  }
+
+  /** Starts the trial of the first suspect that waits. Those that have waited too long are let go instead. */
+  #start(): void {
+    const now = this.#now();
+    const overdue: Suspect[] = [];
+    for (const [suspect, { until }] of this.#waiting) {
+      if (hasWork(suspect) && now < until) continue;
+      this.#waiting.delete(suspect);
+      if (hasWork(suspect)) overdue.push(suspect);
+    }
+    if (overdue.length > 0) {
+      this.#closedUntil = now + FIRST_LENGTH;
+      this.#shortUntil = now + MAX_TIMEOUT;
+      for (const suspect of overdue) letGo(suspect);
+    }
+    const [first] = this.#waiting;
+    if (!first || now < this.#closedUntil) return;
+    const [suspect, { method }] = first;
+    this.#waiting.delete(suspect);
+    const [number, deadline] = [++this.#number, now + FIRST_WAIT];
+    this.#current = { suspect, number, method, begun: false, ended: false, passed: false, deadline, sendAt: 0 };
+  }
+}
+
+const hasWork = ({ actor }: Suspect): boolean => actor.phase !== "stopped" && actor.shard.busy.has(actor);
+
+/** Has a suspect run like any other actor from now on. */
+function letGo({ actor }: Suspect): void {
+  actor.suspect = undefined;
+  actor.advance();
+}
