@@ -41,7 +41,7 @@ var (
 	ErrActorTimeout = &Error{Code: wire.CodeActorTimeout}
 	ErrStateLost    = &Error{Code: wire.CodeStateLost}
 
-	// Two hosts in a row died under the actor, so it is not woken for a while. The client does not retry.
+	// The actor keeps killing its hosts, so it is not woken for minutes or more. The client does not retry.
 	ErrQuarantined = &Error{Code: wire.CodeQuarantined}
 
 	// A stream was cut off. Its parts so far were in order, and a new call starts from the first.

@@ -72,7 +72,7 @@ func (s *poisonStory) expectQuarantined(key, method string) {
 	if len(lines) != 1 || !strings.Contains(lines[0].Summary, "/"+key+`"`) || !strings.Contains(lines[0].Summary, method) {
 		s.Fatalf("the status says %v", lines)
 	}
-	if a := <-s.begin(key, "get", ""); a.Code != "quarantined" || !strings.Contains(a.Body, method) {
+	if a := s.admitted(key, "get", ""); !strings.Contains(a.Body, "is quarantined") || !strings.Contains(a.Body, method) {
 		s.Fatalf("a call got %d: %s", a.Status, a.Body)
 	}
 }
@@ -105,12 +105,14 @@ func poisonCall(s *poisonStory) {
 			}
 		})
 	}
-	a := <-s.begin("k", "crash", "")
+	c := s.client(s.dc) // which retries by itself
+	_, err := c.Actor("default", s.kind, "k").Call(s.ctx, "crash", nil)
 	close(done)
 	neighbours.Wait()
-	if a.Code != "quarantined" {
-		s.Fatalf("got %d: %s", a.Status, a.Body)
+	if err == nil {
+		s.Fatal("the call succeeded")
 	}
+	s.Log(err)
 	s.expectQuarantined("k", "crash")
 	s.change("POST", "k/reschedule", "")
 	s.call("k", "add", "", "1")
@@ -127,12 +129,12 @@ func poisonAlarm(s *poisonStory) {
 func poisonMessage(s *poisonStory) {
 	ada := s.visit("ada", 1)
 	ada.say("crash")
-	ada.closes(websocket.StatusServiceRestart)
 	s.expectQuarantined("k", "$socket")
+	ada.closes(websocket.StatusServiceRestart)
 }
 
 func poisonWake(s *poisonStory) {
-	<-s.begin("crash-on-wake", "add", "")
+	s.admitted("crash-on-wake", "add", "")
 	s.expectQuarantined("crash-on-wake", "add")
 }
 

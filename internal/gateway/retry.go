@@ -136,6 +136,10 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	if err.Maybe && r.acts {
 		r.mayHaveActed()
 	}
+	if err.Quarantined {
+		g.fail(r, err)
+		return
+	}
 	switch err.Code {
 	case wire.CodeStaleRoute:
 		g.Note("retried a stale route")
@@ -165,7 +169,7 @@ func (g *Gateway) reachable(r *request, dc wire.DC) bool {
 }
 
 func (g *Gateway) fail(r *request, err *wire.Error) {
-	g.finish(r, &wire.Reply{Error: &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff}})
+	g.finish(r, &wire.Reply{Error: &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Quarantined: err.Quarantined}})
 }
 
 // finish is the one way in which a request that was admitted ends.

@@ -199,9 +199,8 @@ func (h *Home) stop(c *change) {
 
 // owesHook reports whether a destroy must wait for its actor's hook. With no host left that has one and may run it, it need not.
 // Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
-// The same goes for one that is quarantined, perhaps for that very hook.
 func (h *Home) owesHook(c *change, last past) bool {
-	if h.quarantineOf(c.Binding.Key) != nil {
+	if h.skipsDestroyHook(c.Binding.Key) {
 		return false
 	}
 	kind := wire.KindOf(c.Binding.Key)

@@ -18,11 +18,19 @@ import (
 //     If that host dies during the trial, the actor is quarantined: it is not woken for a while.
 //
 // Nothing is written until a host has died. Trials are kept only in the leader's memory, so an election in the middle of one
-// costs another host, and blames nobody. A host can also die by chance during a trial, so every quarantine ends by itself.
-// journal/poison.md has the options that lost.
+// costs another host, and blames nobody. journal/poison.md has the options that lost.
 const (
-	// Each quarantine of an actor lasts four times as long as the one before.
-	firstQuarantine, longestQuarantine = 2 * time.Minute, 24 * time.Hour
+	// A host that is killed from outside during a trial looks just like one that the actor killed. So the first quarantine
+	// must leave an innocent actor with no more than a retryable outage. It is only long enough to outlast every retry
+	// of a call (10 s) or of a socket's message (20 s), which began two leases earlier.
+	firstQuarantine = 18 * time.Second
+	// An alarm never stops being retried, and nobody waits for it, so one that was on trial is put off for longer.
+	firstAlarmQuarantine = 40 * time.Second
+	// A third death is no coincidence. Each further quarantine lasts four times as long as the one before.
+	secondQuarantine, longestQuarantine = 10 * time.Minute, 24 * time.Hour
+
+	alarmMethod = "$alarm"
+
 	// A suspect is forgotten this long after its last crash or quarantine.
 	suspectLife = 10 * time.Minute
 	// Evidence counts against an actor only if it is at most this much older than the dead host's last heartbeat.
@@ -66,7 +74,7 @@ func (h *Home) loadSuspects() {
 	}
 }
 
-// Quarantined lists the first few actors that are quarantined. It may return nil.
+// Quarantined lists the first few actors that are quarantined, or lately were. It may return nil.
 func (h *Home) Quarantined() *[]*wire.Suspect { return h.suspects.reported }
 
 // NoteUnanswered hears that a generation's host owes an answer to a call, an alarm or a request for a hook.
@@ -145,10 +153,10 @@ func (h *Home) addSuspect(key string, generation uint64, limit int) *wire.Suspec
 	return record
 }
 
-// crashesBefore returns wire.State's Crashes for a generation.
+// crashesBefore returns wire.State's Crashes for a generation. After a quarantine, every generation is a suspect for a while.
 func (h *Home) crashesBefore(a *actor) uint32 {
 	record := h.suspects.byKey[a.binding.Key]
-	if record == nil || record.Generation+1 != a.generation {
+	if record == nil || record.Generation+1 != a.generation && record.Quarantines == 0 {
 		return 0
 	}
 	return max(1, record.Crashes)
@@ -160,11 +168,11 @@ func (h *Home) quarantine(a *actor, method string) {
 		return
 	}
 	h.t.Note("quarantined an actor")
-	length := min(firstQuarantine<<(2*min(record.Quarantines, 8)), longestQuarantine)
-	until := h.t.Age() + length
+	calls, alarms := quarantineLengths(record.Quarantines, method)
+	now := h.t.Age()
 	record.Quarantines++
-	record.QuarantinedUntil, record.Expires = int64(until), int64(until+suspectLife)
-	record.QuarantinedUntilUnixMs = wire.Millis(h.t.Wall().Add(length))
+	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = int64(now+calls), int64(now+alarms), int64(now+alarms+suspectLife)
+	record.QuarantinedUntilUnixMs = wire.Millis(h.t.Wall().Add(alarms))
 	// A version that is already running is no news of a fix, and must not end the quarantine at once.
 	record.HostVersion = max(a.session.version, h.newest(wire.KindOf(record.Key)))
 	record.Host, record.Method = a.session.name, method
@@ -172,29 +180,59 @@ func (h *Home) quarantine(a *actor, method string) {
 	h.sweepSuspectsBy(h.t.Age())
 }
 
-// quarantineOf returns an actor's record if it is quarantined.
-func (h *Home) quarantineOf(key string) *wire.Suspect {
+func quarantineLengths(earlier uint32, method string) (calls, alarms time.Duration) {
+	switch {
+	case earlier > 0:
+		length := min(secondQuarantine<<(2*min(earlier-1, 8)), longestQuarantine)
+		return length, length
+	case method == alarmMethod:
+		return firstQuarantine, firstAlarmQuarantine
+	}
+	return firstQuarantine, firstQuarantine
+}
+
+// lastQuarantine returns an actor's record if it has been quarantined, unless an operator or a deploy has ended that.
+// The quarantine's time may be up.
+func (h *Home) lastQuarantine(key string) *wire.Suspect {
 	record := h.suspects.byKey[key]
-	if record == nil || h.t.Age() >= time.Duration(record.QuarantinedUntil) || h.newest(wire.KindOf(key)) > record.HostVersion {
+	if record.GetQuarantinedUntil() == 0 || h.newest(wire.KindOf(key)) > record.HostVersion {
 		return nil
 	}
 	return record
 }
 
+// alarmsWait reports whether an actor must not be rung, even if it may be woken.
+func (h *Home) alarmsWait(key string) bool {
+	return h.t.Age() < time.Duration(h.lastQuarantine(key).GetAlarmsWaitUntil())
+}
+
+// skipsDestroyHook reports whether a destroy goes on without the actor's hook: that hook was on trial, or the wait would be long.
+func (h *Home) skipsDestroyHook(key string) bool {
+	record := h.lastQuarantine(key)
+	return h.t.Age() < time.Duration(record.GetQuarantinedUntil()) && (record.Method == wire.MethodDestroy || record.Quarantines > 1)
+}
+
 // checkQuarantine returns an error if an actor may not wake. If a deploy has ended its quarantine, it is sent to the new version.
 func (h *Home) checkQuarantine(key string, last *past) *wire.Error {
-	record := h.suspects.byKey[key]
-	if record.GetQuarantinedUntil() == 0 {
+	if h.suspects.byKey[key].GetQuarantinedUntil() == 0 {
 		return nil
 	}
-	if h.quarantineOf(key) == nil {
+	record := h.lastQuarantine(key)
+	if record == nil {
 		last.handedTo = max(last.handedTo, h.newest(wire.KindOf(key)))
 		h.endQuarantine(key)
 		return nil
 	}
-	left := (time.Duration(record.QuarantinedUntil) - h.t.Age()).Round(time.Second)
-	return wire.Errorf(wire.CodeQuarantined, "two hosts in a row died under this actor, the last while it ran %q, so it is not woken for another %v; "+
-		"to end that sooner, deploy a fix under a higher host version, or reschedule the actor", record.Method, left)
+	left := time.Duration(record.QuarantinedUntil) - h.t.Age()
+	if left <= 0 {
+		return nil
+	}
+	err := wire.Errorf(wire.CodeQuarantined, "the actor is quarantined for another %v: %s; "+
+		"to end that sooner, deploy a fix under a higher host version, or reschedule the actor", left.Round(time.Second), record.Reason())
+	if record.Quarantines == 1 {
+		err.Code, err.Quarantined = wire.CodeUnavailable, true
+	}
+	return err
 }
 
 // endQuarantine leaves the actor a suspect. If it is not mended, it then costs one more host and not two.
@@ -203,8 +241,7 @@ func (h *Home) endQuarantine(key string) {
 	if record.GetQuarantinedUntil() == 0 {
 		return
 	}
-	h.t.Note("ended a quarantine")
-	record.QuarantinedUntil, record.Expires = 0, int64(h.t.Age()+suspectLife)
+	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = 0, 0, int64(h.t.Age()+suspectLife)
 	h.t.Put(lead.Suspects, key, record)
 	h.sweepSuspectsBy(h.t.Age())
 }
@@ -239,9 +276,9 @@ func (h *Home) sweepSuspects() {
 		switch {
 		case now >= time.Duration(record.Expires):
 			h.forgetSuspect(key)
-		case h.quarantineOf(key) != nil && len(reported) < maxReported:
+		case h.lastQuarantine(key) != nil && len(reported) < maxReported:
 			reported = append(reported, record.CloneVT())
-			next = now + time.Second // time or a deploy may end it with no other event
+			next = now + time.Second // a deploy may end it with no other event
 		}
 	}
 	h.suspects.reported, h.suspects.sweepAt = &reported, 0

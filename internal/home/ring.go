@@ -186,6 +186,8 @@ func (h *Home) ring(r *ring) {
 		h.giveUp(r)
 	case !h.dir.Owns(b) || h.listingOf(b) != r.listing:
 		h.unlist(r.listing) // its deletion has yet to commit, or this home was declared lost
+	case h.alarmsWait(key):
+		h.giveUp(r)
 	case h.dir.InFlight(key) || c != nil && c.stage != marking:
 		h.t.Note("held an alarm for a change")
 		h.tryAgain(r)

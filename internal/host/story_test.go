@@ -35,6 +35,7 @@ type story struct {
 	save    *wire.Save
 	inner   *wire.Request // the last that a handler sent
 	recall  *wire.Recall  // that has yet to be answered
+	trial   *wire.Trial   // the last that was sent
 	deaf    bool          // the home does not answer that by itself
 }
 
@@ -93,6 +94,9 @@ func (s *story) Send(f wire.Frame) {
 		if s.recall = m; s.deaf {
 			s.note("recall slot%d", m.EntryKey[8])
 		}
+	case *wire.Trial:
+		s.trial = m
+		s.note("%s", describeTrial(m))
 	case *wire.Nudge:
 		s.note("nudge%s", to)
 	case *wire.Reply:

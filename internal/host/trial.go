@@ -96,14 +96,11 @@ func (s *Shard) suspect(a *actor, crashes uint32) {
 }
 
 // suspicious reports whether a call may be the one that killed the last host. A nil call is the hook for a destroy.
-func (p *suspect) suspicious(c *Call) bool {
-	switch {
-	case c == nil || !p.tried || c.Request.Repeat:
-		return true
-	case c.alarms != nil && c.alarms.alarm != nil:
-		return c.alarms.alarm.Due <= p.wokeAt
+func (p *suspect) suspicious(c *Call, now time.Duration) bool {
+	if c != nil && c.alarms != nil && c.alarms.alarm != nil && c.alarms.alarm.Due <= p.wokeAt {
+		return true // however late it comes, since a quarantine may have put it off
 	}
-	return false
+	return now < p.until && (c == nil || !p.tried || c.Request.Repeat)
 }
 
 // needsTrial reports whether a call, and any hook before it, must wait for a trial to begin.
@@ -115,7 +112,7 @@ func (s *Shard) needsTrial(a *actor, c *Call) bool {
 	if t := s.trials.current; t != nil && t.suspect == p && !t.ended {
 		return !t.begun
 	}
-	return s.now < p.until && p.suspicious(c)
+	return p.suspicious(c, s.now)
 }
 
 // awaitTrial queues a suspect. It never waits for more than half of the time that its call has left.
@@ -131,7 +128,7 @@ func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
 
 // coverByTrial keeps a trial going until a call that starts in it has been answered, if that call needs one.
 func (s *Shard) coverByTrial(c *Call) {
-	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c) {
+	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c, s.now) {
 		t.call, t.answered, t.tried = c, false, true
 	}
 }

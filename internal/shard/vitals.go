@@ -31,5 +31,5 @@ func (l *Leader) Holding() bool { return l.dir.Holding() }
 // Losses lists the times that the shard has found that it had lost data. The list is never changed, so any thread may keep it.
 func (l *Leader) Losses() *wire.Losses { return l.home.Losses() }
 
-// Quarantined lists the first few actors that are quarantined. The list is never changed, so any thread may keep it.
+// Quarantined lists the first few actors that are quarantined, or lately were. The list is never changed, so any thread may keep it.
 func (l *Leader) Quarantined() *[]*wire.Suspect { return l.home.Quarantined() }

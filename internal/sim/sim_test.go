@@ -34,7 +34,7 @@ var (
 	reachedOnlyInSoak = []string{
 		"copied again to a new life", "gave up a move that may have been made", "shed a message",
 		"surveyed an empty datacenter again", "erased a partial restore",
-		"erased a copy that had lost pages", "let a restore replace older state",
+		"erased a copy that had lost pages", "let a restore replace older state", "quarantined an actor",
 	}
 	// They take more requests at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{

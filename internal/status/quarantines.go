@@ -2,19 +2,23 @@ package status
 
 import (
 	"fmt"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
 
-// diagnoseQuarantines names each actor that is kept from waking because it was killing hosts.
+// diagnoseQuarantines names each actor that is kept from waking because hosts died under it, or lately was.
 func (a *assembly) diagnoseQuarantines(dc wire.DC) {
 	for _, node := range a.cluster.NodesOf(dc) {
 		for _, leader := range a.reports[node].GetLeaders() {
 			for _, q := range leader.Quarantined {
-				a.report(Error, a.dcName(dc),
-					fmt.Sprintf("The actor %q is quarantined until %s: two hosts in a row died under it, the last (%s) while it ran %q. Its calls fail, and its alarms wait.",
-						q.Key, formatMillis(q.QuarantinedUntilUnixMs), q.Host, q.Method),
-					"Read that host's log, and deploy a fix under a higher host version, which ends the quarantine. So does rescheduling or destroying the actor.")
+				severity, tense := Error, "is"
+				if a.Time.After(time.UnixMilli(int64(q.QuarantinedUntilUnixMs))) {
+					severity, tense = Warning, "was"
+				}
+				a.report(severity, a.dcName(dc),
+					fmt.Sprintf("The actor %q %s quarantined until %s: %s.", q.Key, tense, formatMillis(q.QuarantinedUntilUnixMs), q.Reason()),
+					"Read that host's log. If the actor is at fault, deploy a fix under a higher host version, which ends a quarantine. So does rescheduling the actor.")
 			}
 		}
 	}

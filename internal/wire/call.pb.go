@@ -548,7 +548,9 @@ type Error struct {
 	// A datacenter that the request needs has been out of reach for seconds, so a prompt retry would be wasted.
 	CutOff bool `protobuf:"varint,130,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The gateway is short of room for all requests of this shard, and not only for this key or its host.
-	Full          bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
+	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
+	Quarantined   bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *Error) GetCutOff() bool {
 func (x *Error) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *Error) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
 	}
 	return false
 }
@@ -950,13 +959,14 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
 	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x16\n" +
-	"\x06opened\x18( \x01(\bR\x06opened\"x\n" +
+	"\x06opened\x18( \x01(\bR\x06opened\"\x9b\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
-	"\x04full\x18\x83\x01 \x01(\bR\x04full\"\x82\x03\n" +
+	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
+	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\x82\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +

@@ -26,8 +26,8 @@ const (
 	CodeStateLost    = "state_lost"
 )
 
-// CodeQuarantined says that the actor has been killing its hosts, and is not woken for a while.
-// It is not retryable, so that no SDK keeps a call that kills hosts alive until the quarantine ends.
+// CodeQuarantined says that the actor keeps killing its hosts, and is not woken for minutes or more. It is not retryable.
+// An actor's first quarantine may be a coincidence, so that one is short, and has the retryable CodeUnavailable.
 const CodeQuarantined = "quarantined"
 
 // Of streams, and of calls between actors.

@@ -246,9 +246,10 @@ type Suspect struct {
 	Crashes uint32 `protobuf:"varint,3,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	// How often it has been quarantined.
 	Quarantines uint32 `protobuf:"varint,4,opt,name=quarantines,proto3" json:"quarantines,omitempty"`
-	// While it is quarantined: when that ends. Otherwise 0.
+	// When the last quarantine ends for calls, and for alarms. 0 if there was none, or an operator or a deploy has ended it.
 	QuarantinedUntil int64 `protobuf:"varint,5,opt,name=quarantined_until,json=quarantinedUntil,proto3" json:"quarantined_until,omitempty"`
-	// The same time on the leader's wall clock, in milliseconds since 1970. It is only shown to operators.
+	AlarmsWaitUntil  int64 `protobuf:"varint,11,opt,name=alarms_wait_until,json=alarmsWaitUntil,proto3" json:"alarms_wait_until,omitempty"`
+	// The later of those on the leader's wall clock, in milliseconds since 1970. It is only shown to operators.
 	QuarantinedUntilUnixMs uint64 `protobuf:"varint,6,opt,name=quarantined_until_unix_ms,json=quarantinedUntilUnixMs,proto3" json:"quarantined_until_unix_ms,omitempty"`
 	// A host of a higher version than this ends the quarantine.
 	HostVersion uint64 `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
@@ -322,6 +323,13 @@ func (x *Suspect) GetQuarantines() uint32 {
 func (x *Suspect) GetQuarantinedUntil() int64 {
 	if x != nil {
 		return x.QuarantinedUntil
+	}
+	return 0
+}
+
+func (x *Suspect) GetAlarmsWaitUntil() int64 {
+	if x != nil {
+		return x.AlarmsWaitUntil
 	}
 	return 0
 }
@@ -1096,7 +1104,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"\xc8\x02\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\"\xf4\x02\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -1104,7 +1112,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\acrashes\x18\x03 \x01(\rR\acrashes\x12 \n" +
 	"\vquarantines\x18\x04 \x01(\rR\vquarantines\x12+\n" +
-	"\x11quarantined_until\x18\x05 \x01(\x03R\x10quarantinedUntil\x129\n" +
+	"\x11quarantined_until\x18\x05 \x01(\x03R\x10quarantinedUntil\x12*\n" +
+	"\x11alarms_wait_until\x18\v \x01(\x03R\x0falarmsWaitUntil\x129\n" +
 	"\x19quarantined_until_unix_ms\x18\x06 \x01(\x04R\x16quarantinedUntilUnixMs\x12!\n" +
 	"\fhost_version\x18\a \x01(\x04R\vhostVersion\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x16\n" +

@@ -94,6 +94,7 @@ func (m *Suspect) CloneVT() *Suspect {
 	r.Crashes = m.Crashes
 	r.Quarantines = m.Quarantines
 	r.QuarantinedUntil = m.QuarantinedUntil
+	r.AlarmsWaitUntil = m.AlarmsWaitUntil
 	r.QuarantinedUntilUnixMs = m.QuarantinedUntilUnixMs
 	r.HostVersion = m.HostVersion
 	r.Host = m.Host
@@ -529,6 +530,11 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AlarmsWaitUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AlarmsWaitUntil))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Expires != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expires))
@@ -1327,6 +1333,9 @@ func (m *Suspect) SizeVT() (n int) {
 	}
 	if m.Expires != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expires))
+	}
+	if m.AlarmsWaitUntil != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AlarmsWaitUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2244,6 +2253,25 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Expires |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlarmsWaitUntil", wireType)
+			}
+			m.AlarmsWaitUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AlarmsWaitUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

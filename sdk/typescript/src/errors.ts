@@ -18,7 +18,7 @@ export type ErrorCode =
   | "state_lost"
   | "call_cycle"
   | "parts_lost"
-  // Two hosts in a row died under the actor, so it is not woken for a while.
+  // The actor keeps killing its hosts, so it is not woken for minutes or more.
   | "quarantined"
   // It may succeed if repeated.
   | "stale_actor"

@@ -23,7 +23,7 @@ const SUSPECT_FOR = MAX_TIMEOUT + MAX_FRAME_AGE;
 
 export class Suspect {
   readonly doublings: number;
-  readonly until: number;
+  readonly #until: number;
   /** A call has started in a trial. */
   tried = false;
   readonly #wokeAt: number;
@@ -33,14 +33,15 @@ export class Suspect {
     crashes: number,
   ) {
     this.doublings = Math.min(crashes - 1, MAX_DOUBLINGS);
-    this.until = actor.shard.host.now() + SUSPECT_FOR;
+    this.#until = actor.shard.host.now() + SUSPECT_FOR;
     this.#wokeAt = actor.shard.host.wall();
   }
 
   /** Reports whether a call may be the one that killed the last host. The hook for a destroy has no call. */
   suspicious(call?: Call, task?: Task): boolean {
-    if (!call || !this.tried || call.request.repeat) return true;
-    return task?.job.type === "alarm" && task.job.alarm.saved.due <= this.#wokeAt;
+    // However late it comes, since a quarantine may have put it off.
+    if (task?.job.type === "alarm" && task.job.alarm.saved.due <= this.#wokeAt) return true;
+    return this.actor.shard.host.now() < this.#until && (!call || !this.tried || call.request.repeat);
   }
 }
 
@@ -86,7 +87,7 @@ export class Trials {
       }
       return trial.begun;
     }
-    if (now >= suspect.until || !suspect.suspicious(call, task)) return true;
+    if (!suspect.suspicious(call, task)) return true;
     if (!this.#waiting.has(suspect)) {
       const method = !call ? "$destroy" : call.ring ? "$alarm" : call.request.method;
       // It never waits for more than half of the time that its call has left.

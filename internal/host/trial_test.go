@@ -1,0 +1,78 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// suspectStory has a suspect, "readme", and another of the same shard, "other".
+func suspectStory(t *testing.T) *story {
+	s := leasedStory(t)
+	s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
+	own, other := s.state(), s.state()
+	own.Crashes, other.Crashes, other.Key, other.Id = 1, 1, "default/doc/other", "other"
+	s.hear(s.leader, own)
+	s.hear(s.leader, other)
+	return s
+}
+
+func (s *story) callOther(name string) {
+	m := s.request(name)
+	m.Key, m.Id = "default/doc/other", "other"
+	s.hear(nodeA, m)
+}
+
+func TestSuspectsRunOneAtATimeOnceTheHomeKnows(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.callOther("b")
+	s.want("trial of id begins")
+	s.hear(s.leader, s.trial)
+	s.want("run a")
+	s.finish("A")
+	s.want("#1 A", "trial of id ends")
+	s.hear(s.leader, s.trial)
+	s.want("trial of other begins")
+
+	// From now on only a repeat needs a trial.
+	s.call("c")
+	s.finish("C")
+	s.want("run c", "#3 C")
+	repeat := s.request("d")
+	repeat.Repeat = true
+	s.hear(nodeA, repeat)
+	s.want()
+}
+
+func TestASlowSuspectHoldsUpNoOtherForLong(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.hear(s.leader, s.trial)
+	s.skip()
+	s.pass(time.Second)
+	s.want("trial of id begins") // it goes on while nobody waits
+	s.callOther("b")
+	s.want("trial of id ends")
+	if s.trial.Passed {
+		t.Fatal("a trial that was cut short has been passed")
+	}
+	s.hear(s.leader, s.trial)
+	s.want("trial of other begins")
+}
+
+func TestASuspectRunsWithoutATrialIfItsHomeIsSilent(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.skip()
+	s.pass(firstTrialWait)
+	s.want("run a", "trial of id ends")
+}
+
+func describeTrial(m *wire.Trial) string {
+	if m.Ended {
+		return "trial of " + m.Id + " ends"
+	}
+	return "trial of " + m.Id + " begins"
+}

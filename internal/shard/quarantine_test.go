@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+const poison, neighbour = kind + "poison", kind + "neighbour"
+
+// poisonStage has one host in a, which dies on request, and is started again.
+type poisonStage struct {
+	*backupStage
+	host   *host
+	trials uint64
+}
+
+func newPoisonStage(t *testing.T) *poisonStage {
+	s := &poisonStage{backupStage: &backupStage{stage: newStage(t, 3), T: t}}
+	s.host, s.hosts[wire.HostAddr(1)].frozen = s.hosts[wire.HostAddr(0)], true
+	s.run(prologue)
+	return s
+}
+
+func (s *poisonStage) route(key string, unansweredBy uint64) *wire.Answer {
+	return s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key, Create: true, UnansweredBy: unansweredBy}).(*wire.Answer)
+}
+
+// hang wakes an actor, and has a gateway say that a call to it went unanswered.
+func (s *poisonStage) hang(key string) *wire.State {
+	s.Helper()
+	answer := s.route(key, 0)
+	if answer.Error != nil {
+		s.Fatalf("wrongly refused: %s: %v", key, answer.Error)
+	}
+	s.route(key, answer.Generation)
+	return s.host.woken
+}
+
+func (s *poisonStage) try(a *wire.State, method string) *wire.Trial {
+	s.trials++
+	m := &wire.Trial{Key: a.Key, Id: a.Id, Generation: a.Generation, Number: s.trials, Method: method}
+	s.say(s.host, m.CloneVT())
+	s.run(10 * tick)
+	return m
+}
+
+func (s *poisonStage) crash() {
+	s.host.frozen = true
+	s.run(3300 * time.Millisecond)
+	s.host.frozen = false
+	s.run(600 * time.Millisecond)
+}
+
+func (s *poisonStage) wantCode(key, code string) {
+	s.Helper()
+	err := s.route(key, 0).Error
+	if err.GetCode() != code || code != "" && !strings.Contains(err.Detail, "quarantined") {
+		s.Fatalf("wrong verdict: %s gets {%v}, and not %q", key, err, code)
+	}
+}
+
+func TestOnlyTheActorOnTrialIsQuarantined(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(poison)
+	s.hang(neighbour)
+	s.route(kind+"idle", 0)
+	s.crash()
+	if s.route(kind+"idle", 0); s.host.woken.Crashes != 0 {
+		t.Fatal("wrong verdict: an actor that was owed nothing is a suspect")
+	}
+	innocent := s.try(s.hang(neighbour), "add")
+	innocent.Ended, innocent.Passed = true, true
+	s.say(s.host, innocent)
+	guilty := s.hang(poison)
+	if guilty.Crashes != 1 {
+		t.Fatal("wrong verdict: the actor is no suspect")
+	}
+	s.try(guilty, "add")
+	s.crash()
+	s.wantCode(neighbour, "")
+	s.wantCode(poison, wire.CodeUnavailable)
+
+	// The first quarantine is short. The second is long, outlasts the leader, and ends with a deploy.
+	s.run(18 * time.Second)
+	s.try(s.hang(poison), "add")
+	s.crash()
+	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+	s.run(time.Minute)
+	s.wantCode(poison, wire.CodeQuarantined)
+	if reported := *s.leaders[0].Quarantined(); len(reported) != 1 || reported[0].Key != poison {
+		t.Fatalf("the status has %v", reported)
+	}
+	s.deploy(s.host, 2)
+	s.run(time.Second)
+	s.wantCode(poison, "")
+}
+
+func TestATrialWhoseEndWasLostIsNotBlamedForALaterDeath(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(neighbour)
+	s.crash()
+	s.try(s.hang(neighbour), "add")
+	s.run(2 * time.Second)
+	s.crash()
+	s.wantCode(neighbour, "")
+}
+
+func TestAnAlarmThatKillsHostsIsPutOffAndKept(t *testing.T) {
+	s := newPoisonStage(t)
+	rings := 0
+	s.onRing = func(*host, *wire.Ring) { rings++ }
+	s.route(poison, 0)
+	alarms := &alarmStage{stage: s.stage}
+	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
+	s.run(100 * time.Millisecond)
+	s.crash()
+	for s.host.woken.Generation == 1 {
+		s.run(100 * time.Millisecond)
+	}
+	s.try(s.host.woken, "$alarm")
+	s.crash()
+	rings = 0
+	s.run(30 * time.Second)
+	s.wantCode(poison, "")
+	s.run(5 * time.Second)
+	if rings > 0 {
+		t.Fatal("wrong verdict: the alarm was rung during its quarantine")
+	}
+	s.run(10 * time.Second)
+	if rings == 0 {
+		t.Fatal("the alarm was lost")
+	}
+}
