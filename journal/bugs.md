@@ -442,3 +442,13 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 
 **After a wrong vouch, two histories with no member in common never met.** Each asked only its own members. Every poll now includes one other node, in turn.
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
+
+**One call could kill every host in turn.** A security review found it: 4 of 6 hosts died before the call timed out, and an alarm went on for ever. Such an actor is now [quarantined](poison.md) after two.
+
+**The first quarantine failed innocent actors** (seeds 5962 and 1000000298). A host was killed from outside during a trial, and the actor's calls then failed as not retryable for two minutes. The first quarantine is now short and retryable.
+
+**Stray errors still ended a host.** In Node: an exception in a microtask, and a rejection of a promise that no handler had made. In Go: a panic in the `Close` of a `Local`. All are now logged.
+
+**The TypeScript SDK froze objects that it did not own, and undid a `delete` without a word.** A review found both. Only parsed objects are frozen now, and deleting a property of the initial state fails the call.
+
+**A backup held a whole actor in memory, several times over.** A review measured 4.1 GiB for an actor of 500 MiB. It is now [read in pages](large-backups.md).

@@ -21,7 +21,12 @@ Each handler now runs in an `AsyncLocalStorage` context. An uncaught error in su
 The host leaves the context for the callbacks that it schedules itself. In `npm run bench`, on a busy machine, the host's CPU time for a write was 142 to 144 µs before and 137 to 145 µs after,
 and for a read 73 to 76 µs before and 63 to 69 µs after. So the cost is below the noise of those runs.
 
-Node 20 has left the context by the time it reports an exception in a `queueMicrotask` callback. That still ends the process, as does one in a timer that the program started outside any handler.
+Node 20 has left the context by the time it reports an exception in a `queueMicrotask` callback. So `serve` wraps that function, and catches the exception there.
+A handler can also reject a promise that was made outside it, which Node attributes to nobody. So every unhandled rejection is now only logged, and the host's own promises end the process explicitly (`failHost`).
+An exception in a timer that the program started outside any handler still ends it.
+
+Freezing everything in the state also froze objects that a module or a `local` shared with it. Now only the objects that were parsed from the saved state are frozen. The price is that a late change to an object which
+the same handler added is lost silently, since nothing tells that from a shared one. Copying on assignment would need a proxy for every object in the state.
 
 ## Go
 

@@ -44,5 +44,4 @@ A restore gives up on single actors, and a leader answers after 3 s with the ver
 
 A backup records the actors that it could not read in the file, and still replaces the previous file. Otherwise one tenant could keep everyone's backup from ever being renewed.
 
-A leader holds one actor's whole state in memory, since a scan is the store's only consistent view. Before, an actor of over 2 GiB ended the whole backup, if it had not exhausted the node's memory first.
-Now the format has no such limit, and the leader stops at `--max-actor-size` and names the actor. A repeated request finds the reading that it started, so a slow read is not begun again. Streaming from a snapshot would remove that option, but the store does not offer one to a leader.
+Large actors have [a page of their own](large-backups.md).
