@@ -452,3 +452,13 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **The TypeScript SDK froze objects that it did not own, and undid a `delete` without a word.** A review found both. Only parsed objects are frozen now, and deleting a property of the initial state fails the call.
 
 **A backup held a whole actor in memory, several times over.** A review measured 4.1 GiB for an actor of 500 MiB. It is now [read in pages](large-backups.md).
+**A thawed leader dated its disk to the present,** so actors were told that their state was complete up to a time 4.5 s after the writes that it lacked. Its stamp never committed in its own epoch, but made its log the newest for the next.
+A stamp now has the time of the leader's last proof of leadership. Found by the audit: `TestALeaderThatThawsDoesNotDateItsDiskToThePresent`.
+
+**A clean stop broke the other voter's lease.** For five seconds a stopping node neither answered for its store nor refused connections, so with the third machine dark and a cut, the shard waited for the heal.
+The store now follows until the node exits. Found by the audit: `TestStoreThatHasHandedOverStillFollows`.
+
+**One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.
+
+**A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
+Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
