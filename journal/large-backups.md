@@ -28,3 +28,6 @@ One node in each datacenter, with the default cache. The actor's entries are 512
 | Actor | Node before the backup | Node during it | Command | Node during the restore | Command |
 |---|---|---|---|---|---|
 | 500 MiB | 175 MiB | 521 MiB | 57 MiB | 253 MiB | 93 MiB |
+| 2,000 MiB | 239 MiB | 548 MiB | 50 MiB | 315 MiB | 65 MiB |
+
+The peak hardly depends on the actor's size. Most of the rise is probably the store's cache of 256 MiB filling up.
