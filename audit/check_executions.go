@@ -176,8 +176,8 @@ func (c *checker) checkOlderStates(l *life, calls []*op, places map[string]place
 			continue
 		}
 		c.checked["older states that were kept"]++
-		kept, known := places[e.Older.Last]
-		if !known { // no caller saw that write, so its place is not known
+		kept, known := c.placeOfWrite(e.Older.Last, places)
+		if !known {
 			continue
 		}
 		asOf := e.Older.AsOf - e.Ahead.Abs() - e.Blur
@@ -188,6 +188,23 @@ func (c *checker) checkOlderStates(l *life, calls []*op, places map[string]place
 			}
 		}
 	}
+}
+
+// placeOfWrite finds the place of a write by the writes before it, if no caller saw it. No write at all has the first place.
+func (c *checker) placeOfWrite(run string, places map[string]place) (p place, known bool) {
+	p, known = places[run]
+	if known || run == "" {
+		return p, true
+	}
+	e := c.byRun[run]
+	switch {
+	case e == nil: // its host's log lacks it
+		return place{}, false
+	case e.Method == restore:
+		return place{restart: e}, true
+	}
+	p, known = c.placeOfWrite(e.Prev, places)
+	return place{p.restart, p.depth + 1}, known
 }
 
 // losses counts the times, up to a moment, that a datacenter lost everything while it may have been the actor's home.

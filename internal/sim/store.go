@@ -132,8 +132,9 @@ func (g *group) snapshot() durable { return durable{data: g.data.clone(), electe
 func (g *group) apply(b kv.Batch) {
 	g.w.witness(xxhash.Sum64(b[:min(len(b), digested)]))
 	g.suspect = g.suspect && len(b) == 0
-	endsSessions := false
+	endsSessions, clearsFeed := false, false
 	err := b.Each(func(op kv.Op, key, value []byte) {
+		clearsFeed = clearsFeed || op == kv.DeleteRange && string(key) == string(rune(lead.Feed))
 		endsSessions = endsSessions || op != kv.Put && lead.Table(key[0]) == lead.Sessions
 		g.w.inspectWrite(g, op, key, value)
 		g.data.write(op, key, value)
@@ -143,6 +144,8 @@ func (g *group) apply(b kv.Batch) {
 	}
 	if endsSessions { // as the end of a rejoin does too
 		g.inspectSessions()
+	}
+	if endsSessions || clearsFeed { // a rejoin that follows an operator's word keeps its sessions
 		g.inspectLife()
 	}
 }

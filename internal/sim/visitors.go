@@ -109,6 +109,9 @@ func (v *visitor) Deliver(post *wire.Post) bool {
 func (v *visitor) Handled(int) {
 	v.handled++
 	afterFailure := v.failedAt != 0 && v.handled >= v.failedAt // the socket is closing with 1011, and these are dropped
+	if afterFailure && v.did(heard, v.handled) {
+		v.node.w.failf("saved after 1011: message %d of %s", v.handled, v.name)
+	}
 	if !v.did(heard, v.handled) && !v.did(dismissed, 0) && !afterFailure {
 		v.node.w.failf("lost message: number %d of %s counts as handled", v.handled, v.name)
 	}
