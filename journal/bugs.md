@@ -471,6 +471,15 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 ## Found by a review of what a tenant can do
 
 **A token for a prefix could fill every datacenter's disks,** with 7,100 new keys a second, and an ordinary actor could grow to 2.1 GiB. Nothing bounded what a namespace stored. Now [quotas](quotas.md) do.
+**One call could kill every host in turn.** A security review found it: 4 of 6 hosts died before the call timed out, and an alarm went on for ever. Such an actor is now [quarantined](poison.md) after two.
+
+**The first quarantine failed innocent actors** (seeds 5962 and 1000000298). A host was killed from outside during a trial, and the actor's calls then failed as not retryable for two minutes. The first quarantine is now short and retryable.
+
+**Stray errors still ended a host.** In Node: an exception in a microtask, and a rejection of a promise that no handler had made. In Go: a panic in the `Close` of a `Local`. All are now logged.
+
+**The TypeScript SDK froze objects that it did not own, and undid a `delete` without a word.** A review found both. Only parsed objects are frozen now, and deleting a property of the initial state fails the call.
+
+**A backup held a whole actor in memory, several times over.** A review measured 4.1 GiB for an actor of 500 MiB. It is now [read in pages](large-backups.md).
 **A thawed leader dated its disk to the present,** so actors were told that their state was complete up to a time 4.5 s after the writes that it lacked. Its stamp never committed in its own epoch, but made its log the newest for the next.
 A stamp now has the time of the leader's last proof of leadership. Found by the audit: `TestALeaderThatThawsDoesNotDateItsDiskToThePresent`.
 

@@ -16,10 +16,13 @@
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
 //   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
+//   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
 package home
 
 import (
+	"time"
+
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/outbox"
@@ -44,6 +47,7 @@ type Home struct {
 	copier   copier
 	loader   loader
 	ringer   ringer
+	suspects suspects
 	outboxes *outbox.Outboxes
 	auditor  auditor
 	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
@@ -68,6 +72,8 @@ type actor struct {
 	size       wire.Size // as in its placement
 	tenant     *audited  // nil until its first Save
 	overrun    int64     // how much this generation has grown past the quota for one actor
+
+	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
 }
 
 // Route is where calls to an actor go.
@@ -96,6 +102,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h.loadArrivals()
 	h.loadRemains()
 	h.loadAlarms()
+	h.loadSuspects()
 	return h
 }
 
@@ -114,6 +121,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onNudge(from, m)
 	case *wire.Stopped:
 		h.onStopped(from, m)
+	case *wire.Trial:
+		h.onTrial(from, m)
 	case *wire.Follow:
 		h.outboxes.Receive(from, m)
 	case *wire.Copy:
@@ -148,6 +157,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 			return Route{}, errHeld()
 		}
 		if err := h.mayWake(b, last); err != nil {
+			return Route{}, err
+		}
+		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
 		s, err := h.place(b.Key, last, avoid)
@@ -287,6 +299,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.t.Delete(lead.Placements, old.Key)
 		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
+		h.forgetSuspect(old.Key)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)
 		} else {

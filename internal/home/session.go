@@ -32,6 +32,7 @@ type session struct {
 	expiry   timer.Timer
 	actors   []*actor // those of Home.awake that are placed on it, in no order
 	used     bool     // an actor may have been placed on it, in this term or an earlier one
+	trial    trial
 }
 
 func (h *Home) loadSessions() {
@@ -61,6 +62,7 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	}
 	s.expiry.Fire = func() {
 		h.t.Note("declared a host dead")
+		h.findSuspects(s)
 		h.endSession(s)
 		if !s.used { // no call can be waiting for it, and each gateway would search all of its own
 			return

@@ -66,6 +66,8 @@ type leader struct {
 	holding atomic.Bool   // and Holding
 	vouched atomic.Bool   // and Vouched
 	losses  atomic.Pointer[wire.Losses]
+
+	quarantined atomic.Pointer[[]*wire.Suspect]
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
 	vitalsAt time.Duration
@@ -196,6 +198,7 @@ func (l *leader) publishWaiting() {
 		l.holding.Store(l.core.Holding())
 		l.vouched.Store(l.core.Vouched())
 		l.losses.Store(l.core.Losses())
+		l.quarantined.Store(l.core.Quarantined())
 	}
 	// A handover in the middle of a rejoin would start its wait for old leases again, and add 3 s to a power cut.
 	before := l.waiting.Swap(waiting)

@@ -873,7 +873,9 @@ type LeaderReport struct {
 	Holding bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
 	Losses  []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
 	// It serves its own actors on an operator's word, and has yet to rejoin.
-	Vouched       bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// The first few, by key.
+	Quarantined   []*Suspect `protobuf:"bytes,130,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +957,13 @@ func (x *LeaderReport) GetVouched() bool {
 		return x.Vouched
 	}
 	return false
+}
+
+func (x *LeaderReport) GetQuarantined() []*Suspect {
+	if x != nil {
+		return x.Quarantined
+	}
+	return nil
 }
 
 // HostReport is about a host that is connected to the reporter, as of its last heartbeat.
@@ -1284,7 +1293,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xc2\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xf8\x01\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1292,7 +1301,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\rR\x04lost\x12\x18\n" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
 	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x18\n" +
-	"\avouched\x182 \x01(\bR\avouched\"\xb7\x01\n" +
+	"\avouched\x182 \x01(\bR\avouched\x124\n" +
+	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xb7\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1348,7 +1358,8 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Entry)(nil),            // 16: berth.v1.Entry
 	(*Members)(nil),          // 17: berth.v1.Members
 	(*Loss)(nil),             // 18: berth.v1.Loss
-	(Op)(0),                  // 19: berth.v1.Op
+	(*Suspect)(nil),          // 19: berth.v1.Suspect
+	(Op)(0),                  // 20: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	15, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -1365,12 +1376,13 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	8,  // 11: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
 	8,  // 12: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
 	18, // 13: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	19, // 14: berth.v1.Tally.op:type_name -> berth.v1.Op
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 14: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	20, // 15: berth.v1.Tally.op:type_name -> berth.v1.Op
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
