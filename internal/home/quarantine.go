@@ -122,9 +122,9 @@ func (h *Home) findSuspects(s *session) {
 		h.quarantine(a, s.trial.method)
 	}
 	var keys []string
-	for key, a := range h.awake {
-		if a.session == s && a.unansweredAt != 0 && a.unansweredAt >= since {
-			keys = append(keys, key)
+	for _, a := range s.actors {
+		if a.unansweredAt != 0 && a.unansweredAt >= since {
+			keys = append(keys, a.binding.Key)
 		}
 	}
 	slices.Sort(keys)
