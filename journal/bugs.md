@@ -462,6 +462,7 @@ A binding that names a copy which the disks lack now counts as a loss. Found by 
 **A lost datacenter's old disks could stop a live datacenter,** by telling of a declaration that had failed and that only they had saved. Found by review: `TestALostLifeCannotDeclareALiveDatacenterLost`.
 **A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
 Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
+That first fix missed empty disks, which cannot check a host's seal. Such a shard now takes the host's word as a hint, and skips 16 lives. If the hosts have restarted too, or are out of reach during the rejoin, nobody remembers that life, and its generations can repeat.
 
 **An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.

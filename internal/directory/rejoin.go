@@ -172,6 +172,11 @@ func (d *Directory) finishRejoin() {
 		d.tryLife(d.firstLife[d.t.DC()])
 		return
 	}
+	if d.mayRepeatHintedLife() {
+		d.leapt = true
+		d.tryLife(d.own().Life + hintLeap)
+		return
+	}
 	if d.torn() {
 		d.t.Note("surveyed again after a loss")
 		d.restartSurveys()

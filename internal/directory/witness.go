@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"slices"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -62,6 +63,23 @@ func (d *Directory) Witness(beat uint64) {
 	if life := uint32(beat >> lifeShift); !d.Serving() && life >= d.own().Life {
 		d.tryLife(life + 1)
 	}
+}
+
+// A host's hint makes a shard skip hintLeap lives, once in a term. It keeps hints of at most maxHints different lives.
+const hintLeap, maxHints = 16, 256
+
+// Hint takes in a beat that a host cannot prove, as none can once the shard's secret has gone with its disks. The host may be
+// lying, so that shows no loss. But if a loss is certain, it costs little to avoid the life that the host names.
+func (d *Directory) Hint(beat uint64) {
+	life := uint32(beat >> lifeShift)
+	if len(d.hintedLives) < maxHints && !slices.Contains(d.hintedLives, life) {
+		d.hintedLives = append(d.hintedLives, life)
+	}
+}
+
+func (d *Directory) mayRepeatHintedLife() bool {
+	own := d.own().Life
+	return d.lostData() && !d.leapt && slices.ContainsFunc(d.hintedLives, func(life uint32) bool { return life >= own && life-own < hintLeap })
 }
 
 // FirstBeat returns the beat at which the present life starts, which is above every beat of an earlier one.

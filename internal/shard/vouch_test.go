@@ -134,3 +134,22 @@ func TestALifeThatWasVouchedForAndForgottenIsNotRepeated(t *testing.T) {
 		t.Fatalf("generation %d follows %d", next, generation)
 	}
 }
+
+// The same, but the secret that would prove the hosts' word has gone with the disks.
+func TestALifeThatWasVouchedForAndWipedIsNotRepeated(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	generation := s.call(dcA).woken.Generation
+
+	s.restartCutOff(memory{})
+	s.leaders[dcA].t.Progress.Secret = []byte("another")
+	s.run(prologue)
+	s.cut[dcA] = false
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, true)
+	if next := s.call(dcA).woken.Generation; next <= generation {
+		t.Fatalf("generation %d follows %d", next, generation)
+	}
+}
