@@ -90,7 +90,7 @@ func (w *world) spring(from, to *process, m wire.Message) {
 }
 
 func (w *world) strike(kind faultKind, victim *process) {
-	if w.turmoil && victim.dc.loss == nil {
+	if w.striking() && victim.dc.loss == nil {
 		w.logf("FAULT %s, at %s", kind.name, victim.name)
 		kind.strike(w, victim)
 		if w.oneIn(4) { // while Berth is busy with that one
@@ -241,13 +241,21 @@ func (w *world) drainHost(victim *process) {
 // depose elects new leaders at once, while the old ones are in good health.
 func (w *world) depose(victim *process) {
 	for _, g := range victim.dc.groups {
-		g.elect()
+		if !w.plan.realStore {
+			g.elect()
+		} else if g.current != nil {
+			g.current.leader.node.resetConnections()
+		}
 	}
 	f := w.inflict(check.Fault{Kind: check.Pause, In: victim.dc.set(), Nodes: 1}, func() {})
 	w.after(longestDenial, func() { w.end(f) })
 }
 
 func (w *world) stallDisks(victim *process) {
+	if w.plan.realStore {
+		w.stallSomeDisks(victim.dc)
+		return
+	}
 	g := pick(w, victim.dc.groups...)
 	g.slow++
 	w.inflictAWhile(check.Fault{Kind: check.Pause, In: victim.dc.set(), Nodes: w.plan.nodes}, func() { g.slow-- })

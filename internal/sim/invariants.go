@@ -302,6 +302,9 @@ func (dc *datacenter) leftovers(vacant bool) string {
 	if !vacant {
 		return ""
 	}
+	if problem := dc.storeProblem(); problem != "" {
+		return problem
+	}
 	for _, h := range dc.hosts {
 		if h.awake() > 0 {
 			return h.name + " has actors awake"

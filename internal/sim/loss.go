@@ -25,17 +25,23 @@ func (w *world) mayDamage(victim *datacenter) bool {
 
 // sound reports whether a datacenter is a full voter on every version of every key.
 func (dc *datacenter) sound() bool {
-	return !slices.ContainsFunc(dc.groups, func(g *group) bool { return !g.intact() || g.data.unsure() })
+	return dc.storesReady() && !slices.ContainsFunc(dc.groups, func(g *group) bool { return !g.intact() || g.data.unsure() })
 }
 
 func (w *world) wipe(victim *process) {
-	if dc := victim.dc; w.mayDamage(dc) {
+	if w.plan.realStore {
+		w.wipeAllDisks(victim.dc)
+	} else if dc := victim.dc; w.mayDamage(dc) {
 		w.note("sim: wiped a datacenter")
 		w.replaceDisks(check.Wipe, dc, slices.Repeat([]durable{{data: new(disk)}}, len(dc.groups)))
 	}
 }
 
 func (w *world) rollBack(victim *process) {
+	if w.plan.realStore {
+		w.damageSomeDisks(victim)
+		return
+	}
 	dc := victim.dc
 	var old []durable
 	for _, g := range dc.groups {
@@ -53,18 +59,17 @@ func (w *world) rollBack(victim *process) {
 // witnessed reports whether other datacenters can tell that a datacenter has come further than its old disks.
 // A rollback that nobody can tell from a restart is beyond any system that serves while it is cut off.
 func (w *world) witnessed(victim *datacenter, old []durable) bool {
-	for shard := range old {
-		witnesses := 0
-		for _, dc := range w.datacenters {
-			if dc != victim && dc.groups[shard].data.seat(victim.index).GetBeat() > old[shard].data.seat(victim.index).GetBeat() {
-				witnesses++
-			}
-		}
-		if witnesses < w.plan.tolerance() { // all but one may lose their own data
-			return false
+	return !slices.ContainsFunc(victim.groups, func(g *group) bool { return !g.witnessed(old[g.shard].data) })
+}
+
+func (g *group) witnessed(old *disk) bool {
+	witnesses := 0
+	for _, dc := range g.w.datacenters {
+		if dc != g.dc && dc.groups[g.shard].data.seat(g.dc.index).GetBeat() > old.seat(g.dc.index).GetBeat() {
+			witnesses++
 		}
 	}
-	return true
+	return witnesses >= g.w.plan.tolerance() // all but one may lose their own data
 }
 
 // replaceDisks leaves the hosts running. Of three nodes it may leave one too, as an operator's override would.
@@ -104,8 +109,11 @@ func (w *world) lose(victim *process) {
 	for _, p := range dc.processes() {
 		p.powerOff()
 	}
+	dc.wipeMachines(w.now)
 	for _, g := range dc.groups {
-		g.replace(durable{data: new(disk)})
+		if !w.plan.realStore {
+			g.replace(durable{data: new(disk)})
+		}
 		w.after(w.upTo(4*time.Second), func() { w.declare(dc, l, g.shard) })
 	}
 	if w.oneIn(2) {

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	maxDCs = 5
+	maxDCs = 6
 	// A datacenter's machines are its nodes, its hosts, and its client.
-	firstHost, clientMachine, machinesPerDC = 3, 6, 7
+	firstHost, clientMachine, machinesPerDC = 5, 8, 9
 
 	localDelay = 400 * time.Microsecond
 	// The longest round trip is then the design's 150 ms.
@@ -153,7 +153,7 @@ func parse(encoded []byte) wire.Frame {
 }
 
 func (p *process) hear(from *process, f wire.Frame) {
-	if p.w.trace != nil {
+	if _, packet := f.Body.(*wire.Replication); p.w.trace != nil && !packet {
 		p.logf("from %s %s", from.name, describe(f))
 	}
 	p.receive(from, f)

@@ -18,6 +18,8 @@ type node struct {
 	gateways []*gateway.Gateway
 	leaders  []*leader
 	joined   bool // its replicas have heard from both of their peers since it started
+
+	store *nodeStore // nil unless the seed has storeSeeds
 }
 
 // startNode does nothing if the machine has a node, or its datacenter is lost.
@@ -41,7 +43,9 @@ func (w *world) startNode(dc *datacenter, index int) {
 	dc.nodes[index] = n
 	n.logf("started")
 	n.every(nodeTick, n.tick)
-	if len(dc.nodes) == 1 {
+	if w.plan.realStore {
+		n.openStore()
+	} else if len(dc.nodes) == 1 {
 		for _, g := range dc.groups {
 			g.endTerm()
 			g.suspect = true // nobody can vouch for a lone disk
@@ -68,7 +72,9 @@ func (n *node) tick() {
 }
 
 func (n *node) onFrame(from *process, f wire.Frame) {
-	switch {
+	switch packet, replicates := f.Body.(*wire.Replication); {
+	case replicates:
+		n.store.onPacket(from.addr, packet)
 	case from.addr == 0:
 		n.onClientFrame(from, f)
 	case from.addr.IsHost():
@@ -176,6 +182,9 @@ func (n *node) closeLinks() {
 	n.w.eachNode(func(other *node) {
 		if n.w.cable(n.process, other.process).cuts == 0 {
 			other.after(n.w.delay(n.process, other.process), func() {
+				if other.store != nil {
+					other.store.hungUp(n.addr)
+				}
 				other.mesh.Closed(n.addr)
 				other.settleMesh()
 			})

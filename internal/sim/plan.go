@@ -33,6 +33,11 @@ type plan struct {
 	faultGap     time.Duration
 	quorumFirst  bool
 	hostsWitness bool // no fault touches a host, and each shard has one replica
+
+	realStore    bool          // see storeSeeds
+	logWrites    uint32        // see store.StepperConfig
+	rebuildAfter time.Duration // how long a node is silent before its replicas move
+	drill        *drill        // nil if there is none
 }
 
 func (w *world) drawPlan() plan {
@@ -109,5 +114,5 @@ func (p plan) tolerance() int {
 	if p.hostsWitness {
 		return 1 // the old home is the only witness of a move's copy, so two rollbacks could hide each other
 	}
-	return p.datacenters / 2
+	return (p.datacenters - 1) / 2
 }

@@ -39,6 +39,7 @@ type process struct {
 	receive func(from *process, f wire.Frame)
 	restart func() // starts the machine's next process
 	hangUp  func() // tells its peers that its connections have closed
+	died    func() // optional
 }
 
 func (w *world) newProcess(dc *datacenter, place int, addr wire.Addr, name string) *process {
@@ -116,6 +117,9 @@ func (p *process) powerOff() {
 		p.silent = p.w.now
 	}
 	p.logf("died")
+	if p.died != nil && p.state != dead {
+		p.died()
+	}
 	p.state, p.backlog = dead, nil
 }
 

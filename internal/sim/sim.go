@@ -39,14 +39,20 @@ type Outcome struct {
 // Run simulates one seed. If trace is not nil, it gets a line for each event.
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
+	defer w.closeStores()
 	err := w.play()
-	if err == nil {
+	if errors.Is(err, errUnwitnessed) {
+		w.note("sim: store: ended at a loss that nobody witnessed")
+		err = nil
+	} else if err == nil {
 		if result := check.Check(w.history); !result.OK() {
 			err = errors.New(result.String())
 		}
 	}
 	return Outcome{Err: err, Digest: w.digest, Notes: w.notes, Ops: len(w.ops)}
 }
+
+var errUnwitnessed = errors.New("a loss had no witness")
 
 // violation unwinds a run from wherever an invariant was found broken.
 type violation string
@@ -57,6 +63,8 @@ func (w *world) play() (err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
+		case unwitnessedLoss:
+			err = errUnwitnessed
 		case violation:
 			err = fmt.Errorf("at %v: %s", w.now, cause)
 		default:
@@ -78,6 +86,9 @@ func (w *world) play() (err error) {
 		w.offerSockets()
 	}
 	w.runFor(w.plan.length)
+	if w.plan.drill != nil {
+		w.runDrill()
+	}
 	w.turmoil = false
 
 	w.undoFaults()

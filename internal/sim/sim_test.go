@@ -58,7 +58,7 @@ func TestSeeds(t *testing.T) {
 	for _, note := range notesInSource(t, corePackages...) {
 		t.Logf("%10d %s", reached[note], note)
 		excused := slices.Contains(neverReached, note) || seeds < soakSeeds && slices.Contains(reachedOnlyInSoak, note)
-		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) {
+		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) {
 			t.Errorf("no seed reached %q", note)
 		}
 	}
@@ -167,6 +167,30 @@ func TestRestores(t *testing.T) {
 	}
 }
 
+// Of every eight of these seeds, one has alarms, one sockets, one agents, one deploys and one restores.
+func TestRealStore(t *testing.T) {
+	seeds := uint64(shortSeeds / 3)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 10
+	}
+	kinds := []uint64{0, 0, 0, alarmSeeds, SocketSeeds, agentSeeds, deploySeeds, restoreSeeds}
+	reached := sweep(t, func(yield func(uint64) bool) {
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(storeSeeds+kinds[seed%8]+seed); seed++ {
+		}
+	})
+	for _, note := range notesInSource(t, "sim") {
+		if !aboutTheStore(note) {
+			continue
+		}
+		if t.Logf("%10d %s", reached[note], note); reached[note] == 0 && !t.Failed() && *count == 0 {
+			t.Errorf("no seed reached %q", note)
+		}
+	}
+}
+
+// aboutTheStore tells the notes that TestRealStore must reach.
+func aboutTheStore(note string) bool { return strings.HasPrefix(note, "sim: store: ") }
+
 // aboutDeploys tells the notes that TestDeploys must reach.
 var aboutDeploys = regexp.MustCompile(`(newer|older) (host|datacenter)`).MatchString
 
@@ -199,10 +223,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]bool{}
-	for seed := range uint64(28) {
-		seed += []uint64{0, 0, 0, SocketSeeds, alarmSeeds, agentSeeds, restoreSeeds}[seed/4]
+	for seed := range uint64(32) {
+		seed += []uint64{0, 0, 0, SocketSeeds, alarmSeeds, agentSeeds, restoreSeeds, storeSeeds}[seed/4]
 		once, again := Run(seed, nil), Run(seed, nil)
-		if seed == 0 {
+		if seed == 0 || seed == storeSeeds+28 {
 			again = Run(seed, io.Discard) // tracing must change nothing
 		}
 		if once.Digest != again.Digest || !maps.Equal(once.Notes, again.Notes) {

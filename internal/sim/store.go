@@ -19,7 +19,8 @@ const (
 	longestDenial = 5 * time.Second
 )
 
-// group stands in for one shard's Raft group. It does whatever package store's contract allows.
+// group is one shard in one datacenter. It models the Raft group, and does whatever package store's contract allows.
+// With the real store it only follows what that commits: see history.go.
 type group struct {
 	w     *world
 	dc    *datacenter
@@ -30,6 +31,8 @@ type group struct {
 	patience int   // ticks until the next election
 	leases   []hostLease
 	slow     int // faults that stall its disks
+
+	history *history // nil unless the nodes run the real store
 }
 
 // durable is what a snapshot of a group's disks holds.
@@ -43,7 +46,8 @@ type durable struct {
 type term struct {
 	group      *group
 	leader     *leader
-	data       *disk // the group's, until another is elected
+	reader     kv.Reader // in the model it is the group's data, until another is elected
+	submit     func(kv.Batch)
 	proposed   []kv.Batch
 	probedFor  *wire.Binding // the last claim that it was seen to send
 	committing bool
@@ -90,7 +94,8 @@ func (g *group) elect() {
 	}
 	g.endTerm()
 	g.elected++
-	g.current = &term{group: g, leader: pick(g.w, candidates...).leaders[g.shard], data: g.data}
+	g.current = &term{group: g, leader: pick(g.w, candidates...).leaders[g.shard], reader: g.data}
+	g.current.submit = g.current.propose
 	g.current.leader.begin(g.current, g.elected, g.suspect)
 }
 

@@ -26,6 +26,8 @@ type key struct {
 	shard   wire.Shard
 	ids     []string // that callers have been told, oldest first
 	waiting [maxDCs]int
+
+	reserved bool // for a drill
 }
 
 // operation is one thing that a caller wants, and the record of it.
@@ -101,7 +103,7 @@ func (w *world) offerWork() {
 }
 
 func (w *world) offer(dc *datacenter, k *key, kind wire.Op) {
-	if !w.turmoil || k.waiting[dc.index] >= maxWaiting || dc.loss != nil {
+	if !w.turmoil || k.reserved || k.waiting[dc.index] >= maxWaiting || dc.loss != nil {
 		return
 	}
 	op := w.newOperation(dc, k, kind)

@@ -28,6 +28,7 @@ type world struct {
 	hosts       map[wire.Addr]*host // every one that ever ran
 
 	turmoil  bool // callers and faults are at work
+	drilling bool // but only the faults of a drill
 	keys     []*key
 	ops      []*operation
 	faults   []*fault
@@ -60,6 +61,8 @@ type datacenter struct {
 	client *client
 	groups []*group // by shard
 
+	machines []*machine // of its nodes; nil unless they run the real store
+
 	damaged bool  // it has lost data, and has yet to make up for that
 	loss    *loss // not nil while its seat is empty
 	losses  []*loss
@@ -82,7 +85,10 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&deploySeeds != 0 {
 		w.planDeploys()
 	}
-	if w.plan.sockets = seed&^(alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if seed&storeSeeds != 0 {
+		w.planStores()
+	}
+	if w.plan.sockets = seed&^(storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)
@@ -104,9 +110,12 @@ func (w *world) found() {
 	w.layCables()
 	for _, dc := range w.datacenters {
 		dc.nodes, dc.hosts = make([]*node, p.nodes), make([]*host, p.hosts)
+		if p.realStore {
+			w.installMachines(dc)
+		}
 		w.startAll(dc)
 		dc.client = w.newClient(dc)
-		for shard := range p.shards {
+		for shard := len(dc.groups); shard < p.shards; shard++ {
 			dc.groups = append(dc.groups, w.newGroup(dc, wire.Shard(shard)))
 		}
 	}

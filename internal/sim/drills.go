@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/wire"
+)
+
+// A drill is one situation from which Berth promises to recover within a time limit. It follows a run's
+// random faults, once the cluster has recovered from those. The callers go on working meanwhile.
+
+const (
+	// promisedRecovery is the limit.
+	promisedRecovery = 10 * time.Second
+	// promisedAbsence is how long a node must have been away before a shard is sure to do without it.
+	promisedAbsence = 10 * time.Second
+)
+
+type drill struct {
+	name string
+	// run strikes at the datacenter of an actor that only the drill calls.
+	run func(w *world, dc *datacenter, k *key)
+}
+
+var drills = []drill{
+	{"a second node restarts", (*world).drillSecondRestart},
+	{"a machine never returns", (*world).drillCasualty},
+	{"one node returns as another goes", (*world).drillRelief},
+	{"disks are old or empty", (*world).drillDamage},
+	{"every node restarts in a cut", (*world).drillRestartInCut},
+}
+
+func (w *world) planDrill() {
+	p := &w.plan
+	p.drill, p.nodes, p.length = &drills[w.IntN(len(drills))], max(3, p.nodes), p.length/3
+	// These two go on by themselves after they have been undone.
+	p.faults = slices.DeleteFunc(p.faults, func(k faultKind) bool { return k.name == "lose" || k.name == "flap" })
+}
+
+// striking reports whether random faults may begin.
+func (w *world) striking() bool { return w.turmoil && !w.drilling }
+
+func (w *world) runDrill() {
+	w.drilling = true
+	w.undoFaults()
+	w.await(recoveryTime, "no progress", func() string {
+		for _, dc := range w.datacenters {
+			if problem := dc.storeProblem(); problem != "" {
+				return problem
+			}
+			if problem := dc.idleShard(); problem != "" {
+				return problem
+			}
+		}
+		return ""
+	})
+	dc, k := pick(w, w.datacenters...), w.newKey()
+	k.reserved = true
+	w.require(func(e errands) { e.do(dc, k, wire.Op_CALL) })
+	w.runFor(2 * time.Second) // for leaders to be handed back, and every datacenter to learn the binding
+	w.logf("DRILL in %s: %s", dc.name, w.plan.drill.name)
+	w.plan.drill.run(w, dc, k)
+}
+
+// idleShard names a shard of the datacenter that has no leader that serves, if there is one.
+func (dc *datacenter) idleShard() string {
+	for _, g := range dc.groups {
+		t := g.current
+		if t == nil || t.deposed || t.leader.core == nil || t.leader.node.state != running {
+			return fmt.Sprintf("shard %d of %s has no leader (%s)", g.shard, dc.name, dc.storeErrors())
+		}
+		if err := t.leader.core.Waiting(); err != nil {
+			return fmt.Sprintf("shard %d of %s %v", g.shard, dc.name, err)
+		}
+	}
+	return ""
+}
+
+func (dc *datacenter) storeErrors() (all []string) {
+	for _, n := range dc.nodes {
+		if n.state == running {
+			all = append(all, fmt.Sprintf("%s: %v", n.name, n.store.Ready()))
+		}
+	}
+	return all
+}
+
+// probe makes one attempt at a call that writes.
+func (w *world) probe(dc *datacenter, k *key, timeout time.Duration, done func(*operation, *wire.Reply)) {
+	op := w.newOperation(dc, k, wire.Op_CALL)
+	op.Flags, op.plain, op.timeout = check.Write, true, timeout
+	w.perform(op, func(reply *wire.Reply) { done(op, reply) })
+}
+
+// requireService requires that within promisedRecovery the actor answers a call, and all of the datacenter's shards serve.
+func (w *world) requireService(dc *datacenter, k *key) {
+	answered := false
+	var try func()
+	try = func() {
+		w.probe(dc, k, time.Second, func(op *operation, _ *wire.Reply) {
+			answered = !op.Failed() || op.Code == check.StateLost
+			if !answered {
+				w.after(pollEvery, try)
+			}
+		})
+	}
+	try()
+	w.await(promisedRecovery, "slow recovery when "+w.plan.drill.name, func() string {
+		if problem := dc.idleShard(); problem != "" || answered {
+			return problem
+		}
+		return k.name + " does not answer in " + dc.name
+	})
+}
+
+func (w *world) isolate(dc *datacenter) *fault {
+	return w.inflict(w.cut(check.Cut, dc.set(), w.everyone()&^dc.set()))
+}
+
+// isolateSome cuts off other datacenters, up to as many as a shard can rejoin without.
+func (w *world) isolateSome(spared *datacenter) {
+	others := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc == spared })
+	for _, i := range w.Perm(len(others))[:w.IntN(w.cluster.Majority()-1)] {
+		w.isolate(others[i])
+	}
+}
+
+func (w *world) twoNodes(dc *datacenter) (first, second *node) {
+	order := w.Perm(len(dc.nodes))
+	return dc.nodes[order[0]], dc.nodes[order[1]]
+}
+
+func (w *world) drillSecondRestart(dc *datacenter, k *key) {
+	first, second := w.twoNodes(dc)
+	if w.oneIn(2) {
+		w.isolate(dc)
+	}
+	w.takeDown(first)
+	w.runFor(promisedAbsence + w.spread(2*time.Second))
+	down := w.takeDown(second)
+	w.runFor(w.spread(longAbsence))
+	w.end(down)
+	w.requireService(dc, k)
+}
+
+func (w *world) drillCasualty(dc *datacenter, k *key) {
+	w.isolateSome(dc)
+	outage, _ := w.blackOut(pick(w, dc.nodes...))
+	w.runFor(w.spread(longAbsence))
+	w.end(outage)
+	w.requireService(dc, k)
+}
+
+// drillRelief loses nothing, or inspectLoss would object: no disk is damaged.
+func (w *world) drillRelief(dc *datacenter, k *key) {
+	first, second := w.twoNodes(dc)
+	w.isolateSome(dc)
+	away := w.makeAbsent(first)
+	w.runFor(promisedAbsence + w.spread(2*time.Second))
+	if w.oneIn(2) {
+		w.end(away)
+		w.runFor(w.spread(time.Second))
+		w.makeAbsent(second)
+	} else {
+		w.makeAbsent(second)
+		w.runFor(w.spread(time.Second))
+		w.end(away)
+	}
+	w.requireService(dc, k)
+}
+
+func (w *world) drillDamage(dc *datacenter, k *key) {
+	var moments [][]diskCopy
+	for range 2 {
+		moments = append(moments, dc.copyDisks())
+		w.runFor(time.Second + w.spread(4*time.Second))
+	}
+	if !w.mayDamage(dc) {
+		return
+	}
+	var cut *fault
+	if w.oneIn(2) {
+		cut = w.isolate(dc)
+	}
+	faults := w.swapDisks(check.Rollback, dc, w.drawDamage(dc, moments))
+	w.runFor(w.spread(4 * time.Second))
+	for _, f := range faults {
+		w.end(f)
+	}
+	if cut != nil {
+		w.runFor(w.upTo(longestFault))
+		w.end(cut)
+	}
+	w.requireService(dc, k)
+}
+
+func (w *world) drillRestartInCut(dc *datacenter, k *key) {
+	cut := w.isolate(dc)
+	outage, last := w.blackOut(pick(w, dc.nodes...))
+	w.runFor(w.spread(4 * time.Second))
+	w.end(outage)
+	w.end(last)
+	w.runFor(4*time.Second + w.upTo(4*time.Second))
+	w.end(cut)
+	w.requireService(dc, k)
+}
