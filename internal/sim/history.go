@@ -43,6 +43,7 @@ type history struct {
 	root, last *commit
 	commits    map[store.Position][]*commit
 	proposals  map[store.Position]*proposal // the latest at each position
+	replacedAt time.Duration                // when it last moved to another branch
 	hidesLoss  bool                         // batches were lost, and no leader has recorded its suspicion yet
 }
 
@@ -134,6 +135,12 @@ func (c *commit) fork() *commit {
 	return c
 }
 
+// excludedAt returns a time from which the history has been unable to continue from c, which is not its last.
+func (h *history) excludedAt(c *commit) time.Duration {
+	rival := h.last.pathFrom(c.fork())[0]
+	return max(rival.since, h.replacedAt)
+}
+
 func (g *group) extendHistory(c *commit) {
 	c.current, c.since, g.history.last = true, g.w.now, c
 	g.history.hidesLoss = g.history.hidesLoss && len(c.batch) == 0
@@ -144,6 +151,7 @@ func (g *group) extendHistory(c *commit) {
 func (g *group) endHistory() {
 	c := &commit{parent: g.history.last, proposal: &proposal{when: g.w.now}, current: true, since: g.w.now}
 	c.batch.Add(kv.DeleteRange, []byte{0}, []byte{0xff})
+	g.history.replacedAt = g.w.now
 	g.history.last, g.current, g.data, g.suspect = c, nil, new(disk), true
 }
 
@@ -151,14 +159,14 @@ func (g *group) endHistory() {
 func (g *group) inspectBranch(n *node, c *commit) {
 	fork := c.fork()
 	dropped := g.history.last.pathFrom(fork)
-	switch rival := dropped[0]; {
-	case c.proposal.when <= rival.since:
+	switch {
+	case c.proposal.when <= g.history.excludedAt(c):
 		// It was in flight when its history ended, as when a frozen leader reads old acknowledgements.
 		// Or it comes from an old disk's log, and the first entry of a new term is about to follow.
 		n.logf("applies %v of shard %d, which is not part of its history", c.at, g.shard)
 	case c.at.Term == c.parent.at.Term:
-		g.w.failf("two histories: %s commits %v of shard %d, proposed at %v, though %v had taken the place of its history at %v",
-			n.name, c.at, g.shard, c.proposal.when, rival.at, rival.since)
+		g.w.failf("two histories: %s commits %v of shard %d, proposed at %v, though another has had %v since %v",
+			n.name, c.at, g.shard, c.proposal.when, dropped[0].at, g.history.excludedAt(c))
 	default:
 		n.logf("begins another history of shard %d with %v, without the %d entries after %v", g.shard, c.at, len(dropped), fork.at)
 		g.replaceHistory(c, dropped)
@@ -173,6 +181,7 @@ func (g *group) replaceHistory(c *commit, dropped []*commit) {
 		d.current = false
 		h.hidesLoss = h.hidesLoss || len(d.batch) > 0
 	}
+	h.replacedAt = w.now
 	w.note("sim: store: a shard went on without committed entries")
 	g.current, g.data, g.suspect = nil, fork.result(), g.suspect || h.hidesLoss
 	for _, step := range c.pathFrom(fork) {
@@ -234,8 +243,8 @@ func (g *group) inspectLoss() {
 func (g *group) inspectElection(s *nodeStore, e store.Event) (current bool) {
 	applied := s.replicas[g.shard].applied
 	if applied != g.history.last {
-		if rival := g.history.last.pathFrom(applied.fork())[0]; applied.proposal.when > rival.since {
-			g.w.failf("two histories: %s is elected for shard %d without %v, which was committed at %v", s.name, g.shard, rival.at, rival.since)
+		if since := g.history.excludedAt(applied); applied.proposal.when > since {
+			g.w.failf("two histories: %s is elected for shard %d without what has been committed since %v", s.name, g.shard, since)
 		}
 		return false
 	}
