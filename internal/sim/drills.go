@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"berth.dev/berth/internal/check"
 	"berth.dev/berth/internal/wire"
 )
@@ -28,6 +30,7 @@ type drill struct {
 var drills = []drill{
 	{"a second node restarts", (*world).drillSecondRestart},
 	{"a machine never returns", (*world).drillCasualty},
+	{"a missing disk returns with more", (*world).drillLateWitness},
 	{"one node returns as another goes", (*world).drillRelief},
 	{"disks are old or empty", (*world).drillDamage},
 	{"every node restarts in a cut", (*world).drillRestartInCut},
@@ -152,6 +155,41 @@ func (w *world) drillCasualty(dc *datacenter, k *key) {
 	w.runFor(w.spread(longAbsence))
 	w.end(outage)
 	w.requireService(dc, k)
+}
+
+// drillLateWitness loses a write that only one disk remembers: of the other two, one missed it and one goes back.
+// No other datacenter hears of it, and the hosts lose power. So nobody can know until that disk returns, and no call is made before then.
+func (w *world) drillLateWitness(dc *datacenter, k *key) {
+	if w.alarms.on || w.plan.sockets || w.agents != nil { // these would run actors meanwhile
+		w.drillCasualty(dc, k)
+		return
+	}
+	w.turmoil = false
+	w.await(recoveryTime, "no progress", w.unanswered)
+	w.runFor(wire.MaxTimeout) // for the operations whose callers gave up
+	if !w.mayDamage(dc) {
+		return
+	}
+	voters := dc.groups[k.shard].current.leader.node.store.Members()[k.shard].Voters
+	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	behind, old, missing := w.node(wire.Addr(voters[0])), wire.Addr(voters[1]).Index(), w.node(wire.Addr(voters[2]))
+
+	cut, away := w.isolate(dc), w.takeDown(behind)
+	w.runFor(time.Second)
+	copies := dc.copyDisks()
+	w.requireService(dc, k)
+	outage, casualty := w.blackOut(missing)
+	w.diskWillWitness = true
+	w.end(w.swapDisks(check.Rollback, dc, map[int]*vfs.MemFS{old: copies[old].fs})[0])
+	w.end(away)
+	w.end(outage)
+	w.end(cut)
+	w.await(promisedRecovery, "slow recovery when a machine never returns", dc.idleShard)
+	w.runFor(w.spread(longAbsence))
+	w.end(casualty)
+	w.runFor(promisedRecovery)
+	w.note("sim: store: a missing disk returned with more")
+	w.requireService(dc, k) // P6's checker requires that the answer has the write, or reports the loss
 }
 
 // drillRelief loses nothing, or inspectLoss would object: no disk is damaged.

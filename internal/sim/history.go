@@ -2,8 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"berth.dev/berth/internal/check"
 	"berth.dev/berth/internal/kv"
@@ -29,7 +32,7 @@ type commit struct {
 	batch    kv.Batch
 	proposal *proposal
 	parent   *commit
-	children []*commit
+	digest   uint64 // of the path to it
 
 	current bool          // it is part of the history
 	since   time.Duration // when it last became so
@@ -43,7 +46,6 @@ type history struct {
 	root, last *commit
 	commits    map[store.Position][]*commit
 	proposals  map[store.Position]*proposal // the latest at each position
-	replacedAt time.Duration                // when it last moved to another branch
 	hidesLoss  bool                         // batches were lost, and no leader has recorded its suspicion yet
 }
 
@@ -63,23 +65,29 @@ func (s *nodeStore) Applied(shard wire.Shard, at store.Position, batch kv.Batch)
 	g, r := s.dc.groups[shard], &s.replicas[shard]
 	own := r.proposed[at]
 	delete(r.proposed, at)
-	for _, c := range slices.Backward(r.applied.children) {
-		if c.at == at && bytes.Equal(c.batch, batch) && (own == nil || own == c.proposal) {
-			r.applied = c
-			return
-		}
+	h, digest := g.history, xxhash.Sum64(append(order.AppendUint64(order.AppendUint64(nil, r.applied.digest), at.Term), batch...))
+	if known := h.recognize(at, digest, own); known != nil {
+		r.applied = known
+		return
 	}
-	h := g.history
-	c := &commit{at: at, batch: batch, proposal: h.proposals[at], parent: r.applied}
-	if own != nil {
-		c.proposal = own
-	}
-	c.parent.children, h.commits[at], r.applied = append(c.parent.children, c), append(h.commits[at], c), c
+	c := &commit{at: at, batch: batch, digest: digest, proposal: cmp.Or(own, h.proposals[at]), parent: r.applied}
+	h.commits[at], r.applied = append(h.commits[at], c), c
 	if c.parent == h.last {
 		g.extendHistory(c)
 	} else {
 		g.inspectBranch(s.node, c)
 	}
+}
+
+// recognize finds an entry that some replica has applied before. The first entries after two losses may be
+// alike, and then it takes the current one, or else the newest. A leader knows which entries are its own.
+func (h *history) recognize(at store.Position, digest uint64, own *proposal) (found *commit) {
+	for _, c := range h.commits[at] {
+		if c.digest == digest && (own == nil || own == c.proposal) && (found == nil || !found.current) {
+			found = c
+		}
+	}
+	return found
 }
 
 // Loaded implements store.Observer.
@@ -135,11 +143,8 @@ func (c *commit) fork() *commit {
 	return c
 }
 
-// excludedAt returns a time from which the history has been unable to continue from c, which is not its last.
-func (h *history) excludedAt(c *commit) time.Duration {
-	rival := h.last.pathFrom(c.fork())[0]
-	return max(rival.since, h.replacedAt)
-}
+// excludedAt returns the time from which the history has been unable to continue from c, which is not its last.
+func (h *history) excludedAt(c *commit) time.Duration { return h.last.pathFrom(c.fork())[0].since }
 
 func (g *group) extendHistory(c *commit) {
 	c.current, c.since, g.history.last = true, g.w.now, c
@@ -151,7 +156,6 @@ func (g *group) extendHistory(c *commit) {
 func (g *group) endHistory() {
 	c := &commit{parent: g.history.last, proposal: &proposal{when: g.w.now}, current: true, since: g.w.now}
 	c.batch.Add(kv.DeleteRange, []byte{0}, []byte{0xff})
-	g.history.replacedAt = g.w.now
 	g.history.last, g.current, g.data, g.suspect = c, nil, new(disk), true
 }
 
@@ -181,7 +185,6 @@ func (g *group) replaceHistory(c *commit, dropped []*commit) {
 		d.current = false
 		h.hidesLoss = h.hidesLoss || len(d.batch) > 0
 	}
-	h.replacedAt = w.now
 	w.note("sim: store: a shard went on without committed entries")
 	g.current, g.data, g.suspect = nil, fork.result(), g.suspect || h.hidesLoss
 	for _, step := range c.pathFrom(fork) {
@@ -215,7 +218,7 @@ type unwitnessedLoss struct{}
 
 func (g *group) lossIsWitnessed() bool {
 	empty := g.data.seat(g.dc.index).GetBeat() == 0
-	return empty || g.w.plan.hostsWitness || g.witnessed(g.data)
+	return empty || g.w.plan.hostsWitness || g.w.diskWillWitness || g.witnessed(g.data)
 }
 
 // inspectLoss requires that a loss of committed entries is explained by the faults, and then tells the checkers of it.

@@ -40,6 +40,8 @@ type world struct {
 	agents   *agents   // nil unless the seed has agentSeeds
 	operator *operator // nil unless it has restoreSeeds
 
+	diskWillWitness bool // a drill has kept a disk that will show a loss
+
 	history    *check.History
 	executions []check.Execution
 	savedAt    map[uint32]time.Duration // by execution: when its receipt first committed
