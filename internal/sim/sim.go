@@ -1,6 +1,8 @@
 // Package sim runs a whole cluster in one goroutine, on a simulated network, disks and clocks,
 // to find the orders of events that break a promise. It runs Berth's own shard leaders, gateways,
-// meshes, hosts and client retries. Only their drivers and the Raft store are stand-ins.
+// meshes, hosts and client retries. Their drivers are stand-ins, and so is the Raft store in most seeds.
+// A seed with the bit storeSeeds runs the real store instead, on a disk for each node (realstore.go). It adds faults of
+// single nodes and disks (storefaults.go), checks of each shard's history (history.go), and time limits on recovery (drills.go).
 //
 // A seed decides everything: the cluster's shape, the workload, the faults, and every delay.
 // The same seed on the same code replays exactly:
