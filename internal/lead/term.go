@@ -48,7 +48,9 @@ type Config struct {
 	Elected uint64
 	// Suspect says that it may have been: nobody can vouch for this replica's disk.
 	Suspect bool
-	Reader  kv.Reader
+	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
+	Lost   bool
+	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)
 	// Transmit sends a frame at once. It may be lost.
@@ -56,7 +58,7 @@ type Config struct {
 	Random   func() uint64
 	// Secret is up to 24 bytes that no host can guess. A shard that has none yet keeps these.
 	Secret []byte
-	// Wall reads the wall clock, which may be wrong or step. Only alarms look at it.
+	// Wall reads the wall clock, which may be wrong or step. Only alarms and backups look at it.
 	Wall func() time.Time
 	// Aside runs slow work on another thread, one piece at a time, or drops it. Of a Term the work may use only Scan, Stored and SendFromAside.
 	Aside func(work func())
