@@ -34,6 +34,7 @@ type process struct {
 
 	state   state
 	silent  time.Duration // since when, unless it is running
+	refuses bool          // it is dead, and its machine is up and says so to whoever dials it
 	backlog []func()      // what fell due while it was paused
 
 	receive func(from *process, f wire.Frame)
@@ -120,14 +121,14 @@ func (p *process) powerOff() {
 	if p.died != nil && p.state != dead {
 		p.died()
 	}
-	p.state, p.backlog = dead, nil
+	p.state, p.backlog, p.refuses = dead, nil, false
 }
 
 // kill ends the process, and its kernel closes its connections.
 func (p *process) kill() {
 	if p.state != dead {
 		p.powerOff()
-		p.silent = p.w.now - wire.MaxFrameAge
+		p.silent, p.refuses = p.w.now-wire.MaxFrameAge, true
 		p.hangUp()
 	}
 }

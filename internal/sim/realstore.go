@@ -19,8 +19,11 @@ import (
 // model in store.go. Such a seed has 3 to 6 datacenters, and faults of single disks. Other seeds keep their course.
 const storeSeeds = 1 << 45
 
-// balanceRest is left between two moves of replicas, as in package node.
-const balanceRest = time.Second
+// These are as in package node.
+const (
+	balanceRest = time.Second // between two moves of replicas
+	reachEvery  = 200 * time.Millisecond
+)
 
 // machine is what outlives a node's process.
 type machine struct {
@@ -86,7 +89,7 @@ func (n *node) openStore() {
 		s.replicas = append(s.replicas, replica{proposed: map[store.Position]*proposal{}})
 	}
 	cfg := w.storeConfig(n.dc, index)
-	cfg.Notify = s.onEvent
+	cfg.Notify, cfg.Now = s.onEvent, n.clock
 	cfg.Send = func(to wire.Addr, m *wire.Replication) bool { return n.send(w.node(to).process, wire.Frame{Body: m}) }
 	if w.trace != nil {
 		cfg.Log = slog.New(storeLog{n.process})
@@ -97,6 +100,7 @@ func (n *node) openStore() {
 	}
 	s.Stepper, n.store, n.died = stepper, s, s.crash
 	n.every(store.TickInterval, s.tick)
+	n.every(reachEvery, s.watchReach)
 }
 
 // crash leaves the machine with what its disk had synced.
@@ -157,7 +161,7 @@ func (s *nodeStore) onEvent(e store.Event) {
 	g, l := s.dc.groups[e.Shard], s.leaders[e.Shard]
 	switch e.Kind {
 	case store.Elected:
-		t := &term{group: g, leader: l, reader: s.Reader(e.Shard), submit: func(b kv.Batch) {
+		t := &term{group: g, leader: l, lost: e.Lost, reader: s.Reader(e.Shard), submit: func(b kv.Batch) {
 			s.Propose(e.Shard, e.Term, b)
 			s.settleSoon()
 		}}
@@ -174,9 +178,6 @@ func (s *nodeStore) onEvent(e store.Event) {
 
 func (s *nodeStore) tick() {
 	s.watchLinks()
-	if s.inReach() {
-		s.Vouch()
-	}
 	s.Tick()
 	s.balance()
 	s.settleSoon()
@@ -214,15 +215,21 @@ func (s *nodeStore) hungUp(peer wire.Addr) {
 	}
 }
 
-// inReach reports whether the node has a way to a majority of the datacenters, its own included.
-func (s *nodeStore) inReach() bool {
-	view, reached := s.mesh.View(), 0
-	for _, dc := range s.w.datacenters {
-		if slices.ContainsFunc(dc.nodes, func(n *node) bool { return view.Via(n.addr) != 0 }) {
-			reached++
+// watchReach tells the store whether other datacenters are in reach, and which of its peers' machines refuse connections.
+func (s *nodeStore) watchReach() {
+	w := s.w
+	s.SetInReach(s.mesh.View().ReachesMajority())
+	for i, peer := range s.dc.nodes {
+		if s.linked[i] || w.suffers() {
+			continue
 		}
+		dialledAt := s.clock()
+		w.after(w.delay(s.process, peer.process), func() {
+			if p := s.dc.nodes[i].process; p.refuses && w.cable(s.process, p).cuts == 0 && w.cable(p, s.process).cuts == 0 {
+				s.after(w.delay(p, s.process), func() { s.Refused(p.addr, dialledAt) })
+			}
+		})
 	}
-	return reached >= s.w.cluster.Majority()
 }
 
 // balance moves replicas off dead nodes, and evens them out.

@@ -51,6 +51,7 @@ type term struct {
 	proposed   []kv.Batch
 	probedFor  *wire.Binding // the last claim that it was seen to send
 	committing bool
+	lost       bool // see store.Event
 	deposed    bool // and told so
 }
 
