@@ -340,6 +340,12 @@ It was found by reading while fixing the first. `TestRestoresThatStartTogetherFi
 
 **Generations could pass 2^53.** Each move added a billion for every incarnation that the new home had ever had, and nothing kept an incarnation within its billion.
 The three tests in `internal/shard/generation_test.go` failed first. [The design](generations.md).
+## Found by freezing a node, and by sharing a key
+
+**An abandoned request ran long after its deadline.** Each hop counted the timeout from when it read the request, so a node that thawed brought back keys that had been destroyed, and applied writes that had been retried elsewhere.
+Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed first. See [deadlines](deadlines.md).
+
+**One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
 
 ## Found by reading the command line
 
@@ -373,3 +379,7 @@ In Go, a late send that broke a limit could also turn the held reply of a call t
 
 **`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
 With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
+
+## Found in the rule for old disks
+
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.
