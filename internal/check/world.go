@@ -73,11 +73,34 @@ func (w *world) stateLosers(f *Fault) DCs {
 // tooMany reports whether that many of a datacenter's nodes may be a majority of some shard's replicas.
 func (w *world) tooMany(nodes int) bool { return nodes >= min(2, max(1, w.NodesPerDC)) }
 
+// mayLeaveNoVoucher reports whether a fault, with those around it, hit so many of a datacenter's nodes
+// that no running replica may be left to vouch for the disks of a shard.
+func (w *world) mayLeaveNoVoucher(f *Fault) bool {
+	if f.Nodes == 0 || f.Kind == Lose {
+		return false
+	}
+	if w.NodesPerDC == 1 {
+		return f.Kind != Pause
+	}
+	for dc := range f.In.all() {
+		nodes := 0
+		for i := range w.faults {
+			if o := &w.faults[i]; o.In.Has(dc) && o.during(f.Start, f.End, healing) {
+				nodes += o.Nodes
+			}
+		}
+		if w.tooMany(nodes) {
+			return true
+		}
+	}
+	return false
+}
+
 // rejoin returns when the nodes that a fault hit could first serve again. A shard that may have lost
-// data must first hear from every datacenter, so it waits for whatever other faults are then in force.
+// data must first hear from other datacenters, so it waits for whatever other faults are then in force.
 func (w *world) rejoin(f *Fault) time.Duration {
 	end := f.End
-	if restartsAlone := w.NodesPerDC == 1 && f.Nodes > 0 && f.Kind != Pause; restartsAlone || f.Kind != Lose && w.stateLosers(f) != 0 {
+	if w.mayLeaveNoVoucher(f) || f.Kind != Lose && w.stateLosers(f) != 0 {
 		for _, o := range w.faults {
 			if (o.cuts() || o.Kind == Lose || o.Nodes > 0) && o.Start <= end+healing {
 				end = max(end, o.End)
