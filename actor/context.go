@@ -34,6 +34,7 @@ const stateKey = ""
 //
 // Nothing that is written or sent through it after that takes effect. If the handler had returned, the host
 // logs an error, and closes each socket that so lost a message. To act later, set an alarm.
+// Do not keep the pointer to the typed state either: a late change there is lost too, and only some are logged.
 type Context struct {
 	shard *shard
 	call  *host.Call
@@ -72,8 +73,16 @@ func (c *Context) Host() string { return c.shard.server.cfg.Name }
 // HostVersion is that host's Config.Version.
 func (c *Context) HostVersion() uint64 { return c.shard.server.cfg.Version }
 
-// BackupTime tells OnStateLost that the state is not empty, but was restored from a backup that began at that time.
-// All that was saved before then is there, and any of what was saved later may be missing. Elsewhere ok is false.
+// StateAsOf tells OnStateLost that the state is not empty, but an older one: the home's disks went back in time, or a backup
+// was restored. Every write that was acknowledged before the time is there, and any later one may be missing.
+// Elsewhere, and if all of the state is gone, ok is false.
+func (c *Context) StateAsOf() (_ time.Time, ok bool) {
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
+	return c.call.StateAsOf()
+}
+
+// BackupTime is [Context.StateAsOf], but ok is true only if an operator has restored the state from a backup.
 func (c *Context) BackupTime() (_ time.Time, ok bool) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()

@@ -12,8 +12,10 @@
 //   - feed.go spreads decisions, and catches up on those that were missed.
 //   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
 //   - catalog.go knows which actor names and methods each datacenter runs.
-//   - rejoin.go and survey.go bring back a shard that may have lost data.
-//   - lost.go gives up on a datacenter that will not come back.
+//   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short, and
+//     quorum.go lets it end without every datacenter.
+//   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
+//   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - list.go scans the bindings, for listings and backups.
@@ -35,7 +37,7 @@ import (
 type Directory struct {
 	// Changed is called in the same batch as every write of a binding. The old record's may be nil.
 	Changed func(old *wire.Record, next *wire.Binding)
-	// Rejoined is called in the batch that ends a rejoin, with whether data was in fact lost.
+	// Rejoined is called in the batch in which a rejoining shard begins to serve as a home, with whether data was in fact lost.
 	Rejoined func(lostData bool)
 	// Newest says which versions of hosts there are here, for the other datacenters to know.
 	Newest func() []*wire.Newest
@@ -57,10 +59,10 @@ type Directory struct {
 	remindedAt time.Duration
 	grantSeq   uint64
 
-	firstLife  []uint32 // by datacenter: the lives before it were declared lost
-	ownLossKey string
-	rejoining  timer.Timer
-	witnessed  uint64 // the highest of this shard's beats that anyone else has shown
+	firstLife  []uint32    // Progress.FirstLives. By datacenter: the lives before it were declared lost
+	rejoining  timer.Timer // repeats the surveys
+	finishing  timer.Timer // ends the rejoin as soon as nothing is in its way
+	mustReopen bool        // see Outdated
 
 	methods    []string // the catalog: all that hosts of this datacenter have ever announced, sorted
 	methodsSum uint64
@@ -81,6 +83,7 @@ func Open(t *lead.Term) *Directory {
 	d.remind.Fire = d.remindOfMarks
 	d.loadCatalog()
 	d.loadFeed()
+	d.loadChangeLog()
 	d.loadLosses()
 	d.holding = d.Binding(holdKey).GetHolds()
 	d.loadNamespaces()
@@ -89,6 +92,7 @@ func Open(t *lead.Term) *Directory {
 	} else {
 		d.serve(d.storedVotes())
 	}
+	d.shareLives()
 	return d
 }
 
@@ -97,7 +101,11 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	for _, vote := range inFlight {
 		d.resume(vote)
 	}
+	d.updateFastPath()
 	d.t.Every(renewEvery, d.renewAll)
+	d.t.Every(rejoinEvery, d.surveyLatecomers)
+	d.t.Every(trimEvery, d.trimChangeLog)
+	d.t.Every(renewEvery, d.surveyAfterLosses)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
 }
@@ -105,13 +113,17 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 // Serving reports whether the shard may vote. If not, it is rejoining.
 func (d *Directory) Serving() bool { return !d.t.Progress.Rejoining }
 
+// ServingAsHome reports whether the shard may run its own actors. One that is rejoining may, on an operator's word.
+func (d *Directory) ServingAsHome() bool { return d.Serving() || d.t.Progress.ServesAsHome }
+
 // Pending counts the versions in flight, the reads and the marks.
 func (d *Directory) Pending() int { return len(d.open) + len(d.reads) + len(d.marks) }
 
 // Admits reports whether a frame from another datacenter is between the present lives of two serving shards.
+// A peer that has yet to answer this shard's survey is not admitted: it may know of things that this shard has forgotten.
 func (d *Directory) Admits(f wire.Frame) bool {
 	p := d.peer(f.From.DC())
-	return p != nil && d.Serving() && !d.lost(p) && f.FromLife == p.seat.Life && f.ToLife == d.own().Life
+	return p != nil && d.Serving() && !d.lost(p) && !p.unsurveyed() && f.FromLife == p.seat.Life && f.ToLife == d.own().Life
 }
 
 func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
@@ -119,24 +131,33 @@ func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
 // Receive handles a frame from another datacenter.
 func (d *Directory) Receive(f wire.Frame) {
 	p := d.peer(f.From.DC())
-	if p == nil || d.gone() {
+	if p == nil {
 		return
+	}
+	d.learnLosses(declarationsIn(f.Body))
+	if d.gone() {
+		return
+	}
+	if f.FromLife >= d.firstLife[p.dc] {
+		p.spokeAt = d.t.Now
 	}
 	switch m := f.Body.(type) {
 	case *wire.Survey:
 		d.onSurvey(p, f.FromLife, m)
 	case *wire.Surveyed:
 		d.onSurveyed(p, m)
-	case *wire.Decided:
-		d.Learn(m.Binding) // whichever life tells of it, to whichever
+	case *wire.LossPoll:
+		d.onLossPoll(p, m)
+	case *wire.LossReport:
+		d.onLossReport(p, f.FromLife, m)
 	default:
 		switch {
 		case d.Admits(f):
 			d.receive(p, m)
-		case f.FromLife < d.firstLife[p.dc]:
-			d.tellLoss(p, p.dc)
 		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
 			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
+		case !d.Serving() && f.FromLife == p.seat.Life:
+			d.onPeerServing(p)
 		}
 	}
 }
@@ -146,6 +167,8 @@ func (d *Directory) receive(p *peer, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.Consensus:
 		d.onConsensus(p, m)
+	case *wire.Decided:
+		d.Learn(m.Binding)
 	case *wire.Read:
 		d.onRead(p, m)
 	case *wire.ReadResult:

@@ -55,9 +55,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		if m.Outbox != nil {
 			h.outboxes.Save(a.binding, m.Outbox)
 		}
-		if h.alone { // with no other replica to vouch for the disk, hosts must
-			h.t.Beat()
-		}
+		h.countSave()
 	}
 	// With one replica no reply rides. The host releases it, and so has heard the beat before any caller hears of the write.
 	saved := &wire.Saved{
@@ -74,6 +72,15 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		f.Lazy = a.patient && saved.Replied
 		h.t.Transmit(f)
 	})
+}
+
+// countSave raises the beat once in each batch that has a Save. The host hears that beat when its Save has committed, and
+// can later show that a disk which lacks it has gone back in time.
+func (h *Home) countSave() {
+	if h.t.FirstSaveInBatch() {
+		h.stampProgress()
+		h.t.Beat()
+	}
 }
 
 // onNudge hears that a host is now waiting for a Saved, which it had said might be lazy. The echo is not, and takes along

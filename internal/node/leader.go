@@ -64,6 +64,7 @@ type leader struct {
 	term    atomic.Uint64 // 0 unless this node leads
 	lost    atomic.Uint32 // see shard.Leader.Lost
 	holding atomic.Bool   // and Holding
+	losses  atomic.Pointer[wire.Losses]
 	// vitals is nil unless this node leads.
 	vitals   atomic.Pointer[shard.Vitals]
 	vitalsAt time.Duration
@@ -186,6 +187,7 @@ func (l *leader) publishWaiting() {
 		}
 		l.lost.Store(l.core.Lost())
 		l.holding.Store(l.core.Holding())
+		l.losses.Store(l.core.Losses())
 	}
 	l.waiting.Store(waiting)
 }
@@ -202,7 +204,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 		n.log.Info("leading", "shard", l.shard, "term", e.Term)
 		n.metrics.elections.Inc()
 		l.core = shard.Lead(lead.Config{
-			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost,
+			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, Epoch: e.Epoch,
 			Reader: n.store.Reader(l.shard),
 			Propose: func(b kv.Batch) {
 				l.proposed = append(l.proposed, clock.Now())

@@ -91,7 +91,11 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   get backupTime(): number | undefined {
-    return this.#turn.actor.storage.backupTime;
+    return this.#turn.actor.storage.restored ? this.stateAsOf : undefined;
+  }
+
+  get stateAsOf(): number | undefined {
+    return this.#turn.actor.storage.stateAsOf;
   }
 
   get signal(): AbortSignal {
