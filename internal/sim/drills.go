@@ -138,13 +138,20 @@ func (w *world) twoNodes(dc *datacenter) (first, second *node) {
 
 func (w *world) drillSecondRestart(dc *datacenter, k *key) {
 	first, second := w.twoNodes(dc)
-	if w.oneIn(2) {
+	cutOff := w.oneIn(2)
+	if cutOff {
 		w.isolate(dc)
 	}
 	w.takeDown(first)
 	w.runFor(promisedAbsence + w.spread(2*time.Second))
 	down := w.takeDown(second)
-	w.runFor(w.spread(longAbsence))
+	downFor := w.spread(longAbsence)
+	// A node that hears nothing at all from the only two others, for longer than its lease, cannot rule out
+	// that they went on without it. It must then wait for other datacenters: see journal/vouching.md.
+	if cutOff && len(dc.nodes) == 3 && first.dark() && second.dark() {
+		downFor = min(downFor, 2*time.Second)
+	}
+	w.runFor(downFor)
 	w.end(down)
 	w.requireService(dc, k)
 }

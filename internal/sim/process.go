@@ -124,6 +124,9 @@ func (p *process) powerOff() {
 	p.state, p.backlog, p.refuses = dead, nil, false
 }
 
+// dark reports whether the process is dead, and its machine answers nothing.
+func (p *process) dark() bool { return p.state == dead && !p.refuses }
+
 // kill ends the process, and its kernel closes its connections.
 func (p *process) kill() {
 	if p.state != dead {

@@ -17,6 +17,7 @@ const (
 	quorumTicks   = 10 // without a quorum, at least, before a leader steps down
 	handoverTicks = 5  // for a successor to take over
 	steadyTicks   = 30 // for which the preferred leader must keep up before it gets its shard back
+	suspectTicks  = 60 // for which a Suspect term is not handed back, since its successor would begin the caller's recovery again
 	liveTicks     = 3  // within which a peer must have been heard to be made a successor
 )
 
@@ -26,6 +27,7 @@ type leadership struct {
 	campaignIn int // ticks until it stands
 	handover   int // ticks left of a handover, or 0
 	steady     int // ticks for which the preferred leader has kept up
+	recovering int // ticks left of suspectTicks
 	lastCommit uint64
 }
 
@@ -133,6 +135,7 @@ func (r *replica) tickLeader() {
 	if r.steady++; preferred == nil {
 		r.steady = 0
 	}
+	r.recovering = max(0, r.recovering-1)
 
 	switch {
 	case r.handover > 1:
@@ -147,7 +150,7 @@ func (r *replica) tickLeader() {
 		// Unless both peers have synced what this node has not, nothing says that they would do better.
 	case !r.node.willing():
 		r.abdicate()
-	case r.steady >= steadyTicks:
+	case r.steady >= steadyTicks && r.recovering == 0:
 		r.handOver(preferred)
 	default:
 		r.tickSwap(committed)

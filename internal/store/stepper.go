@@ -53,10 +53,8 @@ type Stepper struct {
 func OpenStepper(cfg Config, sim StepperConfig) (*Stepper, error) {
 	const writesPerSegment, blockBytes = 8, 4 << 10
 	segments := max(2, sim.LogWrites/writesPerSegment)
-	small := limits{
-		segmentBytes: writesPerSegment * blockBytes, flushSegments: segments, retainSegments: 2 * segments,
-		chunkBytes: 64 << 10, tableBytes: 256 << 10,
-	}
+	small := defaultLimits
+	small.segmentBytes, small.flushSegments, small.retainSegments = writesPerSegment*blockBytes, segments, 2*segments
 	s := &Stepper{observer: sim.Observer}
 	notify := cfg.Notify
 	cfg.Notify = func(e Event) {

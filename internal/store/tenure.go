@@ -64,6 +64,9 @@ func (r *replica) claimTerm() {
 		}
 	case r.applied.Position == r.log.End():
 		r.elected, r.spent = term, term
+		if r.suspect() {
+			r.recovering = suspectTicks
+		}
 		r.emit(Elected)
 		r.node.Log.Debug("leading", "shard", r.shard, "term", termNumber(term), "suspect", r.suspect())
 	}
