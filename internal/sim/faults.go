@@ -90,6 +90,9 @@ func (w *world) spring(from, to *process, m wire.Message) {
 }
 
 func (w *world) strike(kind faultKind, victim *process) {
+	if w.plan.storm && (victim.dc.index != 0 || victim.addr.IsHost()) {
+		victim = pick(w, w.datacenters[0].nodes...).process
+	}
 	if w.striking() && victim.dc.loss == nil {
 		w.logf("FAULT %s, at %s", kind.name, victim.name)
 		kind.strike(w, victim)

@@ -37,6 +37,7 @@ type plan struct {
 	realStore    bool          // see storeSeeds
 	logWrites    uint32        // see store.StepperConfig
 	rebuildAfter time.Duration // how long a node is silent before its replicas move
+	storm        bool          // every fault strikes a node of the first datacenter
 	drill        *drill        // nil if there is none
 }
 

@@ -21,6 +21,8 @@ const (
 // storeFaultKinds strike single nodes and disks, and need the real store.
 var storeFaultKinds = []faultKind{
 	{name: "restart a node", strike: (*world).restartNode},
+	{name: "brief absence", strike: (*world).absentBriefly},
+	{name: "cut one link", strike: (*world).cutOneLink},
 	{name: "long absence", strike: (*world).absentForLong},
 	{name: "power cut with a casualty", strike: (*world).cutPowerWithCasualty},
 	{name: "damage disks", strike: (*world).damageSomeDisks},
@@ -44,10 +46,42 @@ func (w *world) planStores() {
 	for range 1 + w.IntN(3) {
 		p.faults = append(p.faults, pick(w, storeFaultKinds...))
 	}
-	if w.oneIn(3) && !w.deploys.on && w.operator == nil { // either may keep an actor from running, whatever its shard does
-		w.planDrill()
+	switch w.IntN(3) {
+	case 0:
+		if !w.deploys.on && w.operator == nil { // either may keep an actor from running, whatever its shard does
+			w.planDrill()
+		}
+	case 1:
+		w.planStorm()
 	}
 	p.impatient = p.impatient && p.drill == nil && !slices.ContainsFunc(p.faults, func(k faultKind) bool { return k.cuts })
+}
+
+// planStorm aims every fault at the nodes of one datacenter, since a shard's recovery goes wrong only after several in a row.
+func (w *world) planStorm() {
+	p := &w.plan
+	p.storm, p.nodes, p.datacenters = true, max(3, p.nodes), min(p.datacenters, pick(w, 3, 4, 5))
+	p.faultGap, p.length = pick(w, time.Second, 2*time.Second, 4*time.Second), p.length+longAbsence
+	p.faults = nil
+	for range 2 + w.IntN(4) {
+		p.faults = append(p.faults, pick(w, slices.Concat(storeFaultKinds, named("partition", "pause", "stall disks", "noise"))...))
+	}
+}
+
+// absentBriefly keeps a node away for about as long as its lease lasts.
+func (w *world) absentBriefly(victim *process) {
+	w.endAfter(w.upTo(longAbsence/2), w.makeAbsent(w.nodeNear(victim)))
+}
+
+// cutOneLink parts two nodes of a datacenter, in one direction or both. The others still reach both.
+func (w *world) cutOneLink(victim *process) {
+	a, b := []*process{w.nodeNear(victim).process}, []*process{pick(w, victim.dc.nodes...).process}
+	if a[0] == b[0] {
+		return
+	}
+	w.logf("FAULT cuts the link from %s to %s", a[0].name, b[0].name)
+	there, back := w.sever(a, b), w.sever(b, pick(w, a, a, nil))
+	w.inflictAWhile(w.trouble(check.Pause, a[0]), func() { there(); back() })
 }
 
 // nodeNear returns the victim if it is a node, and otherwise any node of its datacenter.
@@ -202,7 +236,7 @@ func (m *machine) replaceDisk(fs *vfs.MemFS, now time.Duration) {
 // damageLater copies a datacenter's disks now and a little later, and after a while puts some of the copies, or empty disks, in place.
 func (w *world) damageLater(dc *datacenter, first func()) {
 	moments, losses := [][]diskCopy{dc.copyDisks()}, len(dc.losses)
-	wait := time.Second + w.spread(8*time.Second)
+	wait := 500*time.Millisecond + w.spread(12*time.Second)
 	w.after(w.upTo(wait), func() { moments = append(moments, dc.copyDisks()) })
 	w.after(wait+1, func() {
 		if !w.striking() || len(dc.losses) != losses || !w.mayDamage(dc) {
