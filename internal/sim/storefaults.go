@@ -28,7 +28,10 @@ var storeFaultKinds = []faultKind{
 	{name: "damage disks", strike: (*world).damageSomeDisks},
 	{name: "damage disks in a cut", strike: (*world).damageDisksInCut, cuts: true},
 	{name: "move replicas", strike: (*world).moveReplicas},
+	temptation,
 }
+
+var temptation = faultKind{name: "tempt with the past", strike: (*world).temptWithThePast, cuts: true}
 
 // planStores redraws the shape and the faults of a run for the real store.
 func (w *world) planStores() {
@@ -63,6 +66,10 @@ func (w *world) planStorm() {
 	p.storm, p.nodes, p.datacenters = true, max(3, p.nodes), min(p.datacenters, pick(w, 3, 4, 5))
 	p.faultGap, p.length = pick(w, time.Second, 2*time.Second, 4*time.Second), p.length+longAbsence
 	p.faults = nil
+	if w.oneIn(2) { // it takes many seconds, and comes to nothing if the shard has no leader meanwhile
+		p.faults, p.faultGap, p.nodes = []faultKind{temptation}, longAbsence, pick(w, 3, 3, 4, 5)
+		return
+	}
 	for range 2 + w.IntN(4) {
 		p.faults = append(p.faults, pick(w, slices.Concat(storeFaultKinds, named("partition", "pause", "stall disks", "noise"))...))
 	}
@@ -129,11 +136,7 @@ func (w *world) makeAbsent(n *node) *fault {
 		n.pause()
 		return w.inflict(w.trouble(check.Pause, n.process), n.resume)
 	case 1:
-		n.logf("is cut off from its peers")
-		self := []*process{n.process}
-		peers := slices.DeleteFunc(w.nodesOf(n.dc.set()), func(p *process) bool { return p == n.process })
-		there, back := w.sever(self, peers), w.sever(peers, self)
-		return w.inflict(w.trouble(check.Pause, n.process), func() { there(); back() })
+		return w.splitOff(n.dc, []int{n.addr.Index()})
 	}
 	return w.takeDown(n)
 }
