@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -249,6 +250,41 @@ func (w *world) drillRestartInCut(dc *datacenter, k *key) {
 	w.end(outage)
 	w.end(last)
 	w.runFor(4*time.Second + w.upTo(4*time.Second))
-	w.end(cut)
+	for _, n := range dc.nodes {
+		if slices.ContainsFunc(n.leaders, func(l *leader) bool { return l.core != nil }) {
+			w.failf("no voucher: %s leads a shard, though every node restarted while cut off", n.name)
+		}
+		if err := n.store.Ready(); err == nil || !strings.Contains(err.Error(), "too few other datacenters are in reach") {
+			w.failf("no reason: %s waits for other datacenters, and says: %v", n.name, err)
+		}
+	}
+	if w.oneIn(2) {
+		w.end(cut)
+	} else {
+		w.vouchFor(dc)
+	}
 	w.requireService(dc, k)
+}
+
+// vouchFor is the operator's command. It tells every store, and then each leader that is elected.
+func (w *world) vouchFor(dc *datacenter) {
+	w.note("sim: store: an operator vouched for a datacenter's disks")
+	for _, n := range dc.nodes {
+		n.store.Vouch()
+	}
+	for _, g := range dc.groups {
+		var try func()
+		try = func() {
+			if t := g.current; t != nil && !t.deposed && t.leader.node.state == running {
+				t.leader.notify(func(time.Duration) {
+					if t.leader.core != nil {
+						t.leader.core.Vouch()
+					}
+				})
+			} else {
+				w.after(pollEvery, try)
+			}
+		}
+		try()
+	}
 }

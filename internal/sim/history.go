@@ -26,6 +26,10 @@ import (
 //   - After such a loss the next leader is told that it is Suspect.
 //   - A leader is elected with all of the history, and a disk or snapshot holds the result of some history.
 
+// unseenLag is a limit of P7: two disks that go back together by less than this, beside a running replica that missed the same commits,
+// pass for current.
+const unseenLag = time.Second
+
 // commit is a log entry that some replica has applied.
 type commit struct {
 	at       store.Position
@@ -46,6 +50,7 @@ type history struct {
 	root, last *commit
 	commits    map[store.Position][]*commit
 	proposals  map[store.Position]*proposal // the latest at each position
+	briefLoss  bool                         // the last loss was within unseenLag
 	hidesLoss  bool                         // batches were lost, and no leader has recorded its suspicion yet
 }
 
@@ -61,7 +66,7 @@ func (s *nodeStore) Appended(shard wire.Shard, at store.Position) {
 }
 
 // Applied implements store.Observer.
-func (s *nodeStore) Applied(shard wire.Shard, at store.Position, batch kv.Batch) {
+func (s *nodeStore) Applied(shard wire.Shard, at store.Position, batch kv.Batch, term uint64) {
 	g, r := s.dc.groups[shard], &s.replicas[shard]
 	own := r.proposed[at]
 	delete(r.proposed, at)
@@ -75,7 +80,7 @@ func (s *nodeStore) Applied(shard wire.Shard, at store.Position, batch kv.Batch)
 	if c.parent == h.last {
 		g.extendHistory(c)
 	} else {
-		g.inspectBranch(s.node, c)
+		g.inspectBranch(s.node, c, term)
 	}
 }
 
@@ -160,13 +165,13 @@ func (g *group) endHistory() {
 }
 
 // inspectBranch judges a commit that does not follow the history's last.
-func (g *group) inspectBranch(n *node, c *commit) {
+func (g *group) inspectBranch(n *node, c *commit, term uint64) {
 	fork := c.fork()
 	dropped := g.history.last.pathFrom(fork)
 	switch {
-	case c.proposal.when <= g.history.excludedAt(c):
-		// It was in flight when its history ended, as when a frozen leader reads old acknowledgements.
-		// Or it comes from an old disk's log, and the first entry of a new term is about to follow.
+	case c.at.Term < term || c.proposal.when <= g.history.excludedAt(c):
+		// It comes from an old log, and the first entry of a new term is about to follow, which is judged below.
+		// Or it was in flight when its history ended, as when a frozen leader reads old acknowledgements.
 		n.logf("applies %v of shard %d, which is not part of its history", c.at, g.shard)
 	case c.at.Term == c.parent.at.Term:
 		g.w.failf("two histories: %s commits %v of shard %d, proposed at %v, though another has had %v since %v",
@@ -185,6 +190,7 @@ func (g *group) replaceHistory(c *commit, dropped []*commit) {
 		d.current = false
 		h.hidesLoss = h.hidesLoss || len(d.batch) > 0
 	}
+	h.briefLoss = g.hasRunningReplicaSince(dropped[0].since) && dropped[len(dropped)-1].since-dropped[0].since < unseenLag
 	w.note("sim: store: a shard went on without committed entries")
 	g.current, g.data, g.suspect = nil, fork.result(), g.suspect || h.hidesLoss
 	for _, step := range c.pathFrom(fork) {
@@ -196,6 +202,13 @@ func (g *group) replaceHistory(c *commit, dropped []*commit) {
 	if slices.ContainsFunc(dropped, (*commit).matters) && !g.lossIsWitnessed() {
 		panic(unwitnessedLoss{})
 	}
+}
+
+// hasRunningReplicaSince reports whether some node with an undamaged disk has been running since the given time.
+func (g *group) hasRunningReplicaSince(since time.Duration) bool {
+	return slices.ContainsFunc(g.dc.nodes, func(n *node) bool {
+		return n.state != dead && n.store.startedAt < since && n.store.machine.damagedAt == 0
+	})
 }
 
 // write is for a batch that was committed in an earlier history, or that nobody was told of.
@@ -252,6 +265,9 @@ func (g *group) inspectElection(s *nodeStore, e store.Event) (current bool) {
 		return false
 	}
 	if g.history.hidesLoss && !e.Suspect {
+		if g.history.briefLoss {
+			panic(unwitnessedLoss{})
+		}
 		g.w.failf("hidden loss: %s leads shard %d from the past, and is not told that it is suspect", s.name, g.shard)
 	}
 	return true

@@ -97,7 +97,7 @@ func (p *packet) addQuestion(q question) {
 func (p *packet) addAnswer(a answer) {
 	p.add(a.nonce, uint64(a.askedAt),
 		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed,
-		flag(a.joined), flag(a.vouches), flag(a.founding), flag(a.willing),
+		flag(a.joined), flag(a.vouches), flag(a.current), flag(a.founding), flag(a.willing),
 		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
 }
 
@@ -210,7 +210,7 @@ func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
 	return answer{
 		from: from, members: members, nonce: d.uint(), askedAt: d.duration(),
 		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.uint(),
-		joined: d.flag(), vouches: d.flag(), founding: d.flag(), willing: d.flag(),
+		joined: d.flag(), vouches: d.flag(), current: d.flag(), founding: d.flag(), willing: d.flag(),
 		idleFor: d.duration(), pledge: pledge{epoch: d.uint(), token: d.uint()},
 	}
 }

@@ -49,6 +49,7 @@ type answer struct {
 	witnessed        uint64
 	joined           bool
 	vouches          bool
+	current          bool
 	founding         bool
 	willing          bool
 	idleFor          time.Duration // since its process started, or its last pledge ended
@@ -112,7 +113,7 @@ func (r *replica) ownAnswer() answer {
 	return answer{
 		from: r.node.Self, members: r.hard.Members,
 		term: r.hard.Term, end: r.log.End(), floor: r.hard.Floor, base: r.hard.Base, witnessed: r.witnessed,
-		joined: r.joined, vouches: r.vouches(), founding: r.founding(), willing: r.node.willing(),
+		joined: r.joined, vouches: r.vouches(), current: r.current(), founding: r.founding(), willing: r.node.willing(),
 		idleFor: r.node.Now() - r.idleSince, pledge: r.pledge,
 	}
 }

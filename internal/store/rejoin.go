@@ -28,15 +28,21 @@ import (
 // If nobody can vouch, takeover.go applies. Only the floor is on disk, since a restart begins again:
 // without it, an empty disk that had been partly refilled would pass for one that had merely restarted.
 
-// leaseLength is how long a voter may be out of touch and still vouch.
-const leaseLength = 3 * time.Second
+const (
+	// leaseLength is how long a voter may be out of touch and still vouch.
+	leaseLength = 3 * time.Second
+	// maxLag is the same for a voter that is to vouch for two others, which can commit without it. It allows for one late poll.
+	maxLag = time.Second
+)
 
 // rejoining is what a replica knows because its process has been running.
 type rejoining struct {
 	joined     bool
 	witnessed  uint64 // the highest commit index that it has heard of in this epoch
 	leaseUntil time.Duration
-	informed   bool // a voter that vouches has told it who the members are
+	// currentUntil is renewed as the lease is, but for maxLag. Until then the others can have committed little that it has not heard of.
+	currentUntil time.Duration
+	informed     bool // a voter that vouches has told it who the members are
 }
 
 func (r *replica) behind() bool { return r.hard.Floor != raftlog.Position{} }
@@ -44,6 +50,8 @@ func (r *replica) behind() bool { return r.hard.Floor != raftlog.Position{} }
 func (r *replica) vouches() bool {
 	return r.joined && r.votes() && (r.alone() || r.node.Now() < r.leaseUntil)
 }
+
+func (r *replica) current() bool { return r.vouches() && r.node.Now() < r.currentUntil }
 
 // alone reports whether the shard has only one replica.
 func (r *replica) alone() bool { return r.hard.Members.Voters[1] == 0 }
@@ -64,21 +72,28 @@ func (r *replica) renewLease(a answer) {
 	if !r.joined || a.pledge.epoch != 0 || !r.indispensable(a.from) {
 		return
 	}
+	idleSince := r.node.Now() - a.idleFor + a.idleFor/20
 	if a.joined {
 		if a.members != r.hard.Members {
 			return
 		}
 		r.witnessed = max(r.witnessed, a.witnessed)
-	} else if idleSince := r.node.Now() - a.idleFor + a.idleFor/20; idleSince > r.leaseUntil {
+	} else if idleSince > r.leaseUntil {
 		return // there is a gap that neither process remembers
 	}
 	r.leaseUntil = max(r.leaseUntil, a.askedAt+leaseLength)
+	if a.joined || idleSince <= r.currentUntil {
+		r.currentUntil = max(r.currentUntil, a.askedAt+maxLag)
+	}
 }
 
 // refused renews the lease while a node is down: its next process will wait leaseLength before it leaves anybody out.
 func (r *replica) refused(node wire.Addr, dialledAt time.Duration) {
 	if r.vouches() && r.indispensable(node) {
 		r.leaseUntil = max(r.leaseUntil, dialledAt+leaseLength)
+		if r.current() {
+			r.currentUntil = max(r.currentUntil, dialledAt+maxLag)
+		}
 	}
 }
 
@@ -118,22 +133,23 @@ func allFounding(answers []answer) bool {
 // vouchedFor reports whether the answers of all the members cover all that the shard has committed.
 //
 // If two have restarted, they may have made commits that the running one never saw. Their disks are believed
-// for those, but not if both lack a commit that it did see: then they may both be old.
+// for those, but not if both lack a commit that it did see, or if it was frozen or isolated for a while
+// before they stopped: then they may both be old.
 func vouchedFor(answers []answer) bool {
 	var (
-		vouched               bool
+		vouched, current      bool
 		restarted             int
 		witnessed, bestOnDisk uint64
 	)
 	for _, a := range answers {
-		vouched = vouched || a.vouches
+		vouched, current = vouched || a.vouches, current || a.current
 		witnessed = max(witnessed, a.witnessed)
 		// A learner counts if it may have been promoted to one of three. As one of four, it makes no quorum with one other.
 		if !a.joined && (a.members.Votes(a.from) || a.members.Absent != 0) {
 			restarted, bestOnDisk = restarted+1, max(bestOnDisk, a.end.Index)
 		}
 	}
-	return vouched && (restarted < 2 || bestOnDisk >= witnessed)
+	return vouched && (restarted < 2 || current && bestOnDisk >= witnessed)
 }
 
 func (r *replica) join(answers []answer) {
@@ -146,6 +162,7 @@ func (r *replica) join(answers []answer) {
 		}
 		if a.from != r.node.Self && (a.vouches || a.founding) {
 			r.leaseUntil = max(r.leaseUntil, a.askedAt+leaseLength)
+			r.currentUntil = max(r.currentUntil, a.askedAt+maxLag)
 		}
 	}
 	r.joined, r.informed = true, true

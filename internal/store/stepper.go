@@ -22,7 +22,8 @@ type Observer interface {
 	// Appended says that this node, as the shard's Raft leader, has created an entry.
 	Appended(shard wire.Shard, at Position)
 	// Applied says that a replica has applied its next entry. The batch is nil if the entry is the store's own.
-	Applied(shard wire.Shard, at Position, batch kv.Batch)
+	// Term is the replica's Raft term, which is later than the entry's if that may have been committed by a later leader.
+	Applied(shard wire.Shard, at Position, batch kv.Batch, term uint64)
 	// Loaded says that a replica's data was replaced as a whole: read from the disk, received as a snapshot, or dropped.
 	Loaded(shard wire.Shard, at Position, data kv.Reader)
 }
@@ -147,7 +148,7 @@ func (s *Stepper) observeApplied(r *replica, last Position) {
 		if len(e.Data) > 0 && e.Data[0] != 0 { // the store's own entries start with a zero
 			batch = e.Data
 		}
-		s.observer.Applied(r.shard, Position{Term: e.GetTerm(), Index: e.GetIndex()}, batch)
+		s.observer.Applied(r.shard, Position{Term: e.GetTerm(), Index: e.GetIndex()}, batch, r.hard.Term)
 	}
 }
 

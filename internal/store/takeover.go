@@ -218,6 +218,7 @@ func (r *replica) advanceAttempt() {
 			"shard", r.shard, "without", r.node.names(missing))
 		r.beginEpoch(t.epoch, present)
 		r.leaseUntil = t.changedAt + leaseLength
+		r.currentUntil = r.leaseUntil // it must vouch for both of the others, which may be slow to enter the epoch
 	}
 }
 

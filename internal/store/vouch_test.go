@@ -117,6 +117,24 @@ func TestTwoOldDisksBesideARunningReplicaAreSuspect(t *testing.T) {
 	s.converge()
 }
 
+// c still has its lease, and has seen nothing that the old disks lack. But it has been away for long enough to have missed much.
+func TestVoterThatMissedSecondsDoesNotVouchForTwo(t *testing.T) {
+	s, l := cutOff(t)
+	s.run(pollTicks)
+	s.isolate(c)
+	s.run(1)
+	oldA, oldB := s.copyDisk(a), s.copyDisk(b)
+	l.write(2)
+	s.run(15)
+	s.replaceDisk(a, oldA)
+	s.replaceDisk(b, oldB)
+	clear(s.cut)
+	s.startAll(a, b)
+	s.wantNoLeader(l, a, b, c)
+	l.mayLose, s.reach = true, always
+	s.converge()
+}
+
 func TestPowerCutWaitsForOtherDatacentersOrAnOperator(t *testing.T) {
 	s, l := cutOff(t)
 	s.powerOff(a, b, c)
