@@ -38,7 +38,7 @@ const (
 // rejoining is what a replica knows because its process has been running.
 type rejoining struct {
 	joined     bool
-	witnessed  uint64 // the highest commit index that it has heard of in this epoch
+	witnessed  raftlog.Position // the last commit that it has heard of in this epoch
 	leaseUntil time.Duration
 	// currentUntil is renewed as the lease is, but for maxLag. Until then the others can have committed little that it has not heard of.
 	currentUntil time.Duration
@@ -51,7 +51,10 @@ func (r *replica) vouches() bool {
 	return r.joined && r.votes() && (r.alone() || r.node.Now() < r.leaseUntil)
 }
 
-func (r *replica) current() bool { return r.vouches() && r.node.Now() < r.currentUntil }
+// current reports whether the replica may vouch for two others. One that has just begun an epoch must, however slow they are to join.
+func (r *replica) current() bool {
+	return r.vouches() && (r.node.Now() < r.currentUntil || epochOf(r.log.End().Term) < r.epoch())
+}
 
 // alone reports whether the shard has only one replica.
 func (r *replica) alone() bool { return r.hard.Members.Voters[1] == 0 }
@@ -77,7 +80,7 @@ func (r *replica) renewLease(a answer) {
 		if a.members != r.hard.Members {
 			return
 		}
-		r.witnessed = max(r.witnessed, a.witnessed)
+		r.witnessed = later(r.witnessed, a.witnessed)
 	} else if idleSince > r.leaseUntil {
 		return // there is a gap that neither process remembers
 	}
@@ -115,11 +118,16 @@ func (r *replica) tryToJoin() {
 	if r.joined || !r.member() || r.pledge.epoch != 0 {
 		return
 	}
+	for _, a := range r.answers {
+		if a.succeeds(r.epoch()) {
+			return // or else voters that withdraw one at a time would keep bringing each other back
+		}
+	}
 	answers, lacking := r.memberAnswers()
 	switch {
 	case len(lacking) > 0:
 	case allFounding(answers):
-		r.witnessed = 1 // so that two empty disks never pass for current
+		r.witnessed = raftlog.Position{Index: 1} // so that two empty disks never pass for current
 		r.join(answers)
 	case vouchedFor(answers):
 		r.join(answers)
@@ -135,27 +143,28 @@ func allFounding(answers []answer) bool {
 // If two have restarted, they may have made commits that the running one never saw. Their disks are believed
 // for those, but not if both lack a commit that it did see, or if it was frozen or isolated for a while
 // before they stopped: then they may both be old.
+// Terms are compared first, since an old log may be long with entries that were never committed.
 func vouchedFor(answers []answer) bool {
 	var (
 		vouched, current      bool
 		restarted             int
-		witnessed, bestOnDisk uint64
+		witnessed, bestOnDisk raftlog.Position
 	)
 	for _, a := range answers {
 		vouched, current = vouched || a.vouches, current || a.current
-		witnessed = max(witnessed, a.witnessed)
+		witnessed = later(witnessed, a.witnessed)
 		// A learner counts if it may have been promoted to one of three. As one of four, it makes no quorum with one other.
 		if !a.joined && (a.members.Votes(a.from) || a.members.Absent != 0) {
-			restarted, bestOnDisk = restarted+1, max(bestOnDisk, a.end.Index)
+			restarted, bestOnDisk = restarted+1, later(bestOnDisk, a.end)
 		}
 	}
-	return vouched && (restarted < 2 || current && bestOnDisk >= witnessed)
+	return vouched && (restarted < 2 || current && !bestOnDisk.Before(witnessed))
 }
 
 func (r *replica) join(answers []answer) {
 	term := r.hard.Members.At.Term
 	for _, a := range answers {
-		term, r.witnessed = max(term, a.term), max(r.witnessed, a.witnessed)
+		term, r.witnessed = max(term, a.term), later(r.witnessed, a.witnessed)
 		// A learner cannot be elected, so its log could be a floor that nobody reaches. But one that was a voter may have commits.
 		if a.members.Votes(a.from) || a.from == a.members.Absent {
 			r.hard.Floor = later(r.hard.Floor, later(a.end, a.floor))
