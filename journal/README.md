@@ -44,7 +44,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 **Knowing that it is right**
 
 - [Bugs, and what found them](bugs.md)
-- [The simulator](simulator.md), and [fuzzing](fuzzing.md)
+- [The simulator](simulator.md), [with the real store](simulator-store.md), and [fuzzing](fuzzing.md)
 - [Checking a record against the promises](checking-the-record.md)
 - [Faults on real processes, and real losses of power](real-faults.md)
 - [An audit from the outside](audit.md), [a second with sockets, alarms and streams](audit-second.md), and [that on separate machines](audit-machines.md)

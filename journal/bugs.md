@@ -450,3 +450,11 @@ A stamp now has the time of the leader's last proof of leadership. Found by the 
 The store now follows until the node exits. Found by the audit: `TestStoreThatHasHandedOverStillFollows`.
 
 **One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.
+
+## Found by the real store in the simulator
+
+[That page](simulator-store.md) has the details.
+
+**A shard was handed back to its preferred leader in the middle of its rejoin.** That came 3 s after a takeover, and the rejoin waits 3.15 s for old leases, so the next leader began again. Recovery then took over 10 s. A Suspect term now keeps its shard for 6 s.
+
+**A voter that had been frozen or isolated for up to 3 s vouched for two old disks.** The shard served the past with no Suspect term. It must now have been in touch until a second before they stopped.

@@ -18,6 +18,7 @@ A seed is about 120 operations during 4 to 18 s of faults, and then the recovery
 The drivers are copies of those in `node`, `actor` and `client`, without the goroutines. Frames are encoded and parsed, except for statuses, which are
 most of all frames and which nothing safe rests on. The Raft store is a model of its contract, and has seeded tests of its own. The model is allowed everything
 that the contract allows: to elect at any moment, to lose or silently keep a leader's last batches, and to leave a deposed leader running for 5 s.
+One class of seeds [runs the real store](simulator-store.md) instead.
 
 ## Checking the record was not enough
 

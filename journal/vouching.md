@@ -53,7 +53,7 @@ so it then also takes the whole second run, old disk included, to go wrong.
 
 **Two restarts beside a running replica** are similar. P5 promises to serve then, since not every replica restarted. But the two may have made commits that the third had yet to hear of.
 Their disks are believed for those, unless both lack a commit that the third did see. So two disks that go back together, to a moment within the third's lag, are not noticed by the store.
-That lag is milliseconds, and 3 s at most.
+That lag is milliseconds. It could at first reach the 3 s of the lease, [which the simulator exploited](simulator-store.md), so a voter that has been out of touch for 1 s vouches for only one other.
 
 ## Options that lost
 

@@ -20,6 +20,8 @@ const (
 	promisedRecovery = 10 * time.Second
 	// promisedAbsence is how long a node must have been away before a shard is sure to do without it.
 	promisedAbsence = 10 * time.Second
+	// commitRecorded is how long after a commit a disk shows that it was one. Until then the entry looks like any that was only proposed.
+	commitRecorded = 500 * time.Millisecond
 )
 
 type drill struct {
@@ -186,6 +188,7 @@ func (w *world) drillLateWitness(dc *datacenter, k *key) {
 	w.runFor(time.Second)
 	copies := dc.copyDisks()
 	w.requireService(dc, k)
+	w.runFor(commitRecorded)
 	outage, casualty := w.blackOut(missing)
 	w.diskWillWitness = true
 	w.end(w.swapDisks(check.Rollback, dc, map[int]*vfs.MemFS{old: copies[old].fs})[0])

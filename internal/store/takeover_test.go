@@ -265,3 +265,20 @@ func healTwoHistories(t *testing.T, restarted ...int) {
 	l.mayLose = false
 	s.converge()
 }
+
+// The caller needs over 3 s to recover from a Suspect term, and another leader would begin that again.
+func TestSuspectTermIsNotHandedBackAtOnce(t *testing.T) {
+	s, l := settled(t)
+	s.reach = always
+	s.powerOff(a)
+	l.write(1) // so that a, which is preferred, does not have the newest log
+	s.powerOff(b, c)
+	s.startAll(a, b, c)
+	s.until("a Suspect term is Elected", func() bool { return l.suspects > 0 })
+	elections := l.elections
+	s.run(50)
+	if l.elections != elections {
+		t.Fatal("the shard was handed back in the middle of its recovery")
+	}
+	s.until("a leads again", s.machines[a].node.replicas[0].leading)
+}
