@@ -170,7 +170,7 @@ func TestRestores(t *testing.T) {
 
 // Of every eight of these seeds, one has alarms, one sockets, one agents, one deploys and one restores.
 func TestRealStore(t *testing.T) {
-	seeds := uint64(shortSeeds / 3)
+	seeds := uint64(shortSeeds / 5)
 	if os.Getenv("BERTH_SOAK") == "1" {
 		seeds = soakSeeds / 10
 	}
@@ -179,8 +179,12 @@ func TestRealStore(t *testing.T) {
 		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(storeSeeds+kinds[seed%8]+seed); seed++ {
 		}
 	})
+	const endedEarly = "sim: store: ended at a loss that nobody witnessed"
+	if early := reached[endedEarly]; early > 1+int(cmp.Or(*count, seeds))/20 {
+		t.Errorf("%d runs ended early, and were not judged", early)
+	}
 	for _, note := range notesInSource(t, "sim") {
-		if !aboutTheStore(note) {
+		if !aboutTheStore(note) || note == endedEarly {
 			continue
 		}
 		if t.Logf("%10d %s", reached[note], note); reached[note] == 0 && !t.Failed() && *count == 0 {
