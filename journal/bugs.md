@@ -458,3 +458,5 @@ The store now follows until the node exits. Found by the audit: `TestStoreThatHa
 **A shard was handed back to its preferred leader in the middle of its rejoin.** That came 3 s after a takeover, and the rejoin waits 3.15 s for old leases, so the next leader began again. Recovery then took over 10 s. A Suspect term now keeps its shard for 6 s.
 
 **A voter that had been frozen or isolated for up to 3 s vouched for two old disks.** The shard served the past with no Suspect term. It must now have been in touch until a second before they stopped.
+
+**A takeover could commit a move that a replaced leader had written to its own log alone.** The actor moved with an old copy of its state, and was not told. A move is now saved as an intent first: `TestAMoveThatWasNeverCommittedIsNotMade`.

@@ -42,7 +42,9 @@ So one fault now is that order, with the details left to chance: a node falls be
   Never vouching for two would close the window altogether. But two nodes that crash together in a cut would then wait for the heal, which P5 does not allow for.
 - **A returning disk does not show the loss of its very last write.** A disk learns that an entry was committed only with the next write. Reporting every extra entry would report a loss after most power cuts in which the leader stays off, so P6 states the window.
 - **A takeover can commit a move that its shard had never committed.** A leader that had been replaced wrote its claim to its own log alone. The next leader woke the actor again. Then the other two disks went back, and the takeover chose that log.
-  The move was decided with the earlier copy of the state, so a generation ran in two places and the actor was not told. This is not fixed. It took one seed of about 5,000.
+  The move was decided with the earlier copy of the state, so a generation ran in two places and the actor was not told. It took one seed of about 5,000, and the model could not have shown it.
+  A home now saves a move as an intent, which every later leader carries out, and votes for it only once that has committed. A rejoin drops an intent. That costs a move one more local commit.
+  Dropping the home's own claim after a reported loss would not do, since another datacenter's survey can take it up before the loss is known, as happened in that seed.
 
 ## The simulator's own mistakes
 

@@ -90,7 +90,7 @@ func Open(t *lead.Term) *Directory {
 	if t.Suspect || t.Progress.Rejoining {
 		d.startRejoin()
 	} else {
-		d.serve(d.storedVotes())
+		d.serve(d.storedVotesAndIntents())
 	}
 	d.shareLives()
 	return d

@@ -43,6 +43,7 @@ func (d *Directory) startRejoin() {
 		}
 	}
 	progress.Rejoining = true
+	d.dropIntents()
 	if progress.ServesAsHome {
 		d.openStoredVotes() // it keeps its life, to which its hosts' sessions belong
 	} else {

@@ -34,6 +34,10 @@ type version struct {
 func (v *version) number() uint64 { return v.record.Binding.GetVersion() + 1 }
 
 func (d *Directory) storedVotes() []*wire.Vote {
+	return slices.DeleteFunc(d.storedVotesAndIntents(), (*wire.Vote).GetIntended)
+}
+
+func (d *Directory) storedVotesAndIntents() []*wire.Vote {
 	var votes []*wire.Vote
 	d.t.Scan(lead.Votes, "", nil, func(_, value []byte) bool {
 		votes = append(votes, new(wire.Vote))
@@ -57,7 +61,10 @@ func (d *Directory) resume(vote *wire.Vote) {
 	key := vote.Claim.Key
 	v := d.openVersion(key, d.record(key), vote)
 	v.instance = consensus.New(&d.consensus, vote) // it is open already if the shard has served as a home while it rejoined
-	if v.instance.Leading() {                      // the answers may have gone to that leader, and the others are leaving it to us
+	if vote.Intended {
+		v.instance = consensus.New(&d.consensus, nil)
+		d.carryOut(v, v.instance.Propose(vote.Claim))
+	} else if v.instance.Leading() { // the answers may have gone to that leader, and the others are leaving it to us
 		d.t.Timers.Set(&v.hung, d.t.Now)
 	}
 	if d.Owns(v.record.Binding) {
@@ -111,6 +118,29 @@ func (d *Directory) closeVersion(key string) []*Query {
 // From here on others may finish it, so there is no taking it back.
 func (d *Directory) Propose(claim *wire.Binding) {
 	d.propose(d.record(claim.Key), claim, nil)
+}
+
+// ProposeMove is Propose for a claim that names a copy of the actor's state, which is good only if the actor never runs here again.
+//
+// A leader that has been replaced may write to its own log alone, while the next runs the actor on. Should the other disks
+// go back, a takeover commits that log. So the claim is first saved as an intent, which every later leader carries out,
+// and becomes a vote only once that has committed. A rejoin drops an intent, since it cannot tell whether it had.
+func (d *Directory) ProposeMove(claim *wire.Binding) {
+	v := d.openVersion(claim.Key, d.record(claim.Key), nil)
+	d.carryOut(v, consensus.Output{Save: &wire.Vote{Claim: claim, Intended: true}})
+	d.t.Then(func() {
+		if d.open[claim.Key] == v && v.instance.Claim() == nil {
+			d.carryOut(v, v.instance.Propose(claim))
+		}
+	})
+}
+
+func (d *Directory) dropIntents() {
+	for _, vote := range d.storedVotesAndIntents() {
+		if vote.Intended {
+			d.t.Delete(lead.Votes, vote.Claim.Key)
+		}
+	}
 }
 
 // InFlight reports whether a key's next version is being decided.

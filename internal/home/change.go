@@ -222,7 +222,11 @@ func (h *Home) propose(c *change, successor *wire.Binding) {
 		return
 	}
 	successor.Token = c.Token
-	h.dir.Propose(successor)
+	if successor.Home != c.Binding.Home {
+		h.dir.ProposeMove(successor)
+	} else {
+		h.dir.Propose(successor)
+	}
 	h.finish(c, nil)
 }
 

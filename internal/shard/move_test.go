@@ -67,3 +67,34 @@ func TestABigMove(t *testing.T) {
 		}
 	}
 }
+
+// A leader that has been replaced may write a claim to its own log alone, while the next leader runs the actor on.
+// If the other disks then go back, a takeover commits that log, and with it a claim that names an old copy of the state.
+func TestAMoveThatWasNeverCommittedIsNotMade(t *testing.T) {
+	s := newBackupStage(t)
+	b := s.leaders[dcA].dir.Binding(savedKey)
+	s.send(wire.Frame{
+		From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA),
+		Body: &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: dcB, Token: 7},
+	})
+	for !s.leaders[dcA].dir.InFlight(savedKey) {
+		s.run(tick)
+	}
+	committed := s.diskOf(dcA)
+	s.cut[dcA] = true
+	s.run(tick)
+	withClaim := s.diskOf(dcA)
+
+	s.electOn(dcA, committed)
+	s.cut[dcA] = false
+	s.run(prologue)
+	s.write(s.call(dcA), 2, 1)
+	s.run(time.Second)
+
+	s.leadOn(t, dcA, withClaim, true)
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, true)
+	if now := s.leaders[dcB].dir.Binding(savedKey); now.Home != dcA {
+		t.Fatalf("the actor moved with state from before its last write: %v", now)
+	}
+}

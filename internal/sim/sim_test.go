@@ -225,6 +225,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		1007310552, 1007310579, 17593193356450, // a burst of posts closed sockets
 		35184372088856, 35184372089120, 35188667056253, // a shard was handed back in the middle of its rejoin
 		35184372089161, 35184372089201, 35184372088985, // a voter that had missed seconds vouched for two old disks
+		52776558134903,                     // a takeover committed a move that had been given up
 		1000000320, 1000000376, 1000000545, // a message that was reported as failed was saved
 	}))
 }

@@ -230,7 +230,9 @@ type Vote struct {
 	// It may have voted, accepted or decided more than this, and forgotten. Its next acceptance ends the doubt.
 	Unsure bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// It is unsure, and is known to have lost data.
-	Forgot        bool `protobuf:"varint,6,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	Forgot bool `protobuf:"varint,6,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	// It is no vote yet, but the home's resolve to claim a move. Nobody else has been told of it.
+	Intended      bool `protobuf:"varint,60,opt,name=intended,proto3" json:"intended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Vote) GetForgot() bool {
 	return false
 }
 
+func (x *Vote) GetIntended() bool {
+	if x != nil {
+		return x.Intended
+	}
+	return false
+}
+
 var File_berth_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_berth_v1_consensus_proto_rawDesc = "" +
@@ -333,14 +342,15 @@ const file_berth_v1_consensus_proto_rawDesc = "" +
 	"\bPROMISED\x10\x04\x12\n" +
 	"\n" +
 	"\x06ACCEPT\x10\x05\x12\f\n" +
-	"\bACCEPTED\x10\x06\"\xad\x01\n" +
+	"\bACCEPTED\x10\x06\"\xc9\x01\n" +
 	"\x04Vote\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x11.berth.v1.BindingR\x05claim\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\x04R\x05voted\x12\x1a\n" +
 	"\bpromised\x18\x03 \x01(\x04R\bpromised\x12\x1a\n" +
 	"\baccepted\x18\x04 \x01(\x04R\baccepted\x12\x16\n" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12\x16\n" +
-	"\x06forgot\x18\x06 \x01(\bR\x06forgotB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x06forgot\x18\x06 \x01(\bR\x06forgot\x12\x1a\n" +
+	"\bintended\x18< \x01(\bR\bintendedB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_consensus_proto_rawDescOnce sync.Once
