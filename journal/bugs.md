@@ -460,3 +460,5 @@ The store now follows until the node exits. Found by the audit: `TestStoreThatHa
 **A voter that had been frozen or isolated for up to 3 s vouched for two old disks.** The shard served the past with no Suspect term. It must now have been in touch until a second before they stopped.
 
 **A takeover could commit a move that a replaced leader had written to its own log alone.** The actor moved with an old copy of its state, and was not told. A move is now saved as an intent first: `TestAMoveThatWasNeverCommittedIsNotMade`.
+**A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
+Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
