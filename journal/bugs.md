@@ -367,6 +367,11 @@ Hosts did the same for up to 4 s. `TestAnAbandonedRequestNeverStarts` failed fir
 
 **One subject could read another's receipt,** even by calling another method, unless its token was narrowed. The `reuse` story of `TestConformance` failed first. See [idempotency keys](idempotency-keys.md).
 
+## Found by timing recoveries on real processes
+
+**Requests for a shard with no leader hung for 9.5 s,** and did not say why. They are now refused once it has had none for 3 s: `TestAShardThatStaysWithoutALeaderIsRefusedAtOnce`, and [the design](waiting-shards.md).
+
+**A handover restarted a rejoin,** so a power cut with one machine missing took 10.3 s instead of 7.3. `TestAPowerCutAfterWhichOneMachineIsMissing` logged that, and `TestRecoveringLeaderKeepsItsShard` guards the fix.
 ## Found while making a rejoin need fewer datacenters
 
 **A shard on old disks counted past its witnesses.** Its beat rose during a cut, so a cut that was longer than the rollback hid it: old state was served as current, and an actor that had moved ran in two datacenters.
@@ -455,10 +460,17 @@ The store now follows until the node exits. Found by the audit: `TestStoreThatHa
 
 [That page](simulator-store.md) has the details.
 
-**A shard was handed back to its preferred leader in the middle of its rejoin.** That came 3 s after a takeover, and the rejoin waits 3.15 s for old leases, so the next leader began again. Recovery then took over 10 s. A Suspect term now keeps its shard for 6 s.
+**A shard was handed back to its preferred leader in the middle of its rejoin.** That came 3 s after a takeover, and the rejoin waits 3.15 s for old leases, so the next leader began again. Recovery then took over 10 s. A leader now keeps its shard while it rejoins.
 
 **A voter that had been frozen or isolated for up to 3 s vouched for two old disks.** The shard served the past with no Suspect term. It must now have been in touch until a second before they stopped.
 
 **A takeover could commit a move that a replaced leader had written to its own log alone.** The actor moved with an old copy of its state, and was not told. A move is now saved as an intent first: `TestAMoveThatWasNeverCommittedIsNotMade`.
+**An actor that had just moved lost all its state, and was not told.** Its new home's disks went back by under half a second, to before the copy. Only the old home had heard a later beat, and the rejoin went on without it.
+A binding that names a copy which the disks lack now counts as a loss. Found by review: `TestAMoveThatLostItsCopyIsALoss`.
+
+**A lost datacenter's old disks could stop a live datacenter,** by telling of a declaration that had failed and that only they had saved. Found by review: `TestALostLifeCannotDeclareALiveDatacenterLost`.
 **A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
 Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
+
+**An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
+Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.

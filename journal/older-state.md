@@ -31,6 +31,7 @@ A loss therefore has two times: the state is complete up to one, and has nothing
 - **Connections and the outbox,** as in a restore. New posts would reuse the numbers of lost ones, and a socket would skip them.
 - **The receipts of destroyed actors.** An outcome query takes a missing receipt to mean that the call did nothing.
 - **Half of a move.** While the state was erased anyway, nobody needed to know whether an arrival was whole. Now the next home notes which pages it has, and erases a copy that a decided move names and that lacks any.
+  A copy that is missing or not whole is itself evidence of a loss. The old home's memory of a beat is not enough, since a rejoin may go on without that datacenter.
 - **The earlier copy of an actor that moved away and back** within the lost time. It is erased when the shard learns the later binding, and the actor is told that it has nothing.
 
 ## A restore over older state

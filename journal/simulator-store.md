@@ -37,7 +37,7 @@ So one fault now is that order, with the details left to chance: a node falls be
 
 ## What it found
 
-- **A shard was handed back in the middle of its rejoin,** which then began again. 9 of 623 seeds missed the 10 s. A Suspect term now keeps its shard for 6 s.
+- **A shard was handed back in the middle of its rejoin,** which then began again. 9 of 623 seeds missed the 10 s. A leader now keeps its shard while it rejoins.
 - **A voter that had missed up to 3 s vouched for two old disks,** since its lease still held. The shard then served the past, for as long as a cut lasted. To vouch for two, a voter must now have been in touch until 1 s before they stopped.
   Never vouching for two would close the window altogether. But two nodes that crash together in a cut would then wait for the heal, which P5 does not allow for.
 - **A returning disk does not show the loss of its very last write.** A disk learns that an entry was committed only with the next write. Reporting every extra entry would report a loss after most power cuts in which the leader stays off, so P6 states the window.
@@ -55,4 +55,3 @@ A thawed leader may still apply what it proposed before it was replaced. And an 
 
 - A run ends early, and counts as passed, at a loss inside the windows that P6 and P7 exclude. That is about one run in 300.
 - Nodes that are added or removed, full disks, torn writes, and an operator who vouches wrongly. The store's own seeded tests have those.
-- Refusing at once while nothing can vouch, which `node` does.

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -10,16 +9,20 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// The store vouches for the old data, as it does when a node that an override left out wins an election.
+// The store does not suspect the old data, so only the other datacenters can show that it is old.
 func TestAnEarlierLifeThatComesBackMarksItsStateAsOlder(t *testing.T) {
 	s := newBackupStage(t)
-	old := maps.Clone(s.leaders[0].t.Reader.(memory))
+	old := s.copyDisk(0)
 	s.wipe()
 	s.write(s.call(0), 2, 1)
-	s.leadOn(t, 0, old, false)
+	s.leadOn(t, 0, old.data, false)
 	s.run(2 * prologue)
 	if s.leaders[0].Waiting() != nil || markOf(s.call(0).woken.Entries) == 0 {
 		t.Fatalf("out of date: life %d takes the state of the first for current, or does not serve", s.leaders[0].t.Life(0))
+	}
+	entries := s.call(0).woken.Entries
+	if value := entryOf(entries, "u0"); len(value) == 0 || value[0] != 1 || markOf(entries) > old.taken {
+		t.Fatalf("wrong state: it starts with %.1q, and is marked with the time %d on a disk from %d", value, markOf(entries), old.taken)
 	}
 }
 
@@ -33,7 +36,11 @@ func (s *backupStage) declareALost() memory {
 }
 
 // While it is cut off, a restarts so often that it asks for a later life than its replacement's.
-func TestALostLifeCannotCountPastItsReplacement(t *testing.T) {
+func TestALostLifeCannotCountPastItsReplacement(t *testing.T) { countPastReplacement(t, false) }
+
+func TestAnOperatorsWordDoesNotReviveALostLife(t *testing.T) { countPastReplacement(t, true) }
+
+func countPastReplacement(t *testing.T, vouched bool) {
 	s := newBackupStage(t)
 	old := s.declareALost()
 	s.wipe()
@@ -43,6 +50,10 @@ func TestALostLifeCannotCountPastItsReplacement(t *testing.T) {
 	for s.leaders[0].t.Life(0) <= replacement {
 		s.run(100 * time.Millisecond)
 		s.restart(0)
+	}
+	if vouched {
+		s.leaders[0].Vouch()
+		s.run(prologue)
 	}
 	s.cut[0] = false
 	s.run(prologue)

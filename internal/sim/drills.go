@@ -261,6 +261,7 @@ func (w *world) drillRestartInCut(dc *datacenter, k *key) {
 			w.failf("no reason: %s waits for other datacenters, and says: %v", n.name, err)
 		}
 	}
+	w.requireRefusal(dc, k)
 	if w.oneIn(2) {
 		w.end(cut)
 	} else {
@@ -269,25 +270,22 @@ func (w *world) drillRestartInCut(dc *datacenter, k *key) {
 	w.requireService(dc, k)
 }
 
-// vouchFor is the operator's command. It tells every store, and then each leader that is elected.
+// requireRefusal requires that a call is refused at once, as retryable, and that it certainly did not run.
+func (w *world) requireRefusal(dc *datacenter, k *key) {
+	const atOnce = 100 * time.Millisecond
+	var refusal *wire.Error
+	w.probe(dc, k, wire.MaxTimeout, func(_ *operation, reply *wire.Reply) { refusal = reply.Error })
+	w.runFor(atOnce)
+	if !refusal.Retryable() || refusal.Maybe {
+		w.failf("no refusal: %s has no voucher, and after %v a call has {%v}", dc.name, atOnce, refusal)
+	}
+}
+
+// vouchFor is the operator's command.
 func (w *world) vouchFor(dc *datacenter) {
 	w.note("sim: store: an operator vouched for a datacenter's disks")
 	for _, n := range dc.nodes {
 		n.store.Vouch()
-	}
-	for _, g := range dc.groups {
-		var try func()
-		try = func() {
-			if t := g.current; t != nil && !t.deposed && t.leader.node.state == running {
-				t.leader.notify(func(time.Duration) {
-					if t.leader.core != nil {
-						t.leader.core.Vouch()
-					}
-				})
-			} else {
-				w.after(pollEvery, try)
-			}
-		}
-		try()
+		n.store.vouchedUntil = w.now + vouchLasts
 	}
 }

@@ -22,6 +22,7 @@ const storeSeeds = 1 << 45
 // These are as in package node.
 const (
 	balanceRest = time.Second // between two moves of replicas
+	vouchLasts  = 15 * time.Second
 	reachEvery  = 200 * time.Millisecond
 )
 
@@ -36,11 +37,12 @@ type machine struct {
 type nodeStore struct {
 	*node
 	*store.Stepper
-	machine   *machine
-	startedAt time.Duration
-	replicas  []replica              // by shard
-	busyUntil map[bool]time.Duration // for the log's writes, and for bulk work
-	settling  bool
+	machine      *machine
+	startedAt    time.Duration
+	replicas     []replica              // by shard
+	busyUntil    map[bool]time.Duration // for the log's writes, and for bulk work
+	vouchedUntil time.Duration          // an operator's word is passed on to its leaders
+	settling     bool
 
 	linked    []bool          // by node of this datacenter: whether there is a connection
 	silences  []time.Duration // and for how many ticks' time it has been out of reach
@@ -178,6 +180,16 @@ func (s *nodeStore) onEvent(e store.Event) {
 
 func (s *nodeStore) tick() {
 	s.watchLinks()
+	for _, l := range s.leaders {
+		s.SetRecovering(l.shard, l.core != nil && l.core.Waiting() != nil)
+		if s.w.now < s.vouchedUntil {
+			l.notify(func(time.Duration) {
+				if l.core != nil {
+					l.core.Vouch()
+				}
+			})
+		}
+	}
 	s.Tick()
 	s.balance()
 	s.settleSoon()

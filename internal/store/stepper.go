@@ -182,6 +182,11 @@ func (s *Stepper) SetInReach(inReach bool) { s.node.inReach = inReach }
 // Vouch is Store.Vouch.
 func (s *Stepper) Vouch() { s.node.vouch() }
 
+// SetRecovering is Store.SetRecovering.
+func (s *Stepper) SetRecovering(shard wire.Shard, recovering bool) {
+	s.node.replicas[shard].recovering = recovering
+}
+
 // Reader is Store.Reader.
 func (s *Stepper) Reader(shard wire.Shard) kv.Reader { return s.node.state.Reader(shard) }
 
