@@ -34,11 +34,13 @@ type process struct {
 
 	state   state
 	silent  time.Duration // since when, unless it is running
+	refuses bool          // it is dead, and its machine is up and says so to whoever dials it
 	backlog []func()      // what fell due while it was paused
 
 	receive func(from *process, f wire.Frame)
 	restart func() // starts the machine's next process
 	hangUp  func() // tells its peers that its connections have closed
+	died    func() // optional
 }
 
 func (w *world) newProcess(dc *datacenter, place int, addr wire.Addr, name string) *process {
@@ -116,14 +118,20 @@ func (p *process) powerOff() {
 		p.silent = p.w.now
 	}
 	p.logf("died")
-	p.state, p.backlog = dead, nil
+	if p.died != nil && p.state != dead {
+		p.died()
+	}
+	p.state, p.backlog, p.refuses = dead, nil, false
 }
+
+// dark reports whether the process is dead, and its machine answers nothing.
+func (p *process) dark() bool { return p.state == dead && !p.refuses }
 
 // kill ends the process, and its kernel closes its connections.
 func (p *process) kill() {
 	if p.state != dead {
 		p.powerOff()
-		p.silent = p.w.now - wire.MaxFrameAge
+		p.silent, p.refuses = p.w.now-wire.MaxFrameAge, true
 		p.hangUp()
 	}
 }

@@ -59,7 +59,7 @@ func TestSeeds(t *testing.T) {
 	for _, note := range notesInSource(t, corePackages...) {
 		t.Logf("%10d %s", reached[note], note)
 		excused := slices.Contains(neverReached, note) || seeds < soakSeeds && slices.Contains(reachedOnlyInSoak, note)
-		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) {
+		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) {
 			t.Errorf("no seed reached %q", note)
 		}
 	}
@@ -168,6 +168,34 @@ func TestRestores(t *testing.T) {
 	}
 }
 
+// Of every eight of these seeds, one has alarms, one sockets, one agents, one deploys and one restores.
+func TestRealStore(t *testing.T) {
+	seeds := uint64(shortSeeds / 5)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 10
+	}
+	kinds := []uint64{0, 0, 0, alarmSeeds, SocketSeeds, agentSeeds, deploySeeds, restoreSeeds}
+	reached := sweep(t, func(yield func(uint64) bool) {
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(storeSeeds+kinds[seed%8]+seed); seed++ {
+		}
+	})
+	const endedEarly = "sim: store: ended at a loss that nobody witnessed"
+	if early := reached[endedEarly]; early > 1+int(cmp.Or(*count, seeds))/20 {
+		t.Errorf("%d runs ended early, and were not judged", early)
+	}
+	for _, note := range notesInSource(t, "sim") {
+		if !aboutTheStore(note) || note == endedEarly {
+			continue
+		}
+		if t.Logf("%10d %s", reached[note], note); reached[note] == 0 && !t.Failed() && *count == 0 {
+			t.Errorf("no seed reached %q", note)
+		}
+	}
+}
+
+// aboutTheStore tells the notes that TestRealStore must reach.
+func aboutTheStore(note string) bool { return strings.HasPrefix(note, "sim: store: ") }
+
 // aboutDeploys tells the notes that TestDeploys must reach.
 var aboutDeploys = regexp.MustCompile(`(newer|older) (host|datacenter)`).MatchString
 
@@ -195,16 +223,19 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		27, 33, 534, 601, 805, 1056, 1118, 1850, 1946, 2476, 7301823, // the checker was wrong
 		204, 6342, 18691704983694, 20890728237947, // the simulator was wrong
 		1007310552, 1007310579, 17593193356450, // a burst of posts closed sockets
+		35184372088856, 35184372089120, 35188667056253, // a shard was handed back in the middle of its rejoin
+		35184372089161, 35184372089201, 35184372088985, // a voter that had missed seconds vouched for two old disks
+		52776558134903,                     // a takeover committed a move that had been given up
 		1000000320, 1000000376, 1000000545, // a message that was reported as failed was saved
 	}))
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]bool{}
-	for seed := range uint64(28) {
-		seed += []uint64{0, 0, 0, SocketSeeds, alarmSeeds, agentSeeds, restoreSeeds}[seed/4]
+	for seed := range uint64(32) {
+		seed += []uint64{0, 0, 0, SocketSeeds, alarmSeeds, agentSeeds, restoreSeeds, storeSeeds}[seed/4]
 		once, again := Run(seed, nil), Run(seed, nil)
-		if seed == 0 {
+		if seed == 0 || seed == storeSeeds+28 {
 			again = Run(seed, io.Discard) // tracing must change nothing
 		}
 		if once.Digest != again.Digest || !maps.Equal(once.Notes, again.Notes) {
