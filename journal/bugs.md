@@ -488,12 +488,22 @@ The store now follows until the node exits. Found by the audit: `TestStoreThatHa
 
 **One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.
 
+## Found by the real store in the simulator
+
+[That page](simulator-store.md) has the details.
+
+**A shard was handed back to its preferred leader in the middle of its rejoin.** That came 3 s after a takeover, and the rejoin waits 3.15 s for old leases, so the next leader began again. Recovery then took over 10 s. A leader now keeps its shard while it rejoins.
+
+**A voter that had been frozen or isolated for up to 3 s vouched for two old disks.** The shard served the past with no Suspect term. It must now have been in touch until a second before they stopped.
+
+**A takeover could commit a move that a replaced leader had written to its own log alone.** The actor moved with an old copy of its state, and was not told. A move is now saved as an intent first: `TestAMoveThatWasNeverCommittedIsNotMade`.
 **An actor that had just moved lost all its state, and was not told.** Its new home's disks went back by under half a second, to before the copy. Only the old home had heard a later beat, and the rejoin went on without it.
 A binding that names a copy which the disks lack now counts as a loss. Found by review: `TestAMoveThatLostItsCopyIsALoss`.
 
 **A lost datacenter's old disks could stop a live datacenter,** by telling of a declaration that had failed and that only they had saved. Found by review: `TestALostLifeCannotDeclareALiveDatacenterLost`.
 **A life that served on an operator's word was taken again** after the disks had gone back to before that word. No other datacenter had heard of it. Generations repeated, and hosts ignored the new leader for its lower term.
 Hosts now witness such a life from their first lease, and the shard takes a later one. Found by the audit: `TestALifeThatWasVouchedForAndForgottenIsNotRepeated`.
+That first fix missed empty disks, which cannot check a host's seal. Such a shard now takes the host's word as a hint, and skips 16 lives. If the hosts have restarted too, or are out of reach during the rejoin, nobody remembers that life, and its generations can repeat.
 
 **An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.

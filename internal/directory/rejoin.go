@@ -43,6 +43,7 @@ func (d *Directory) startRejoin() {
 		}
 	}
 	progress.Rejoining = true
+	d.dropIntents()
 	if progress.ServesAsHome {
 		d.openStoredVotes() // it keeps its life, to which its hosts' sessions belong
 	} else {
@@ -170,6 +171,11 @@ func (d *Directory) finishRejoin() {
 	}
 	if d.own().Life < d.firstLife[d.t.DC()] {
 		d.tryLife(d.firstLife[d.t.DC()])
+		return
+	}
+	if d.mayRepeatHintedLife() {
+		d.leapt = true
+		d.tryLife(d.own().Life + hintLeap)
 		return
 	}
 	if d.torn() {

@@ -1,6 +1,8 @@
 // Package sim runs a whole cluster in one goroutine, on a simulated network, disks and clocks,
 // to find the orders of events that break a promise. It runs Berth's own shard leaders, gateways,
-// meshes, hosts and client retries. Only their drivers and the Raft store are stand-ins.
+// meshes, hosts and client retries. Their drivers are stand-ins, and so is the Raft store in most seeds.
+// A seed with the bit storeSeeds runs the real store instead, on a disk for each node (realstore.go). It adds faults of
+// single nodes and disks (storefaults.go), checks of each shard's history (history.go), and time limits on recovery (drills.go).
 //
 // A seed decides everything: the cluster's shape, the workload, the faults, and every delay.
 // The same seed on the same code replays exactly:
@@ -39,14 +41,20 @@ type Outcome struct {
 // Run simulates one seed. If trace is not nil, it gets a line for each event.
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
+	defer w.closeStores()
 	err := w.play()
-	if err == nil {
+	if errors.Is(err, errUnwitnessed) {
+		w.note("sim: store: ended at a loss that nobody witnessed")
+		err = nil
+	} else if err == nil {
 		if result := check.Check(w.history); !result.OK() {
 			err = errors.New(result.String())
 		}
 	}
 	return Outcome{Err: err, Digest: w.digest, Notes: w.notes, Ops: len(w.ops)}
 }
+
+var errUnwitnessed = errors.New("a loss had no witness")
 
 // violation unwinds a run from wherever an invariant was found broken.
 type violation string
@@ -57,6 +65,8 @@ func (w *world) play() (err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
+		case unwitnessedLoss:
+			err = errUnwitnessed
 		case violation:
 			err = fmt.Errorf("at %v: %s", w.now, cause)
 		default:
@@ -78,6 +88,9 @@ func (w *world) play() (err error) {
 		w.offerSockets()
 	}
 	w.runFor(w.plan.length)
+	if w.plan.drill != nil {
+		w.runDrill()
+	}
 	w.turmoil = false
 
 	w.undoFaults()
