@@ -19,11 +19,15 @@ type state struct {
 	Recent [8]string
 }
 
+// last is the execution that wrote the state, if any did.
+func (s *state) last() string { return s.Recent[s.Count%len(s.Recent)] }
+
 // An input is the body of a call or of a socket's message.
 type input struct {
 	Op          int           // the call, or the socket's connect
 	Number      int           `json:",omitempty"` // of a message, from 1
 	Work        time.Duration `json:",omitempty"`
+	StallUntil  moment        `json:",omitempty"` // the handler takes until then, so a later run of it is quick
 	Fail        bool          `json:",omitempty"`
 	From, Cause string        `json:",omitempty"` // see acts
 	Deeds       deeds         `json:",omitzero"`
@@ -112,7 +116,7 @@ func (w *witness) discardOlder(ctx *actor.Context, s *state) *olderState {
 	if !ok {
 		return nil
 	}
-	older := &olderState{Last: s.Recent[s.Count%len(s.Recent)], AsOf: moment(asOf.UnixNano() - w.epoch), Torn: torn(ctx, s) && ctx.Err() == nil}
+	older := &olderState{Last: s.last(), AsOf: moment(asOf.UnixNano() - w.epoch), Torn: torn(ctx, s) && ctx.Err() == nil}
 	*s = state{}
 	for key := range maps.Collect(ctx.Scan("")) {
 		ctx.Delete(key)
@@ -136,7 +140,7 @@ func torn(ctx *actor.Context, s *state) bool {
 // begin notes all that a handler finds.
 func (w *witness) begin(ctx *actor.Context, s *state, name string, e execution) *handler {
 	e.At, e.Run = since(w.epoch), fmt.Sprintf("%s:%d", filepath.Base(w.log.Name()), w.runs.Add(1))
-	e.Prev = s.Recent[s.Count%len(s.Recent)]
+	e.Prev = s.last()
 	e.Key, e.ID, e.Generation, e.Host, e.DC = name+"/"+ctx.Key(), ctx.ID(), ctx.Generation(), ctx.Host(), ctx.Datacenter()
 	deadline, ok := ctx.Deadline()
 	e.Overdue = ok && time.Now().After(deadline)
@@ -159,7 +163,7 @@ func (h *handler) finish(in input) error {
 	h.Failed = in.Fail
 	h.stage(in.Deeds)
 	h.log()
-	time.Sleep(in.Work)
+	time.Sleep(max(in.Work, in.StallUntil-since(h.host.epoch)))
 	if in.Deeds.Parts > 0 || len(in.Deeds.Calls) > 0 {
 		err := h.reachOut(in.Deeds)
 		h.Lasted, h.Failed = since(h.host.epoch)-h.At, h.Failed || err != nil

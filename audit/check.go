@@ -73,9 +73,26 @@ const (
 	wakesFirst   = "wake-hook-first"
 	saysFarewell = "destroy-hook-runs"
 	listedOnce   = "listed-once"
+
+	servesAgain      = "serves-within-10s"
+	waitsForVoucher  = "waits-for-a-voucher"
+	refusesAtOnce    = "refuses-at-once"
+	saysWhy          = "status-says-why"
+	lossIsReported   = "loss-is-reported"
+	noFalseReport    = "no-false-loss-report"
+	olderIsKept      = "older-state-is-kept"
+	toldTimeIsTrue   = "told-time-is-true"
+	toldLate         = "told-once-witnessed"
+	operatorVouches  = "operator-can-vouch"
+	lossIsDeclared   = "declare-lost-succeeds"
+	movedAlarmRings  = "moved-alarm-rings"
+	startsInTime     = "starts-before-deadline"
+	nothingAfter1011 = "nothing-saved-after-1011"
+	keysAreOwn       = "keys-are-the-subjects-own"
+	reuseRefused     = "reused-key-is-refused"
 )
 
-// rules are all of those that judge a record. The driver sees to heals and stillHeard, and underLoad judges the driver.
+// rules are all of those that judge a record. The driver sees to heals, stillHeard, operatorVouches and lossIsDeclared, and underLoad judges the driver.
 var rules = []string{
 	oneActor, oneCreator, unasked, saved, destroyFinal, homeFollows, pinHolds, oneCopy, onlyCurrent, rises, trueReply, noLostEdits, atomicSaves,
 	atMostOnce, movesOnce, restartsOnce, noMeansNo, lossHasCause, properError, tenSeconds, servesOwn, minorityWaits, othersGoOn, brieflyStale,
@@ -83,6 +100,8 @@ var rules = []string{
 	alarmRings, alarmPrompt, alarmNotEarly, alarmOnce, alarmWasSet, alarmsKept, alarmsInOrder, alarmBacksOff,
 	partsInOrder, partsAfterSaves, notRetried, partsLostIsTrue, streamsCancel, innerOnce, innerReply, innerStays, callsAfterSaves, cycleFails,
 	wakesFirst, saysFarewell, listedOnce,
+	servesAgain, waitsForVoucher, refusesAtOnce, saysWhy, lossIsReported, noFalseReport, olderIsKept, toldTimeIsTrue, toldLate,
+	movedAlarmRings, startsInTime, nothingAfter1011, keysAreOwn, reuseRefused,
 }
 
 type violation struct {
@@ -124,6 +143,7 @@ type checker struct {
 	judged     map[string]int // how many cases each rule had that could have broken it
 	checked    map[string]int // how often the rarer situations arose
 	slowest    time.Duration
+	measured   []string // how long each recovery took
 }
 
 func check(r *record, timed bool) *checker {
@@ -144,15 +164,23 @@ func check(r *record, timed bool) *checker {
 		c.checkKey(c.byKey[key], livesOf[key])
 		for _, l := range livesOf[key] {
 			homes := c.checkHomes(l)
-			c.checkState(l, homes)
 			c.checkGenerations(l, homes)
-			c.checkLive(l, homes)
 			c.checkHooks(l, homes)
+			if !c.lostUnwitnessed(l) {
+				c.checkState(l, homes)
+				c.checkLive(l, homes)
+			}
+			if in(key, emigrant) {
+				c.checkEmigrant(l)
+			}
 		}
 	}
 	c.checkEffects()
 	c.checkAnswers()
 	c.checkListings()
+	c.checkExpectations()
+	c.checkReports()
+	c.checkSleepers()
 	if timed && r.Skipped > r.Stories/20 {
 		c.violate(underLoad, "the run shows too little: stories left out", r.Skipped, "of", r.Stories)
 	}

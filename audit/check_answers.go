@@ -25,6 +25,15 @@ func (c *checker) checkAnswers() {
 		if o.Stream != nil {
 			c.checkStream(o)
 		}
+		if o.Borrows != 0 {
+			c.checkBorrowedKey(o)
+		}
+		if o.Expires {
+			c.judge(startsInTime)
+			if o.ok() {
+				c.violate(startsInTime, o)
+			}
+		}
 		if o.ok() && o.Pin != "" && o.ID != o.Pin {
 			c.violate(pinHolds, o)
 		}
@@ -79,6 +88,8 @@ func (c *checker) proper(o *op) bool {
 	case "actor_error":
 		// A repeat may join the first, whatever its own method.
 		return !o.Retryable && (o.Kind == fail || o.Refuse || o.Repeats != 0 && c.op(o.Repeats).Kind == fail && c.op(o.Repeats).Maybe)
+	case keyReused:
+		return !o.Retryable && !o.Maybe && o.Borrows != 0
 	case "state_lost":
 		return !o.Retryable
 	case "actor_timeout": // no handler here overruns, unless it is frozen
@@ -124,6 +135,8 @@ func (c *checker) checkService(o *op) {
 	home := residence(o.Key)
 	rule, situation := othersGoOn, ""
 	switch cut := c.within(isolate, o, rerouting); {
+	case o.Timeout != 0: // Berth did not have the time that it is promised
+		return
 	case home == o.DC && !c.disturbed(o, home):
 		rule, situation = servesOwn, "own actors"
 		if cut != nil && cut.DC == home {

@@ -61,7 +61,7 @@ func (c *checker) checkBirths(ops []*op, lives []*life) {
 	creators := slices.DeleteFunc(slices.Clone(ops), func(o *op) bool {
 		// A call that fails with "no" may still have created its actor. A get-or-create may not.
 		mayCreate := o.Kind == create && (o.ok() || o.Maybe) || (o.call() || o.Kind == connect) && o.Pin == "" && !o.NoCreate
-		return !mayCreate
+		return !mayCreate || o.Expires
 	})
 	slices.SortFunc(lives, func(a, b *life) int { return cmp.Compare(a.first.End, b.first.End) })
 	for i, l := range lives {

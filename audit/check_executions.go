@@ -157,35 +157,11 @@ func (c *checker) checkState(l *life, homes stays) {
 		}
 	})
 	c.checkProofs(l, calls, places)
-	c.checkOlderStates(l, calls, places)
+	c.checkOlderStates(l, homes, calls, places)
 	for _, o := range c.byKey[l.key] {
 		if o.Code == "state_lost" && o.target() == l.id && c.losses(homes, o.End) == 0 {
 			c.violate(lossHasCause, l.first, o)
 			break
-		}
-	}
-}
-
-// checkOlderStates checks that older state had every write that was answered before the time that its hook was given.
-func (c *checker) checkOlderStates(l *life, calls []*op, places map[string]place) {
-	if !c.timed || slices.ContainsFunc(c.Faults, func(f *fault) bool { return f.Kind == badClock }) {
-		return
-	}
-	for _, e := range l.executions {
-		if e.Older == nil {
-			continue
-		}
-		c.checked["older states that were kept"]++
-		kept, known := places[e.Older.Last]
-		if !known { // no caller saw that write, so its place is not known
-			continue
-		}
-		asOf := e.Older.AsOf - e.Ahead.Abs() - e.Blur
-		for _, o := range calls {
-			if o.End < asOf && places[o.Run].compare(kept) > 0 {
-				c.violate(noLostEdits, "older state lacked a write from before its time", o, e)
-				break
-			}
 		}
 	}
 }
@@ -217,6 +193,7 @@ func (c *checker) checkEffects() {
 			continue
 		}
 		o := c.op(e.Op)
+		c.checkDeadline(e, o)
 		if e.Method == fail || !o.ok() && !o.Maybe {
 			c.judge(noMeansNo)
 		}

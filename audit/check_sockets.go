@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"berth.dev/berth/client"
 )
 
 // replayConns checks what a run found of its actor's connections, and applies what it did to them.
@@ -96,6 +98,9 @@ func (c *checker) checkSocket(o *op, l *life, homes stays) {
 		return
 	}
 	c.checkHeard(o, accepted)
+	if s.Code == client.CloseFailed {
+		c.checkFailedSocket(o, accepted.Conn)
+	}
 	if c.timed {
 		c.checkLastWords(o, accepted.Conn, l, homes)
 	}

@@ -184,7 +184,7 @@ var doctorings = []doctoring{
 		t.call(get)
 	}},
 	{"another datacenter's loss takes the state", lossHasCause, func(t *tale) { t.fault(dataLoss, "west", ""); t.startAfresh() }},
-	{"older state lacks a write from before its time", noLostEdits, func(t *tale) {
+	{"older state lacks a write from before its time", toldTimeIsTrue, func(t *tale) {
 		_, kept := t.call(add)
 		t.call(add)
 		t.fault(dataLoss, "east", "")

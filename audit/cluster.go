@@ -43,9 +43,8 @@ type cluster struct {
 func (c *cluster) start(ctx context.Context, o options) (err error) {
 	c.nodes, c.hosts = map[string][]node{}, map[string]*exec.Cmd{}
 	if c.berth == "" {
-		c.berth = filepath.Join(c.dir, "berth")
-		if out, err := exec.CommandContext(ctx, "go", "build", "-o", c.berth, "berth.dev/berth/cmd/berth").CombinedOutput(); err != nil {
-			return fmt.Errorf("building berth: %w: %s", err, out)
+		if c.berth, err = buildBerth(ctx, c.dir); err != nil {
+			return err
 		}
 	}
 	if err := os.Mkdir(filepath.Join(c.dir, "executions"), 0o700); err != nil {
@@ -89,6 +88,14 @@ func (c *cluster) start(ctx context.Context, o options) (err error) {
 		}
 	}
 	return err
+}
+
+func buildBerth(ctx context.Context, dir string) (string, error) {
+	path := filepath.Join(dir, "berth")
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", path, "berth.dev/berth/cmd/berth").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building berth: %w: %s", err, out)
+	}
+	return path, nil
 }
 
 func (c *cluster) stop() (err error) {

@@ -22,7 +22,14 @@ const (
 	bare    = "bare"    // answers state_lost, if its state is lost
 	hooked  = "hooked"  // starts afresh
 	dutiful = "dutiful" // also has hooks for waking, sleep and destroy
+
+	regional = "regional" // is like hooked, but only some datacenters run it
 )
+
+// runsRegional takes the name of a datacenter, or of one of its hosts.
+func runsRegional(name string) bool {
+	return strings.HasPrefix(name, "us-") || strings.HasPrefix(name, "ap-")
+}
 
 // The environment that makes this program a host.
 const (
@@ -56,7 +63,11 @@ func hostIfAsked() {
 	}()
 	w := &witness{log: file, epoch: epoch}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	if err := actor.Serve(ctx, actor.Config{}, w.spec(bare), w.spec(hooked), w.spec(dutiful)); err != nil {
+	kinds := []actor.Kind{w.spec(bare), w.spec(hooked), w.spec(dutiful)}
+	if runsRegional(os.Getenv("BERTH_HOST_NAME")) {
+		kinds = append(kinds, w.spec(regional))
+	}
+	if err := actor.Serve(ctx, actor.Config{}, kinds...); err != nil {
 		log.Fatal(err)
 	}
 	stop()

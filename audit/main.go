@@ -2,7 +2,7 @@
 //
 // It was written from the documents alone, and shares no code with Berth's own checkers. It drives the berth
 // command as a user would, hosts an actor that logs every execution, records what clients send and get back while
-// things fail, and then checks that record. See PROMISES.md, journal/audit.md and journal/audit-second.md.
+// things fail, and then checks that record. See PROMISES.md, journal/audit.md, journal/audit-second.md and journal/audit-old-disks.md.
 package main
 
 import (
@@ -16,9 +16,13 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 )
+
+// scenarioRate lets several clusters share a machine.
+const scenarioRate = 100
 
 type options struct {
 	seed   uint64
@@ -31,6 +35,8 @@ type options struct {
 	berth  string
 	timed  bool
 	churn  bool
+
+	scenario string // to play, instead of rounds of faults
 }
 
 func main() {
@@ -45,26 +51,41 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", 0, "picks the faults and the load (default: a fresh one)")
 	flag.IntVar(&o.nodes, "nodes-per-dc", 3, "1 or 3")
 	flag.IntVar(&o.rounds, "rounds", 8, "rounds of faults, of about 12 s each")
-	flag.IntVar(&o.rate, "rate", 400, "requests a second from each datacenter")
+	flag.IntVar(&o.rate, "rate", 400, "requests a second from each datacenter; in a scenario the default is 100")
 	flag.DurationVar(&o.cut, "cut", 12*time.Second, "how long the first round cuts a datacenter off")
 	flag.IntVar(&o.port, "port", 23000, "the first of 500 ports")
 	flag.StringVar(&o.ending, "ending", "any", "heal, lose (two datacenters), or any")
 	flag.StringVar(&o.berth, "berth", "", "the berth binary (default: build it)")
 	flag.BoolVar(&o.timed, "timed", true, "also check the promises that a busy machine can break")
 	flag.BoolVar(&o.churn, "churn", false, "also add and remove a node in each round")
+	flag.StringVar(&o.scenario, "scenario", "", "play this scenario instead of rounds of faults: see scenarios.go")
+	pattern := flag.String("scenarios", "", "play each scenario whose name matches this regular expression, such as '.', with a fresh seed")
+	parallel := flag.Int("parallel", 3, "how many of those at a time, each on 500 ports")
+	repeats := flag.Int("repeat", 1, "how many times each")
 	again := flag.String("check", "", "check this kept record.json, and run nothing")
 	flag.Parse()
 	if o.seed == 0 {
 		o.seed = 1 + rand.Uint64N(1e9)
+	}
+	rateGiven := false
+	flag.Visit(func(f *flag.Flag) { rateGiven = rateGiven || f.Name == "rate" })
+	if !rateGiven && o.scenario+*pattern != "" {
+		o.rate = scenarioRate
 	}
 	log.SetFlags(log.Ltime)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var err error
-	if *again != "" {
+	switch {
+	case *again != "":
 		err = recheck(*again, o.timed)
-	} else {
+	case *pattern != "":
+		s := suite{options: o, parallel: *parallel, repeats: *repeats}
+		if s.self, err = os.Executable(); err == nil {
+			err = s.run(ctx, *pattern, os.Stdout)
+		}
+	default:
 		err = audit(ctx, o, os.Stdout)
 	}
 	if err != nil {
@@ -80,12 +101,20 @@ func audit(ctx context.Context, o options, out io.Writer) error {
 	if o.churn && o.nodes == 1 {
 		return errors.New("a datacenter of one node cannot grow")
 	}
-	fmt.Fprintf(out, "go run ./audit -seed %d -nodes-per-dc %d -rounds %d -rate %d -cut %v -ending %s -churn=%t\n", o.seed, o.nodes, o.rounds, o.rate, o.cut, o.ending, o.churn)
+	trouble := (*saboteur).sabotage
+	if sc, ok := findScenario(o.scenario); ok {
+		o.nodes, trouble = sc.nodes, sc.perform
+		fmt.Fprintf(out, "go run ./audit -scenario %s -seed %d -rate %d\n", o.scenario, o.seed, o.rate)
+	} else if o.scenario != "" {
+		return fmt.Errorf("there is no scenario %q", o.scenario)
+	} else {
+		fmt.Fprintf(out, "go run ./audit -seed %d -nodes-per-dc %d -rounds %d -rate %d -cut %v -ending %s -churn=%t\n", o.seed, o.nodes, o.rounds, o.rate, o.cut, o.ending, o.churn)
+	}
 	dir, err := os.MkdirTemp("", "berth-audit-")
 	if err != nil {
 		return err
 	}
-	r, err := run(ctx, o, dir)
+	r, err := run(ctx, o, dir, trouble)
 	if r != nil {
 		err = errors.Join(err, report(out, r, o.timed))
 	}
@@ -124,6 +153,9 @@ func report(out io.Writer, r *record, timed bool) error {
 		fmt.Fprintf(out, " %s:%d", rule, c.judged[rule])
 	}
 	fmt.Fprintln(out)
+	if len(c.measured) > 0 {
+		fmt.Fprintln(out, "measured:", strings.Join(c.measured, ", "))
+	}
 	broken := map[string]int{}
 	for _, v := range c.violations {
 		if broken[v.rule]++; broken[v.rule] <= 3 {

@@ -40,6 +40,8 @@ const (
 	ring     = "alarm"
 )
 
+const keyReused = "idempotency_key_reused"
+
 // The audit's own codes, for HTTP requests that got no proper answer.
 const (
 	notSent   = "not_sent"
@@ -55,6 +57,10 @@ type record struct {
 	Faults     []*fault
 	Complaints []complaint
 	Listings   map[string][]client.Listing // by datacenter, after the last reading
+
+	Expectations []*expectation `json:",omitempty"`
+	Statuses     []*status      `json:",omitempty"`
+	Inspections  []inspection   `json:",omitempty"`
 
 	Stories, Skipped int64 // how many were due, and how many of those the recorder was too late for
 }
@@ -77,6 +83,14 @@ type op struct {
 	Deeds    deeds         `json:",omitzero"`
 	Stream   *stream       `json:",omitempty"` // if the call asks for one
 	Socket   *socket       `json:",omitempty"` // if a connect succeeded
+
+	// Only over HTTP.
+	Timeout time.Duration `json:",omitempty"`
+	HangsUp bool          `json:",omitempty"` // the caller closes its connection soon after the timeout
+	Expires bool          `json:",omitempty"` // its node is frozen from before it is sent until after its deadline
+	Subject string        `json:",omitempty"` // of its token
+	Borrows int           `json:",omitempty"` // the N of a different request, whose idempotency key it has
+	Written moment        `json:",omitempty"` // when the machine had all of it
 
 	Start, End moment
 	answer
@@ -120,7 +134,7 @@ func (o *op) String() string {
 	}
 	s := fmt.Sprintf("%.3f-%.3f #%d %s: %s %q", o.Start.Seconds(), o.End.Seconds(), o.N, from, o.Kind, o.Key) +
 		field("pin", o.Pin) + field("to", o.To) + field("nocreate", o.NoCreate) + field("keyed", o.Keyed) + field("repeats", o.Repeats) +
-		field("stream", o.Stream != nil) + " ->"
+		field("stream", o.Stream != nil) + field("timeout", o.Timeout) + field("expires", o.Expires) + field("subject", o.Subject) + field("borrows", o.Borrows) + " ->"
 	if !o.ok() {
 		s += fmt.Sprintf(" %s (%s) retryable=%t maybe=%t", o.Code, o.Detail, o.Retryable, o.Maybe)
 	}
@@ -163,8 +177,15 @@ type olderState struct {
 	Torn bool
 }
 
+func (o *olderState) String() string {
+	if o == nil {
+		return ""
+	}
+	return fmt.Sprintf(" found the state of %q, as of %.3f", o.Last, o.AsOf.Seconds())
+}
+
 func (e *execution) String() string {
-	return fmt.Sprintf("%.3f run %s: %s for #%d on %s generation %d, after %q", e.At.Seconds(), e.Run, e.Method, e.Op, e.ID, e.Generation, e.Prev) + e.acts.String()
+	return fmt.Sprintf("%.3f run %s: %s for #%d on %s generation %d, after %q", e.At.Seconds(), e.Run, e.Method, e.Op, e.ID, e.Generation, e.Prev) + e.acts.String() + e.Older.String()
 }
 
 // The kinds of fault.
@@ -179,7 +200,7 @@ const (
 	badClock  = "clock wrong" // on a node of DC
 	churn     = "churn"       // DC gains a node, and then loses it in good order
 	outage    = "outage"      // DC cannot be expected to serve
-	dataLoss  = "data loss"   // an outage in which DC loses every copy
+	dataLoss  = "data loss"   // an outage in which DC loses every copy of some writes, or may
 	lost      = "lost"        // a data loss for good
 )
 
@@ -187,6 +208,12 @@ const (
 type fault struct {
 	Kind, DC, Process string
 	Start, End        moment
+
+	// What a scenario knows of a data loss.
+	Kept        moment `json:",omitempty"` // every write that was acknowledged before then is still on a disk
+	Unwitnessed moment `json:",omitempty"` // if set, a write that was acknowledged after then may be lost with no witness
+	Witnessed   bool   `json:",omitempty"` // writes were lost for certain, and a witness is in reach
+	LateWitness bool   `json:",omitempty"` // nothing more is lost, but a disk returns that may show an earlier loss
 }
 
 func (f *fault) overlaps(start, end moment) bool { return f.Start <= end && start <= f.End }

@@ -80,13 +80,14 @@ func (h heard) String() string {
 
 // A socket is all that a client saw of one.
 type socket struct {
-	Sent   []moment // when it began to send each message
-	Fails  int      // the number of the first message that asked its handler to fail
-	Heard  []heard
-	Ended  moment // when the client saw a close, or began its own
-	Code   int    // of the close that it saw; 0 if it closed first
-	Reason string
-	Polite bool // it sent all that it had begun to, and then closed with 1000
+	Sent     []moment // when it began to send each message
+	Fails    int      // the number of the first message that asked its handler to fail
+	Overruns bool     `json:",omitempty"` // a message asked its handler to overrun its deadline
+	Heard    []heard
+	Ended    moment // when the client saw a close, or began its own
+	Code     int    // of the close that it saw; 0 if it closed first
+	Reason   string
+	Polite   bool // it sent all that it had begun to, and then closed with 1000
 }
 
 func (s *socket) String() string {

@@ -15,13 +15,16 @@ import (
 	"berth.dev/berth/client"
 )
 
+// A troubleMaker injects the faults of a run, and reports whether the cluster settled after them.
+type troubleMaker = func(*saboteur, context.Context, options) (settled bool)
+
 // run makes a record. It may return one beside an error.
-func run(ctx context.Context, o options, dir string) (*record, error) {
+func run(ctx context.Context, o options, dir string, trouble troubleMaker) (*record, error) {
 	began := time.Now()
 	r := &recorder{cluster: &cluster{berth: o.berth, dir: dir, epoch: began.UnixNano()}, clients: map[string]*client.Client{}}
 	err := r.start(ctx, o)
 	if err == nil {
-		err = r.drive(ctx, o, (*saboteur).sabotage)
+		err = r.drive(ctx, o, trouble)
 	}
 	err = errors.Join(err, r.stop())
 	if drift := (r.now() - time.Since(began)).Abs(); drift > 5*time.Millisecond {
@@ -36,7 +39,7 @@ func run(ctx context.Context, o options, dir string) (*record, error) {
 }
 
 // drive keeps the cluster under load for as long as trouble lasts.
-func (r *recorder) drive(ctx context.Context, o options, trouble func(*saboteur, context.Context, options) (settled bool)) error {
+func (r *recorder) drive(ctx context.Context, o options, trouble troubleMaker) error {
 	for _, dc := range r.dcs {
 		c, err := client.Dial(ctx, client.Config{Nodes: r.addresses(dc), CAFile: r.ca})
 		if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -58,6 +59,7 @@ func dialFailed(err error) bool {
 type recorder struct {
 	*cluster
 	clients map[string]*client.Client
+	tokens  map[string]string // by subject
 
 	mu sync.Mutex
 	record
@@ -90,6 +92,7 @@ func (r *recorder) send(request op) *op {
 		o.answer = r.overHTTP(o)
 	}
 	o.End = r.now()
+	o.Maybe = o.Maybe && !o.Expires // it can never have started, which the checker then holds Berth to
 	o.Run, o.Owing = strings.CutSuffix(o.Run, owing)
 	return o
 }
@@ -105,7 +108,7 @@ func (o *op) idempotencyKey() string {
 	if !o.Keyed {
 		return ""
 	}
-	return "audit-" + strconv.Itoa(o.first())
+	return "audit-" + strconv.Itoa(cmp.Or(o.Borrows, o.first()))
 }
 
 var goOps = map[string]client.Op{
@@ -149,7 +152,16 @@ func (r *recorder) overHTTP(o *op) answer {
 	if err != nil {
 		return answer{Code: malformed, Detail: err.Error()}
 	}
-	response, err := web.Do(request)
+	patience := giveUp
+	if o.HangsUp {
+		patience = o.Timeout + 200*time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	var written atomic.Int64
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(int64(r.now())) }}
+	response, err := web.Do(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	o.Written = moment(written.Load())
 	if err != nil {
 		return unanswered(err)
 	}
@@ -205,6 +217,12 @@ func (r *recorder) httpRequest(o *op) (*http.Request, error) {
 	if o.Pin != "" {
 		request.Header.Set("Berth-Actor-Id", o.Pin)
 	}
+	if o.Timeout != 0 {
+		request.Header.Set("Berth-Timeout-Ms", strconv.FormatInt(o.Timeout.Milliseconds(), 10))
+	}
+	if o.Subject != "" {
+		request.Header.Set("Authorization", "Bearer "+r.tokens[o.Subject])
+	}
 	propagation.TraceContext{}.Inject(o.traced(context.Background()), propagation.HeaderCarrier(request.Header))
 	if o.Keyed {
 		// Under its canonical name, net/http would take this as leave to repeat the request unrecorded.
@@ -215,7 +233,7 @@ func (r *recorder) httpRequest(o *op) (*http.Request, error) {
 
 var statusOf = map[string]int{
 	"unknown_home": 400, "not_found": 404, "unknown_actor_name": 404, "stale_actor": 409, "state_lost": 410, "actor_error": 422, "overloaded": 429,
-	"unavailable": 503, "no_majority": 503, "no_host": 503, "actor_timeout": 504, "timeout": 504, "stream_broken": 503, "parts_lost": 409,
+	"unavailable": 503, "no_majority": 503, "no_host": 503, "actor_timeout": 504, "timeout": 504, "stream_broken": 503, "parts_lost": 409, keyReused: 409,
 }
 
 func readHeaders(header http.Header) answer {

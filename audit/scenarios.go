@@ -1,0 +1,344 @@
+package main
+
+import (
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A scenario is one situation that the documents promise an outcome for, played on a cluster of its own.
+// Its seed picks the datacenter, the nodes, their disks, how they stop, and for how long.
+type scenario struct {
+	name  string
+	nodes int // in each datacenter
+	play  func(s *stage)
+}
+
+// With four shards for each node, any one node leads some shards and follows in others, so each run covers both cases.
+var scenarios = []scenario{
+	{"past-in-a-cut", 3, func(s *stage) { s.allDisksGoBack(15 * time.Second) }},
+	{"past", 3, func(s *stage) { s.allDisksGoBack(0) }},
+	{"second-restart", 3, func(s *stage) { s.secondRestart(false) }},
+	{"second-restart-in-a-cut", 3, func(s *stage) { s.secondRestart(true) }},
+	{"power-cut", 3, func(s *stage) { s.powerCut(0) }},
+	{"power-cut-beside-a-cut", 3, func(s *stage) { s.powerCut(1) }},
+	{"late-disk", 3, (*stage).lateDisk},
+	{"returns-as-one-dies", 3, func(s *stage) { s.returnsAsAnotherGoes(pickOf(s, "kill", "stop")) }},
+	{"returns-as-one-freezes", 3, func(s *stage) { s.returnsAsAnotherGoes("pause") }},
+	{"one-bad-disk", 3, func(s *stage) { s.badDisks(1, 0) }},
+	{"two-bad-disks", 3, func(s *stage) { s.badDisks(2, 0) }},
+	{"three-bad-disks", 3, func(s *stage) { s.badDisks(3, 0) }},
+	{"bad-disks-one-missing", 3, func(s *stage) { s.badDisks(pickOf(s, 1, 2), 1) }},
+	{"bad-disks-twice", 3, func(s *stage) { s.badDisks(3, 0); s.badDisks(pickOf(s, 2, 3), 0) }},
+	{"past-beside-a-cut", 3, (*stage).pastBesideACut},
+	{"nothing-vouches", 3, func(s *stage) { s.nothingVouches(false) }},
+	{"operator-vouches", 3, func(s *stage) { s.nothingVouches(true) }},
+	{"two-others-cut-off", 3, func(s *stage) { s.powerCut(2) }},
+	{"thaw-beside-an-old-disk", 3, (*stage).thawBesideAnOldDisk},
+	{"deadlines", 3, (*stage).deadlines},
+	{"declare-lost", 3, (*stage).declareLost},
+	{"second-restart-of-4", 4, func(s *stage) { s.secondRestart(true) }},
+	{"power-cut-of-4", 4, func(s *stage) { s.powerCut(s.rng.IntN(2)) }},
+	{"past-in-a-cut-of-4", 4, func(s *stage) { s.allDisksGoBack(15 * time.Second) }},
+	{"returns-as-one-dies-of-5", 5, func(s *stage) { s.returnsAsAnotherGoes(pickOf(s, "kill", "pause")) }},
+	{"bad-disks-of-5", 5, func(s *stage) { s.badDisks(2+s.rng.IntN(4), 0) }},
+}
+
+// The rows of the table under P7, by which recovery times are reported.
+const (
+	rowSecondRestart = "second restart"
+	rowPowerCut      = "power cut"
+	rowReturn        = "return"
+	rowBadDisks      = "bad disks"
+	rowHeal          = "heal"
+	rowVouch         = "vouch"
+	rowDeclared      = "declared loss"
+)
+
+const longDead = 10 * time.Second
+
+func pickOf[T any](s *stage, from ...T) T { return pick(s.rng, from...) }
+
+// absence is how long a node that restarts stays down: under or over each of the store's documented 3 s and 5 s.
+func (s *stage) absence() time.Duration {
+	return pickOf(s, 0, time.Second, 4*time.Second, 8*time.Second)
+}
+
+// allDisksGoBack puts every disk back by 8 s, in which actors were destroyed and moved, and starts them, perhaps during a cut.
+func (s *stage) allDisksGoBack(cut time.Duration) {
+	date := s.snapshot(s.members...)
+	s.changeBindings(8 * time.Second)
+	var heal func()
+	if cut > 0 {
+		heal = s.isolate(s.dc)
+	}
+	stopped := s.stops(dataLoss)
+	stopped.Kept, stopped.Witnessed = date-replicaLag, true
+	s.down("kill", s.members...)
+	s.damage(old, s.members...)
+	back := s.up(s.members...)
+	if cut > 0 {
+		s.expectRefusal(cut, "vouch")
+		heal()
+		back = s.now()
+	}
+	s.expectService(rowBadDisks, back, stopped)
+}
+
+// secondRestart restarts a second node, on any disk, once one has been dead for 10 s.
+func (s *stage) secondRestart(cut bool) {
+	dead, second := s.members[0], s.members[1]
+	s.snapshot(second)
+	s.down(pickOf(s, "kill", "stop", "pause"), dead)
+	s.changeBindings(longDead - 3*time.Second)
+	heal := func() {}
+	if cut {
+		heal = s.isolate(s.dc)
+	}
+	s.wait(3*time.Second + pickOf(s, 0, 0, 8*time.Second))
+	for _, n := range []node{second, s.members[2]}[:pickOf(s, 1, 2)] {
+		stopped := s.stops(outage)
+		s.down(pickOf(s, "kill", "stop"), n)
+		if n == second {
+			s.damage(pickOf(s, intact, old, empty), n)
+		}
+		s.wait(s.absence())
+		s.expectService(rowSecondRestart, s.up(n), stopped)
+		s.wait(7 * time.Second)
+	}
+	heal()
+	s.up(dead)
+}
+
+// powerCut stops every node, and one stays away. Meanwhile some other datacenters are cut off.
+// With two of them it must wait for the heal: journal/rejoin-quorum.md shows why.
+func (s *stage) powerCut(othersCutOff int) {
+	s.changeBindings(3 * time.Second)
+	heal := func() {}
+	if othersCutOff > 0 {
+		heal = s.isolate(s.others[:othersCutOff]...)
+	}
+	s.wait(pickOf(s, 0, 3*time.Second))
+	stopped := s.stops(outage)
+	s.down(pickOf(s, "kill", "kill", "stop"), s.members...)
+	s.wait(s.absence())
+	back := s.up(s.members[1:]...)
+	if othersCutOff == 2 {
+		s.expectRefusal(12*time.Second, "")
+		heal()
+		s.expectService(rowHeal, s.now(), stopped)
+	} else {
+		s.expectService(rowPowerCut, back, stopped)
+		s.changeBindings(7 * time.Second)
+		heal()
+	}
+	s.wait(pickOf(s, 0, 4*time.Second))
+	s.up(s.members[0])
+}
+
+// lateDisk loses writes that only the disk of a missing node has witnessed, and then brings that back.
+func (s *stage) lateDisk() {
+	s.changeBindings(3 * time.Second)
+	heal := s.isolate(s.dc)
+	s.wait(2 * time.Second)
+	date := s.snapshot(s.members[1:]...)
+	s.wait(4 * time.Second)
+	stopped := s.stops(dataLoss)
+	stopped.Kept, stopped.Unwitnessed = date-replicaLag, date-replicaLag
+	s.down("kill", s.members...)
+	s.restartHosts()
+	s.damage(old, s.members[1:]...)
+	heal()
+	s.expectService(rowPowerCut, s.up(s.members[1:]...), stopped)
+	s.wait(4 * time.Second)
+	s.bringBackWitness(stopped, s.members[0]).Witnessed = true
+}
+
+// returnsAsAnotherGoes brings back a node that was away for over 10 s, on any disk, just as another dies or freezes.
+func (s *stage) returnsAsAnotherGoes(verb string) {
+	away, goes := s.members[0], s.members[1]
+	s.snapshot(away)
+	how := pickOf(s, "kill", "stop", "pause")
+	s.down(how, away)
+	if how != "pause" {
+		s.damage(pickOf(s, intact, intact, old, empty), away)
+	}
+	s.changeBindings(longDead + pickOf(s, time.Second, 8*time.Second))
+	stopped := s.stops(outage)
+	if gap := s.between(0, 600*time.Millisecond); s.rng.IntN(2) == 0 {
+		s.up(away)
+		s.wait(gap)
+		s.down(verb, goes)
+	} else {
+		s.down(verb, goes)
+		s.wait(gap)
+		s.up(away)
+	}
+	s.expectService(rowReturn, s.now(), stopped)
+	s.changeBindings(7 * time.Second)
+	s.up(goes)
+}
+
+// badDisks makes some disks old, each of its own age, or empty. Either every node restarts, or only theirs do.
+// If a node is to be missing, it is one with an intact disk.
+func (s *stage) badDisks(bad, missing int) {
+	disks, dates := make([]string, len(s.members)), make([]moment, len(s.members))
+	empties := 0
+	for i := range disks {
+		disks[i], dates[i] = intact, never
+		if i >= bad {
+			continue
+		}
+		// Empty disks beside a missing node wait for it, if a shard has no other.
+		if s.rng.IntN(3) == 0 && (missing == 0 || empties == 0) {
+			disks[i] = empty
+			empties++
+			continue
+		}
+		disks[i], dates[i] = old, s.snapshot(s.members[i])
+		s.wait(pickOf(s, 0, time.Second))
+	}
+	s.changeBindings(pickOf(s, 2*time.Second, 8*time.Second))
+
+	victims := s.members
+	if missing == 0 && s.rng.IntN(2) == 0 {
+		victims = s.members[:bad]
+	}
+	stopped := s.stops(outage)
+	if bad+missing > 1 {
+		stopped.Kind, stopped.Witnessed = dataLoss, bad+missing == len(s.members)
+		stopped.Unwitnessed = stopped.Start - hostLag
+		stopped.Kept = keptUntil(disks[:len(disks)-missing], dates, stopped.Start, len(s.members))
+	}
+	s.down(pickOf(s, "kill", "kill", "stop"), victims...)
+	for i, disk := range disks {
+		s.damage(disk, s.members[i])
+	}
+	s.wait(s.absence())
+	s.expectService(rowBadDisks, s.up(victims[:len(victims)-missing]...), stopped)
+	s.wait(6 * time.Second)
+	if missing > 0 {
+		s.bringBackWitness(stopped, s.members[len(s.members)-1])
+	}
+	s.settled()
+}
+
+// keptUntil returns a moment before which every shard has all acknowledged writes on one of these disks, or 0.
+func keptUntil(disks []string, dates []moment, now moment, nodes int) moment {
+	var left []moment
+	for i, disk := range disks {
+		if disk != empty {
+			left = append(left, min(dates[i], now))
+		}
+	}
+	slices.Sort(left)
+	// In the worst case, a shard's three replicas are on the three worst disks.
+	third := 2 - (nodes - len(left))
+	if third < 0 {
+		return 0
+	}
+	return left[third] - replicaLag
+}
+
+// pastBesideACut puts every disk back while another datacenter is cut off. A shard with a loss waits for all of them.
+func (s *stage) pastBesideACut() {
+	date := s.snapshot(s.members...)
+	s.changeBindings(6 * time.Second)
+	heal := s.isolate(s.others[0])
+	stopped := s.stops(dataLoss)
+	stopped.Kept, stopped.Witnessed = date-replicaLag, true
+	s.down("kill", s.members...)
+	s.damage(old, s.members...)
+	s.up(s.members...)
+	s.expectRefusal(12*time.Second, s.others[0])
+	heal()
+	s.expectService(rowBadDisks, s.now(), stopped)
+}
+
+// nothingVouches restarts every node on its own disk during a cut. Then either the cut heals, or an operator vouches.
+func (s *stage) nothingVouches(operator bool) {
+	s.changeBindings(3 * time.Second)
+	s.wait(briefly) // so that no destroy or move of those is under way
+	heal := s.isolate(s.dc)
+	s.wait(pickOf(s, 0, 4*time.Second))
+	stopped := s.stops(outage)
+	s.down(pickOf(s, "kill", "stop"), s.members...)
+	s.wait(s.absence())
+	missing := s.rng.IntN(2)
+	s.up(s.members[missing:]...)
+	s.expectRefusal(12*time.Second, "vouch")
+	if operator {
+		asked := s.now()
+		s.operate(operatorVouches, "dc", "vouch", s.dc, "--yes")
+		s.expectService(rowVouch, asked, stopped)
+		s.wait(pickOf(s, 7*time.Second, 18*time.Second)) // the operator's word holds for 15 s
+		heal()
+	} else {
+		heal()
+		s.expectService(rowHeal, s.now(), stopped)
+	}
+	s.wait(3 * time.Second)
+	s.up(s.members[:missing]...)
+}
+
+// thawBesideAnOldDisk freezes a node while the others go on. Then, in a cut, those die, one restarts on a disk from before the freeze,
+// and the frozen one thaws. The two agree with each other, and both are behind.
+func (s *stage) thawBesideAnOldDisk() {
+	frozen, restarts, dies := s.members[0], s.members[1], s.members[2]
+	date := s.snapshot(restarts)
+	s.down("pause", frozen)
+	s.changeBindings(pickOf(s, 4*time.Second, 12*time.Second))
+	heal := s.isolate(s.dc)
+	stopped := s.stops(dataLoss)
+	stopped.Kept, stopped.Witnessed = date-replicaLag, true
+	s.down("kill", restarts, dies)
+	s.damage(old, restarts)
+	for _, n := range pickOf(s, []node{frozen, restarts}, []node{restarts, frozen}) {
+		s.up(n)
+		s.wait(pickOf(s, 0, time.Second))
+	}
+	s.expectRefusal(12*time.Second, "vouch")
+	heal()
+	s.expectService(rowBadDisks, s.now(), stopped)
+	s.wait(4 * time.Second)
+	s.bringBackWitness(stopped, dies)
+}
+
+// deadlines freezes a node and then a host, while callers give up on them and go on elsewhere.
+func (s *stage) deadlines() {
+	for _, n := range s.members[:2] {
+		s.down("pause", n)
+		s.abandon(n)
+		s.wait(pickOf(s, time.Second, 3*time.Second, 12*time.Second))
+		s.up(n)
+		s.wait(4 * time.Second)
+	}
+	host := hostName(s.dc, s.rng.IntN(hostsPerDC))
+	frozen := s.note(hostFroze, s.dc, host)
+	s.keep(s.signalHost(host, syscall.SIGSTOP))
+	s.wait(pickOf(s, 2*time.Second, 6*time.Second))
+	s.keep(s.signalHost(host, syscall.SIGCONT))
+	frozen.End = s.now()
+	s.wait(3 * time.Second)
+}
+
+// declareLost loses a datacenter for good while a survivor's disks go back, so that the survivor waits for it.
+func (s *stage) declareLost() {
+	gone := pickOf(s, slices.DeleteFunc(slices.Clone(s.others), func(dc string) bool { return !runsRegional(dc) })...)
+	orphans := s.makeOrphans(gone)
+	date := s.snapshot(s.members...)
+	s.changeBindings(4 * time.Second)
+	emigrating := s.emigrate(gone)
+	s.lose(gone)
+	stopped := s.stops(dataLoss)
+	stopped.Kept, stopped.Witnessed = date-replicaLag, true
+	s.down("kill", s.members...)
+	s.damage(old, s.members...)
+	s.up(s.members...)
+	s.expectRefusal(10*time.Second, gone)
+	emigrating()
+	s.operate(lossIsDeclared, "dc", "declare-lost", gone, "--yes")
+	s.expectService(rowDeclared, s.now(), stopped)
+	s.adopt(orphans)
+	s.wait(8 * time.Second)
+}
