@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"log"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,5 +43,22 @@ func TestAudit(t *testing.T) {
 		if strings.Contains(report.String(), " "+rule+":0") {
 			t.Errorf("%s judged nothing", rule)
 		}
+	}
+}
+
+// TestScenarios plays every scenario with a fresh seed, as 'go run ./audit -scenarios .' does.
+func TestScenarios(t *testing.T) {
+	if os.Getenv("BERTH_SOAK") == "" {
+		t.Skip("takes half an hour: set BERTH_SOAK")
+	}
+	log.SetOutput(t.Output())
+	defer log.SetOutput(os.Stderr)
+	for _, sc := range scenarios {
+		t.Run(sc.name, func(t *testing.T) {
+			o := options{seed: 1 + rand.Uint64N(1e9), scenario: sc.name, nodes: 3, rate: scenarioRate, port: *port, ending: "heal"}
+			if err := audit(t.Context(), o, t.Output()); err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }

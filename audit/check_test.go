@@ -234,7 +234,7 @@ var doctorings = []doctoring{
 }
 
 func TestEachRuleCatchesItsDoctoredRecordAndNothingElseDoes(t *testing.T) {
-	all := slices.Concat(doctorings, socketDoctorings, alarmDoctorings, streamDoctorings, innerDoctorings, hookDoctorings)
+	all := slices.Concat(doctorings, socketDoctorings, alarmDoctorings, streamDoctorings, innerDoctorings, hookDoctorings, diskDoctorings, requestDoctorings)
 	for _, rule := range rules {
 		if !slices.ContainsFunc(all, func(d doctoring) bool { return d.want == rule }) {
 			t.Errorf("no record is doctored to break %s", rule)

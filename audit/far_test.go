@@ -57,7 +57,11 @@ func TestAFaultLastsUntilItsDatacenterIsHealthy(t *testing.T) {
 	if err := far.addFaults(list, s, io.Discard); err != nil {
 		t.Fatal(err)
 	}
-	for i, want := range []fault{{nodeDown, "east", "east-node-1", s, 9 * s}, {outage, "west", "west-node-1", 3 * s, 201 * s}, {isolate, "east", "", 4 * s, 5 * s}} {
+	for i, want := range []fault{
+		{Kind: nodeDown, DC: "east", Process: "east-node-1", Start: s, End: 9 * s},
+		{Kind: outage, DC: "west", Process: "west-node-1", Start: 3 * s, End: 201 * s},
+		{Kind: isolate, DC: "east", Start: 4 * s, End: 5 * s},
+	} {
 		if *far.Faults[i] != want {
 			t.Errorf("want %v, got %v", &want, far.Faults[i])
 		}

@@ -1,0 +1,97 @@
+package main
+
+import "time"
+
+// rollBack notes that the home's disks went back to just after the first write, and returns that write and the fault.
+func (t *tale) rollBack() (*op, *fault) {
+	first := t.Ops[1]
+	t.fault(dataLoss, "east", "")
+	f := t.Faults[len(t.Faults)-1]
+	f.Kept, f.End = first.End+time.Millisecond, f.Start+time.Second/8
+	t.now += time.Second
+	t.generation += 1e9
+	return first, f
+}
+
+// tell runs the hook for lost state, on older state or on none, and then a read.
+func (t *tale) tell(older *olderState) {
+	t.state = ""
+	t.execute(restore, 0).Older = older
+	t.call(get)
+}
+
+// loseUnwitnessed loses the second write with no witness, and has the actor go on from the first.
+func (t *tale) loseUnwitnessed() *fault {
+	first, f := t.rollBack()
+	f.Unwitnessed, t.state = t.Ops[2].End-hostLag/2, first.Run
+	t.call(add)
+	return f
+}
+
+func (t *tale) witnessReturns() {
+	t.Faults = append(t.Faults, &fault{Kind: dataLoss, DC: "east", Start: t.now + time.Second*3/4, End: t.now + time.Second*7/8, LateWitness: true})
+	t.now += time.Second
+}
+
+func (t *tale) expectService(after time.Duration) {
+	t.Expectations = append(t.Expectations, &expectation{DC: "east", From: t.now + time.Second/4, Keys: []string{t.key}})
+	t.now += after
+	t.call(add)
+}
+
+// expectRefusal returns a request that is refused as it should be, while the status says why.
+func (t *tale) expectRefusal() (*op, *status) {
+	t.fault(outage, "east", "its shards")
+	t.Expectations = append(t.Expectations, &expectation{Refuses: true, DC: "east", From: t.now + time.Second/2, Until: t.now + time.Minute, Nodes: []string{"n1"}, Why: "vouch"})
+	t.now += noLeader
+	o := t.ask(add)
+	o.Key, o.Node = residentKey("east", 0), "n1"
+	refuse(o, "unavailable", false)
+	s := &status{Asked: "east", At: t.now, Exit: 7, Problems: []problem{{"error", "east", "Each shard waits, since nothing can vouch.", "Mend the links."}}}
+	t.Statuses = append(t.Statuses, s)
+	return o, s
+}
+
+func (t *tale) finalStatus(problems ...problem) {
+	t.Statuses = append(t.Statuses, &status{Asked: "west", At: t.now, Final: true, Problems: problems})
+}
+
+var lossReport = problem{Severity: "warning", DC: "east", Summary: "east lost data in shard 1."}
+
+var diskDoctorings = []doctoring{
+	{"older state is kept, told and reported", "", func(t *tale) {
+		first, f := t.rollBack()
+		f.Witnessed = true
+		t.Inspections = []inspection{{first.N, first.Run}}
+		t.tell(&olderState{Last: first.Run, AsOf: f.Kept})
+		t.finalStatus(lossReport)
+	}},
+	{"a loss that nobody witnessed is told when its witness returns", "", func(t *tale) {
+		t.loseUnwitnessed()
+		t.witnessReturns()
+		t.tell(nil)
+	}},
+	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
+	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
+
+	{"older state is served untold", noLostEdits, func(t *tale) { first, _ := t.rollBack(); t.state = first.Run; t.call(get) }},
+	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += hostLag }},
+	{"a witness returns, and the actor is not told", toldLate, func(t *tale) {
+		t.loseUnwitnessed()
+		t.witnessReturns()
+		t.call(get)
+	}},
+	{"a restart that damaged no disk loses state", lossHasCause, func(t *tale) { t.fault(outage, "east", "its shards"); t.startAfresh() }},
+	{"older state is erased", olderIsKept, func(t *tale) { t.rollBack(); t.tell(nil) }},
+	{"a sleeper's state is erased", olderIsKept, func(t *tale) { first, _ := t.rollBack(); t.Inspections = []inspection{{Write: first.N}} }},
+	{"the told time is too late", toldTimeIsTrue, func(t *tale) { first, _ := t.rollBack(); t.tell(&olderState{Last: first.Run, AsOf: t.now}) }},
+	{"the told time is uselessly early", toldTimeIsTrue, func(t *tale) { first, _ := t.rollBack(); t.tell(&olderState{Last: first.Run}) }},
+	{"a witnessed loss is not reported", lossIsReported, func(t *tale) { _, f := t.rollBack(); f.Witnessed = true; t.finalStatus() }},
+	{"a power cut is reported as a loss", noFalseReport, func(t *tale) { t.fault(outage, "east", "its shards"); t.now += time.Second; t.finalStatus(lossReport) }},
+	{"it serves late", servesAgain, func(t *tale) { t.expectService(9 * time.Second) }},
+	{"it never serves", servesAgain, func(t *tale) { t.expectService(0); refuse(t.Ops[3], "unavailable", true) }},
+	{"disks vouch for themselves", waitsForVoucher, func(t *tale) { t.expectRefusal(); t.call(get) }},
+	{"a refusal takes seconds", refusesAtOnce, func(t *tale) { o, _ := t.expectRefusal(); o.End += 9 * time.Second }},
+	{"all is well while nothing serves", saysWhy, func(t *tale) { _, s := t.expectRefusal(); s.Problems = nil }},
+	{"the operator's word is refused", operatorVouches, func(t *tale) { t.Complaints = []complaint{{operatorVouches, "exit status 7"}} }},
+}
