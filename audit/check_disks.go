@@ -227,14 +227,14 @@ func (c *checker) lostUnwitnessed(l *life) bool {
 	return false
 }
 
-// droppedAt returns the writes that got out before a fault ended, and that the first later run neither found nor was told of.
+// droppedAt returns the writes that got out before a fault had stopped the nodes, and that the first later run neither found nor was told of.
 func (c *checker) droppedAt(l *life, f *fault) (gone []*execution) {
 	var last *execution
 	for _, e := range l.executions {
 		if c.witness[e] == nil {
 			continue
 		}
-		if e.At < f.Start || last != nil && e.Generation == last.Generation {
+		if e.At < f.Down || last != nil && e.Generation == last.Generation {
 			if e.Method != get {
 				last = e
 			}

@@ -23,7 +23,7 @@ func (t *tale) tell(older *olderState) {
 // loseUnwitnessed loses the second write with no witness, and has the actor go on from the first.
 func (t *tale) loseUnwitnessed() *fault {
 	first, f := t.rollBack()
-	f.Unwitnessed, t.state = t.Ops[2].End-hostLag/2, first.Run
+	f.Unwitnessed, f.Down, t.state = t.Ops[2].End-hostLag/2, f.Start, first.Run
 	t.call(add)
 	return f
 }

@@ -212,6 +212,7 @@ type fault struct {
 	// What a scenario knows of a data loss.
 	Kept        moment `json:",omitempty"` // every write that was acknowledged before then is still on a disk
 	Unwitnessed moment `json:",omitempty"` // if set, a write that was acknowledged after then may be lost with no witness
+	Down        moment `json:",omitempty"` // with that, by when the nodes had stopped
 	Witnessed   bool   `json:",omitempty"` // writes were lost for certain, and a witness is in reach
 	LateWitness bool   `json:",omitempty"` // nothing more is lost, but a disk returns that may show an earlier loss
 }

@@ -146,6 +146,7 @@ func (s *stage) lateDisk() {
 	stopped := s.stops(dataLoss)
 	stopped.Kept, stopped.Unwitnessed = date-replicaLag, date-replicaLag
 	s.down("kill", s.members...)
+	stopped.Down = s.now()
 	s.restartHosts()
 	s.damage(old, s.members[1:]...)
 	heal()
@@ -211,6 +212,7 @@ func (s *stage) badDisks(bad, missing int) {
 		stopped.Kept = keptUntil(disks[:len(disks)-missing], dates, stopped.Start, len(s.members))
 	}
 	s.down(pickOf(s, "kill", "kill", "stop"), victims...)
+	stopped.Down = s.now()
 	for i, disk := range disks {
 		s.damage(disk, s.members[i])
 	}
