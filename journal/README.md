@@ -9,6 +9,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Marks live in the lease, not on disk](marks-in-grants.md)
 - [One idea for lost disks and lost datacenters: lives](lives.md)
 - [Rejoining without every datacenter](rejoin-quorum.md)
+- [Declaring a loss without consensus](declaring-a-loss.md)
 - [A retry must not reach the key's next actor](retries-and-the-next-actor.md)
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
 - The store: [its log](store-log.md), and [old and empty disks](store-rejoin.md)
@@ -22,6 +23,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [WebSockets and broadcast](connections.md), and [the whiteboard](whiteboard.md)
 - [Streamed replies](streams.md)
 - [Failed messages, late sends and silent nodes](socket-failures.md)
+- [Errors and changes that come after a handler has returned](late-errors.md)
 - [Calls between actors, hooks and locals](calls-between-actors.md)
 - [Alarms](alarms.md)
 - [The TypeScript SDK](typescript.md), and [guides that a test follows](guides.md)

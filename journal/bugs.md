@@ -332,6 +332,19 @@ A review found it. A leader now tells a peer no newer beat until that peer has a
 
 **Two holes in the design of the quorum rule,** found before it was built: a forgotten claim could be decided beside its successor, and a forgotten destroy behind its home's back. [rejoin-quorum.md](rejoin-quorum.md) has both.
 
+## Found by reviewing the loss of a datacenter
+
+[The journal](declaring-a-loss.md) has the designs. The tests are in `internal/shard/declare_test.go` and `e2e/lost_test.go`.
+
+**`declare-lost` deadlocked with a rejoin.** A rejoining shard could not vote on the loss of the datacenter that it was waiting for. The simulator hid this: when a declaration
+did not pass, it filled the seat with an empty datacenter. It now requires the declaration to pass. Mutant: `directory_declaration_waits_for_a_rejoin`.
+
+**The target of a move never learned that it was the home,** if it missed the decision and the old home was then lost with its feed. The actor's alarms never rang. Mutant: `directory_no_survey_after_a_loss`.
+
+**An orphan failed as `unknown_actor_name`** when it was called from a datacenter that does not run its kind. Mutant: `directory_orphan_only_where_it_is_called`.
+
+**A lost datacenter's old disks could unseat its replacement,** by way of a datacenter that had met the replacement but had not learned of the declaration.
+Mutant: `directory_meets_a_replacement_without_its_declaration`. One old node could also overwrite the replacement's disks, if it started beside them: `TestANodeOfALostDatacenterStopsBesideItsReplacement`.
 ## Found by reviewing backups and generations
 
 **One tenant could make a backup unrestorable.** A home took an entry of 8 MiB, and the restore's route only 6 MiB. The refusal ended the restore for everyone, though `verify` had called the file whole.
@@ -402,6 +415,21 @@ In Go, a late send that broke a limit could also turn the held reply of a call t
 **`TestStreamSurvivesAFlappingLink` could deadlock, and the test was at fault.** Its one goroutine cut the link and then wrote. If the reader was a whole window behind, that write waited for the end of the cut, as TCP's would.
 With the reader held back for a second, 5 of 40 runs hung. Now a write during a cut, and only that, gives up after 50 ms and leaves its rest to the next; none of 40 hung.
 
+## Found in a review of deadlines, sockets and backups
+
+**One TypeScript actor could end its whole host,** by changing its frozen state in a timer, or with any exception or rejected promise that it left behind. [These are now logged](late-errors.md): `uncaught.test.ts`.
+
+**In Go, a late change to the typed state was lost with no error.** [Most are now logged](late-errors.md): `TestALateChangeToTheTypedStateIsReported`.
+
+**A backup that lacked actors replaced the file that had them.** It now goes beside that file: `TestABackupNamesEachFailureAndHasTheRest`.
+
+**A socket's failed message was no longer counted as an error,** since the call that saves the failure succeeds. A reused idempotency key was counted as `other`. `TestAFailedMessageIsCountedAsAnError`.
+
+**The TypeScript client gave up on a stream whose node it could not find or reach,** and said `"maybe"`, though nothing had been sent. Only a refused connection counted as unsent.
+
+**An empty line after the body of a POST started the next request's timeout,** so that request failed with `timeout` if the connection had been idle. `TestAnEmptyLineBetweenRequestsStartsNoTimeout`.
+
+**Two checks of the simulator had become looser than they needed to be.** A backup could omit any actor, and a saved failure excused messages before the one that failed.
 ## Found in the rule for old disks
 
-**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.

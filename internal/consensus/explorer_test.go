@@ -64,6 +64,8 @@ type scope struct {
 	tornSurveys bool // see tearsSurvey
 	haste       haste
 
+	lostInRejoin bool // a datacenter may be declared lost in the middle of its own rejoin
+
 	quorum   bool // see explorer_quorum_test.go
 	shortcut shortcut
 }

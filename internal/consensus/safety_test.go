@@ -103,6 +103,8 @@ const (
 	markRejoined = "a rejoin of a version in flight"
 	markForgot   = "a forgotten decision"
 	markQuorum   = "a rejoin without everyone"
+
+	markLostInRejoin = "the loss of a datacenter that was rejoining"
 )
 
 func (s scope) marks() []string {

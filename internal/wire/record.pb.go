@@ -558,6 +558,8 @@ type Progress struct {
 	LogHead uint64 `protobuf:"varint,24,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
 	// What its beats are sealed with. No host is told it.
 	Secret []byte `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`
+	// For each datacenter, the first life that has not been declared lost. These numbers only rise.
+	FirstLives []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	// What a Loss would say if it were found now. They stand still while the shard does not serve.
 	CompleteUntil uint64 `protobuf:"varint,40,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	WrittenUntil  uint64 `protobuf:"varint,41,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
@@ -697,6 +699,13 @@ func (x *Progress) GetSecret() []byte {
 	return nil
 }
 
+func (x *Progress) GetFirstLives() []uint32 {
+	if x != nil {
+		return x.FirstLives
+	}
+	return nil
+}
+
 func (x *Progress) GetCompleteUntil() uint64 {
 	if x != nil {
 		return x.CompleteUntil
@@ -736,6 +745,8 @@ type Seat struct {
 	Beat uint64 `protobuf:"varint,3,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The first position of its feed that has not been applied here.
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sum of Progress.first_lives at the start of the last survey of all its bindings. A higher sum calls for another survey.
+	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
 	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
 	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
 	// A position in its change log, as of which we had all of its feed. Our next survey of it starts there.
@@ -800,6 +811,13 @@ func (x *Seat) GetBeat() uint64 {
 func (x *Seat) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *Seat) GetSurveyedLosses() uint64 {
+	if x != nil {
+		return x.SurveyedLosses
 	}
 	return 0
 }
@@ -979,7 +997,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xd2\x04\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xf3\x04\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -994,16 +1012,19 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x0eserves_as_home\x18\x16 \x01(\bR\fservesAsHome\x12\x19\n" +
 	"\blog_tail\x18\x17 \x01(\x04R\alogTail\x12\x19\n" +
 	"\blog_head\x18\x18 \x01(\x04R\alogHead\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\x12%\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\x12\x1f\n" +
+	"\vfirst_lives\x18\x1e \x03(\rR\n" +
+	"firstLives\x12%\n" +
 	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\x12#\n" +
 	"\rwritten_until\x18) \x01(\x04R\fwrittenUntil\x12\x1b\n" +
 	"\tfirst_gap\x18* \x01(\x04R\bfirstGap\x12#\n" +
-	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\"\xcb\x01\n" +
+	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\"\xf4\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04beat\x18\x03 \x01(\x04R\x04beat\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x12\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12'\n" +
+	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\x12\x12\n" +
 	"\x04told\x18\x14 \x01(\x04R\x04told\x12!\n" +
 	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x124\n" +
 	"\n" +
