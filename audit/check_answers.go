@@ -89,7 +89,7 @@ func (c *checker) proper(o *op) bool {
 		// A repeat may join the first, whatever its own method.
 		return !o.Retryable && (o.Kind == fail || o.Refuse || o.Repeats != 0 && c.op(o.Repeats).Kind == fail && c.op(o.Repeats).Maybe)
 	case keyReused:
-		return !o.Retryable && !o.Maybe && o.Borrows != 0
+		return !o.Retryable && o.Borrows != 0
 	case "state_lost":
 		return !o.Retryable
 	case "actor_timeout": // no handler here overruns, unless it is frozen
