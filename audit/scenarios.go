@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ var scenarios = []scenario{
 	{"past", 3, func(s *stage) { s.allDisksGoBack(0) }},
 	{"second-restart", 3, func(s *stage) { s.secondRestart(false) }},
 	{"second-restart-in-a-cut", 3, func(s *stage) { s.secondRestart(true) }},
+	{"clean-restart-beside-a-dark-node", 3, func(s *stage) { s.secondRestartBy(true, "pause", "stop") }},
 	{"power-cut", 3, func(s *stage) { s.powerCut(0) }},
 	{"power-cut-beside-a-cut", 3, func(s *stage) { s.powerCut(1) }},
 	{"late-disk", 3, (*stage).lateDisk},
@@ -31,12 +33,19 @@ var scenarios = []scenario{
 	{"bad-disks-one-missing", 3, func(s *stage) { s.badDisks(pickOf(s, 1, 2), 1) }},
 	{"bad-disks-twice", 3, func(s *stage) { s.badDisks(3, 0); s.badDisks(pickOf(s, 2, 3), 0) }},
 	{"past-beside-a-cut", 3, (*stage).pastBesideACut},
+	{"past-by-a-second", 3, (*stage).pastByASecond},
+	{"past-within-a-cut", 3, func(s *stage) { s.pastWithinACut(false) }},
+	{"past-after-a-vouch", 3, func(s *stage) { s.pastWithinACut(true) }},
+	{"past-of-an-earlier-epoch", 3, (*stage).pastOfAnEarlierEpoch},
+	{"past-in-two-datacenters", 3, (*stage).pastInTwoDatacenters},
+	{"crashes-during-recovery", 3, (*stage).crashesDuringRecovery},
 	{"nothing-vouches", 3, func(s *stage) { s.nothingVouches(false) }},
 	{"operator-vouches", 3, func(s *stage) { s.nothingVouches(true) }},
 	{"two-others-cut-off", 3, func(s *stage) { s.powerCut(2) }},
 	{"thaw-beside-an-old-disk", 3, (*stage).thawBesideAnOldDisk},
 	{"deadlines", 3, (*stage).deadlines},
 	{"declare-lost", 3, (*stage).declareLost},
+	{"past-in-a-cut-of-1", 1, func(s *stage) { s.allDisksGoBack(15 * time.Second) }},
 	{"second-restart-of-4", 4, func(s *stage) { s.secondRestart(true) }},
 	{"power-cut-of-4", 4, func(s *stage) { s.powerCut(s.rng.IntN(2)) }},
 	{"past-in-a-cut-of-4", 4, func(s *stage) { s.allDisksGoBack(15 * time.Second) }},
@@ -72,10 +81,7 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 	if cut > 0 {
 		heal = s.isolate(s.dc)
 	}
-	stopped := s.stops(dataLoss)
-	stopped.Kept, stopped.Witnessed = date-replicaLag, true
-	s.down("kill", s.members...)
-	s.damage(old, s.members...)
+	stopped := s.goBackTo(date)
 	back := s.up(s.members...)
 	if cut > 0 {
 		s.expectRefusal(cut, "vouch")
@@ -86,10 +92,13 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 }
 
 // secondRestart restarts a second node, on any disk, once one has been dead for 10 s.
-func (s *stage) secondRestart(cut bool) {
+func (s *stage) secondRestart(cut bool) { s.secondRestartBy(cut, "", "") }
+
+// secondRestartBy takes how the first node dies and how the second stops, or leaves those to the seed.
+func (s *stage) secondRestartBy(cut bool, dies, stops string) {
 	dead, second := s.members[0], s.members[1]
 	s.snapshot(second)
-	s.down(pickOf(s, "kill", "stop", "pause"), dead)
+	s.down(cmp.Or(dies, pickOf(s, "kill", "stop", "pause")), dead)
 	s.changeBindings(longDead - 3*time.Second)
 	heal := func() {}
 	if cut {
@@ -98,7 +107,7 @@ func (s *stage) secondRestart(cut bool) {
 	s.wait(3*time.Second + pickOf(s, 0, 0, 8*time.Second))
 	for _, n := range []node{second, s.members[2]}[:pickOf(s, 1, 2)] {
 		stopped := s.stops(outage)
-		s.down(pickOf(s, "kill", "stop"), n)
+		s.down(cmp.Or(stops, pickOf(s, "kill", "stop")), n)
 		if n == second {
 			s.damage(pickOf(s, intact, old, empty), n)
 		}
@@ -247,14 +256,106 @@ func (s *stage) pastBesideACut() {
 	date := s.snapshot(s.members...)
 	s.changeBindings(6 * time.Second)
 	heal := s.isolate(s.others[0])
-	stopped := s.stops(dataLoss)
-	stopped.Kept, stopped.Witnessed = date-replicaLag, true
-	s.down("kill", s.members...)
-	s.damage(old, s.members...)
+	stopped := s.goBackTo(date)
 	s.up(s.members...)
 	s.expectRefusal(12*time.Second, s.others[0])
 	heal()
 	s.expectService(rowBadDisks, s.now(), stopped)
+}
+
+// pastByASecond puts every disk back by little more than the half second that other datacenters may miss.
+func (s *stage) pastByASecond() {
+	s.changeBindings(2 * time.Second)
+	date := s.snapshot(s.members...)
+	s.changeBindings(time.Second)
+	stopped := s.goBackTo(date)
+	s.expectService(rowBadDisks, s.up(s.members...), stopped)
+	s.wait(6 * time.Second)
+}
+
+// pastWithinACut loses only writes that were made during a cut, perhaps on an operator's word. Only hosts have witnessed them.
+func (s *stage) pastWithinACut(vouched bool) {
+	s.changeBindings(3 * time.Second)
+	s.wait(briefly)
+	heal := s.isolate(s.dc)
+	s.wait(2 * time.Second)
+	date := s.snapshot(s.members...)
+	if vouched {
+		stopped := s.stops(outage)
+		s.down("kill", s.members...)
+		s.up(s.members...)
+		s.wait(noLeader)
+		s.vouch(stopped)
+	}
+	s.wait(6 * time.Second)
+	stopped := s.goBackTo(date)
+	s.up(s.members...)
+	s.expectRefusal(10*time.Second, "vouch")
+	heal()
+	s.expectService(rowBadDisks, s.now(), stopped)
+	s.wait(6 * time.Second)
+}
+
+// pastOfAnEarlierEpoch recovers from a power cut or a rollback, and then puts every disk back to before that.
+func (s *stage) pastOfAnEarlierEpoch() {
+	date := s.snapshot(s.members...)
+	s.changeBindings(3 * time.Second)
+	if s.rng.IntN(2) == 0 {
+		stopped := s.goBackTo(date)
+		s.expectService(rowBadDisks, s.up(s.members...), stopped)
+	} else {
+		stopped := s.stops(outage)
+		s.down("kill", s.members...)
+		s.expectService(rowPowerCut, s.up(s.members...), stopped)
+	}
+	s.changeBindings(6 * time.Second)
+	stopped := s.goBackTo(date)
+	s.expectService(rowBadDisks, s.up(s.members...), stopped)
+	s.wait(6 * time.Second)
+}
+
+// pastInTwoDatacenters puts back every disk of two datacenters at once, which is the most that Berth assumes.
+func (s *stage) pastInTwoDatacenters() {
+	second := &stage{saboteur: s.saboteur, ctx: s.ctx, dc: s.others[0], members: s.nodes[s.others[0]], absent: map[string][]*fault{}}
+	defer second.background.Wait()
+	second.createProbes()
+	s.wait(2 * replicaLag)
+	dates := map[*stage]moment{s: s.snapshot(s.members...), second: second.snapshot(second.members...)}
+	s.changeBindings(8 * time.Second)
+	inParallel([]*stage{s, second}, func(each *stage) {
+		stopped := each.goBackTo(dates[each])
+		each.expectService(rowBadDisks, each.up(each.members...), stopped)
+	})
+	s.wait(6 * time.Second)
+}
+
+// crashesDuringRecovery crashes nodes again and again while they recover from a power cut, or from one rollback of every disk.
+func (s *stage) crashesDuringRecovery() {
+	date := s.snapshot(s.members...)
+	s.changeBindings(4 * time.Second)
+	var stopped *fault
+	row := pickOf(s, rowBadDisks, rowPowerCut)
+	if row == rowBadDisks {
+		stopped = s.goBackTo(date)
+	} else {
+		stopped = s.stops(outage)
+		s.down("kill", s.members...)
+	}
+	back := s.up(s.members...)
+	for range 5 {
+		s.wait(s.between(0, 6*time.Second))
+		victims := pickOf(s, s.members, s.members[:1], s.members[1:], s.members[2:])
+		s.down("kill", victims...)
+		back = s.up(victims...)
+	}
+	s.expectService(row, back, stopped)
+	s.wait(6 * time.Second)
+}
+
+func (s *stage) vouch(stopped *fault) {
+	asked := s.now()
+	s.operate(operatorVouches, "dc", "vouch", s.dc, "--yes")
+	s.expectService(rowVouch, asked, stopped)
 }
 
 // nothingVouches restarts every node on its own disk during a cut. Then either the cut heals, or an operator vouches.
@@ -270,9 +371,7 @@ func (s *stage) nothingVouches(operator bool) {
 	s.up(s.members[missing:]...)
 	s.expectRefusal(12*time.Second, "vouch")
 	if operator {
-		asked := s.now()
-		s.operate(operatorVouches, "dc", "vouch", s.dc, "--yes")
-		s.expectService(rowVouch, asked, stopped)
+		s.vouch(stopped)
 		s.wait(pickOf(s, 7*time.Second, 18*time.Second)) // the operator's word holds for 15 s
 		heal()
 	} else {
@@ -332,10 +431,7 @@ func (s *stage) declareLost() {
 	s.changeBindings(4 * time.Second)
 	emigrating := s.emigrate(gone)
 	s.lose(gone)
-	stopped := s.stops(dataLoss)
-	stopped.Kept, stopped.Witnessed = date-replicaLag, true
-	s.down("kill", s.members...)
-	s.damage(old, s.members...)
+	stopped := s.goBackTo(date)
 	s.up(s.members...)
 	s.expectRefusal(10*time.Second, gone)
 	emigrating()

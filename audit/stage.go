@@ -145,6 +145,15 @@ func (s *stage) running() []node {
 // stops notes that the datacenter need not serve from now on. Only the kind dataLoss allows it to lose anything.
 func (s *stage) stops(kind string) *fault { return s.note(kind, s.dc, "its shards") }
 
+// goBackTo crashes every node and puts back its snapshot, of that date. The nodes stay down.
+func (s *stage) goBackTo(date moment) *fault {
+	stopped := s.stops(dataLoss)
+	stopped.Kept, stopped.Witnessed = date-replicaLag, true
+	s.down("kill", s.members...)
+	s.damage(old, s.members...)
+	return stopped
+}
+
 // isolate cuts some datacenters off from the rest, and returns what heals that.
 func (s *stage) isolate(dcs ...string) (heal func()) {
 	whole := s.note(links, "", "")
@@ -218,7 +227,9 @@ func (s *stage) expectService(row string, from moment, stopped *fault) {
 	})
 	e.Until = s.now()
 	stopped.End = e.Until
+	s.mu.Lock()
 	s.Expectations = append(s.Expectations, e)
+	s.mu.Unlock()
 	log.Printf("%.1f serves after %.1f s", e.Until.Seconds(), (e.Until - from).Seconds())
 }
 

@@ -38,10 +38,14 @@ func upTo(n int) []int {
 
 // prepare creates the probed residents, the sleepers, and the actors whose bindings will change.
 func (s *stage) prepare() {
-	inParallel(upTo(probes), func(i int) { s.keep(s.insist(s.ctx, op{Kind: add, Key: residentKey(s.dc, i), DC: s.dc})) })
+	s.createProbes()
 	s.sleepers = make([]*op, 2*batch)
 	inParallel(upTo(len(s.sleepers)), func(i int) { s.sleepers[i] = s.send(op{Kind: add, Key: lively(sleeper, i), DC: s.dc}) })
 	s.createBatch()
+}
+
+func (s *stage) createProbes() {
+	inParallel(upTo(probes), func(i int) { s.keep(s.insist(s.ctx, op{Kind: add, Key: residentKey(s.dc, i), DC: s.dc})) })
 }
 
 func (s *stage) createBatch() {

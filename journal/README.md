@@ -47,7 +47,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [The simulator](simulator.md), and [fuzzing](fuzzing.md)
 - [Checking a record against the promises](checking-the-record.md)
 - [Faults on real processes, and real losses of power](real-faults.md)
-- [An audit from the outside](audit.md), [a second with sockets, alarms and streams](audit-second.md), and [that on separate machines](audit-machines.md)
+- [An audit from the outside](audit.md), [a second with sockets, alarms and streams](audit-second.md), [that on separate machines](audit-machines.md), and [one of old disks and dead nodes](audit-old-disks.md)
 - [Reading the core as a newcomer](reading-the-core.md)
 
 **Speed**
