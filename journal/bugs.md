@@ -432,4 +432,21 @@ With the reader held back for a second, 5 of 40 runs hung. Now a write during a 
 **Two checks of the simulator had become looser than they needed to be.** A backup could omit any actor, and a saved failure excused messages before the one that failed.
 ## Found in the rule for old disks
 
+**Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the five bugs that the store's simulation found in its first draft.
+
+**Two old disks passed for current if one had a long log.** A review found it. A running voter compared its last commit with their logs by index alone, so entries of an earlier term that were never committed counted, and commits were lost with no Suspect term. Terms are now compared first.
+
+**On slow disks, takeovers undid each other.** Joining a new epoch takes several syncs in a row, and the next takeover began after 1 s. In the store's simulation with syncs of 0.48 s, 8 shards were taken over 78 times in 45 s, and some still had no leader. An epoch that has just begun now gets 10 s, unless one of its members is missing.
+
+**Behind a firewall that rejects, an ended epoch could return with no old disk.** The isolated voter kept its lease. If the other two restarted before the heal, they followed it and dropped what they had committed. A node now never follows the epoch that its own began from.
+
+**After a wrong vouch, two histories with no member in common never met.** Each asked only its own members. Every poll now includes one other node, in turn.
 **Three old disks vouched for each other, and one dead node stopped a second from restarting.** An outside audit found both. [One rule](vouching.md) replaced the special cases, and that page lists the bugs that the store's simulation found in its first draft.
+
+**A thawed leader dated its disk to the present,** so actors were told that their state was complete up to a time 4.5 s after the writes that it lacked. Its stamp never committed in its own epoch, but made its log the newest for the next.
+A stamp now has the time of the leader's last proof of leadership. Found by the audit: `TestALeaderThatThawsDoesNotDateItsDiskToThePresent`.
+
+**A clean stop broke the other voter's lease.** For five seconds a stopping node neither answered for its store nor refused connections, so with the third machine dark and a cut, the shard waited for the heal.
+The store now follows until the node exits. Found by the audit: `TestStoreThatHasHandedOverStillFollows`.
+
+**One of two voters could hang its disk and keep its lease,** so the third node was never taken back. Found by review: `TestVoterWhoseDiskHangsIsLeftOut`.

@@ -57,6 +57,7 @@ func TestOneHistoryIsLeftAfterAWrongVouch(t *testing.T) {
 	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
 	clear(s.cut)
 	s.until("the loss is reported", func() bool { return l.losses > 0 })
+	l.mayLose = false
 	s.converge()
 }
 
@@ -190,5 +191,77 @@ func TestPledgeFromBeforeARestartDoesNotCount(t *testing.T) {
 	if s.run(10); coordinator.epoch() != 0 {
 		t.Fatal("a began an epoch on the word of a process that had gone")
 	}
+	s.converge()
+}
+
+// Joining a new epoch takes several syncs in a row. Another takeover in the meantime would undo the first, again and again.
+func TestTakeoverIsNotRepeatedWhileSlowDisksJoin(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 8)
+	s.converge()
+	s.powerOff(a, b, c)
+	s.reach, s.syncSteps = always, 4*stepsPerTick
+	s.startAll(a, b, c)
+	s.until("all are ready", s.allReady)
+	for _, r := range s.machines[a].node.replicas {
+		if takeovers := r.epoch() >> randomBits; takeovers != 1 {
+			t.Errorf("shard %d was taken over %d times", r.shard, takeovers)
+		}
+	}
+}
+
+// a, b and c have an old list of nodes, which was found complete just before they heard each other. The shard has moved to d and e.
+func TestReachFromBeforeTheAnswersIsNotEnough(t *testing.T) {
+	s, l := withSpares(t, 5)
+	leaveBehind(s, l)
+	s.replaceDisk(a, nil)
+	s.replaceDisk(b, nil)
+	s.nodes, s.reach = s.nodes[:3], always
+	for _, i := range []int{a, b, c} {
+		s.isolate(i)
+		s.start(i)
+	}
+	s.run(5 * stuckTicks)
+	s.separate(a, b, c)
+	s.run(stuckTicks - 1)
+	s.reach = whenWhole
+	s.keepApart(a, b, c)
+	s.tellOfNodes(5)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("one member's disk was lost, yet a term was Suspect")
+	}
+}
+
+// As in TestOneHistoryIsLeftAfterAWrongVouch, but the two histories have no member in common.
+func TestHistoriesOnDifferentNodesFindEachOther(t *testing.T) {
+	t.Parallel()
+	t.Run("both running", func(t *testing.T) { healTwoHistories(t) })
+	t.Run("the second restarted", func(t *testing.T) { healTwoHistories(t, a, b, c) })
+}
+
+func healTwoHistories(t *testing.T, restarted ...int) {
+	s, l := withSpares(t, 6)
+	old := leaveBehind(s, l)
+	l.swap(a, f)
+	s.run(1)
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, old[i])
+	}
+	s.keepApart(a, b, c)
+	l.mayLose = true
+	for _, i := range []int{a, b, c} {
+		s.machines[i].node.vouch()
+	}
+	s.until("both histories have a leader, and the second is Suspect", func() bool { return len(l.terms) == 2 && l.suspects == 1 })
+	s.powerOff(restarted...)
+	s.heal()
+	s.until("the history that is left reports the loss", func() bool {
+		if l.leader() < 0 {
+			return false
+		}
+		r := s.machines[l.leader()].node.replicas[0]
+		return r.epoch() != 0 && r.applied.Lost
+	})
+	l.mayLose = false
 	s.converge()
 }
