@@ -41,6 +41,8 @@ var scenarios = []scenario{
 	{"crashes-during-recovery", 3, (*stage).crashesDuringRecovery},
 	{"nothing-vouches", 3, func(s *stage) { s.nothingVouches(false) }},
 	{"operator-vouches", 3, func(s *stage) { s.nothingVouches(true) }},
+	{"operator-vouches-twice", 3, func(s *stage) { s.restartsAfterAVouch(intact) }},
+	{"empty-after-a-vouch", 3, func(s *stage) { s.restartsAfterAVouch(empty) }},
 	{"two-others-cut-off", 3, func(s *stage) { s.powerCut(2) }},
 	{"thaw-beside-an-old-disk", 3, (*stage).thawBesideAnOldDisk},
 	{"deadlines", 3, (*stage).deadlines},
@@ -84,7 +86,11 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 	stopped := s.goBackTo(date)
 	back := s.up(s.members...)
 	if cut > 0 {
-		s.expectRefusal(cut, "vouch")
+		why := "vouch"
+		if len(s.members) == 1 { // it leads at once, so its hosts show it the loss during the cut
+			why = "lost data"
+		}
+		s.expectRefusal(cut, why)
 		heal()
 		back = s.now()
 	}
@@ -281,11 +287,7 @@ func (s *stage) pastWithinACut(vouched bool) {
 	s.wait(2 * time.Second)
 	date := s.snapshot(s.members...)
 	if vouched {
-		stopped := s.stops(outage)
-		s.down("kill", s.members...)
-		s.up(s.members...)
-		s.wait(noLeader)
-		s.vouch(stopped)
+		s.restartAndVouch()
 	}
 	s.wait(6 * time.Second)
 	stopped := s.goBackTo(date)
@@ -350,6 +352,38 @@ func (s *stage) crashesDuringRecovery() {
 	}
 	s.expectService(row, back, stopped)
 	s.wait(6 * time.Second)
+}
+
+// restartsAfterAVouch serves on an operator's word during a cut, and then has a second power cut. An operator vouches again, unless the disks are empty.
+func (s *stage) restartsAfterAVouch(disks string) {
+	s.changeBindings(3 * time.Second)
+	s.wait(briefly)
+	heal := s.isolate(s.dc)
+	s.restartAndVouch()
+	s.wait(6 * time.Second)
+	if disks == intact {
+		s.restartAndVouch()
+		s.wait(7 * time.Second)
+		heal()
+	} else {
+		stopped := s.stops(dataLoss)
+		stopped.Witnessed = true
+		s.down("kill", s.members...)
+		s.damage(empty, s.members...)
+		s.up(s.members...)
+		s.expectRefusal(10*time.Second, "")
+		heal()
+		s.expectService(rowBadDisks, s.now(), stopped)
+	}
+	s.wait(6 * time.Second)
+}
+
+func (s *stage) restartAndVouch() {
+	stopped := s.stops(outage)
+	s.down("kill", s.members...)
+	s.up(s.members...)
+	s.wait(noLeader)
+	s.vouch(stopped)
 }
 
 func (s *stage) vouch(stopped *fault) {
