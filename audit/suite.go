@@ -96,5 +96,9 @@ func (s suite) one(ctx context.Context, sc scenario, port int) (summary string, 
 	cmd.WaitDelay = time.Minute
 	output, err := cmd.CombinedOutput()
 	err = errors.Join(err, os.WriteFile(filepath.Join(s.dir, sc.name+"-"+seed+".log"), output, 0o600))
-	return fmt.Sprintf("-scenario %s -seed %s: %s", sc.name, seed, strings.Join(summaryLines.FindAllString(string(output), -1), "; ")), err
+	lines := summaryLines.FindAllString(string(output), -1)
+	if err != nil {
+		lines = append(lines, "load average "+loadAverage())
+	}
+	return fmt.Sprintf("-scenario %s -seed %s: %s", sc.name, seed, strings.Join(lines, "; ")), err
 }
