@@ -1,0 +1,68 @@
+# An audit of old disks and dead nodes
+
+The rule for old disks ([vouching.md](vouching.md)) promises an outcome for each way in which a datacenter's nodes and disks can fail. This audit checks each of those from outside, under load.
+Its author wrote none of the system, and took what is right from the documents. [PROMISES.md](../audit/PROMISES.md) lists the promises, from 94 on, with the rule and the scenario for each.
+
+```sh
+go run ./audit -scenarios .                       # every scenario with a fresh seed, three at a time
+go run ./audit -scenarios 'vouch|thaw' -repeat 3  # some of them, three times each
+go run ./audit -scenario late-disk -seed 691760130
+```
+
+A run takes about a minute and two or three cores. `make test` plays no scenario, and only checks the new rules against doctored records. `make soak` plays each once, without the timed rules.
+
+## How it works
+
+Each scenario starts a cluster of its own, with five datacenters and the audit's usual load at a quarter of its rate. Every earlier rule is checked too. The seed picks the datacenter, the nodes,
+whether each is killed, stopped or frozen, for how long, and whether its disk is intact, old or empty. Any node leads some shards and follows in others, so each run has a missing leader and a missing follower.
+
+The scenarios add to the load:
+
+- actors that are destroyed or moved after a snapshot, and then called from both sides of a cut;
+- sleepers, which are written once and inspected at the end, some with no hook for lost state;
+- calls with a timeout of 400 ms, and requests of every kind that are abandoned at a frozen node;
+- sockets whose message overruns its deadline only the first time, with two messages behind it;
+- calls with another call's idempotency key, from the same subject or another.
+
+A datacenter *serves* once each of 64 of its actors has taken a write. That is timed from the start of its last node, or from the heal or command that it waited for.
+
+## Decisions
+
+| Choice | What lost, and why |
+|---|---|
+| A cluster for each scenario | More kinds of round in one long run. One failure would spoil the rounds after it, and a loss that is reported for 24 hours would hide a later one that is not. |
+| The scenario records what it knows: up to when a disk still has every write, and whether a witness exists | Inferring that in the checker, which would need Berth's placement of replicas. |
+| An actor's fork is excused only if each write that it lost is in the window that P6 says nobody witnesses. It must still be told when the witness returns. | Excusing the whole datacenter, which would hide the failure that the rule is about. |
+| The told time may be neither too late nor much too early | Only the first. A time in 1970 would always be true. |
+| Recovery is timed by writes | `/readyz`. In finding 4 every node was ready while most actors hung. |
+
+## That the rules can fail
+
+Each new rule has a doctored record that breaks it and no other. Six scenarios were also played against 282ff26, the last commit before the rule, and all six failed.
+
+| Scenario | Some of the violations at 282ff26 |
+|---|---|
+| `past-in-a-cut` | 616 of `no-lost-edits`, 213 of `destroy-is-final`, 361 of `waits-for-a-voucher`; the loss was not reported |
+| `past` | 28 of `no-lost-edits`, 176 of `older-state-is-kept` |
+| `second-restart`, `power-cut` | It had not served after 40 s |
+| `deadlines` | 128 of `starts-before-deadline`; 170 actors that nobody could have created, and 27 that nobody could have destroyed |
+| `declare-lost` | 2,498 of `proper-error`, and 36 of `heals` |
+| All six | `nothing-saved-after-1011`, `keys-are-the-subjects-own` and `reused-key-is-refused` |
+
+RESULTS
+
+## The audit's own mistakes
+
+Three early alarms were the tool's. Each was corrected, and the run was not repeated.
+
+- The checker ended the unwitnessed window when the first node was told to stop, and so counted writes that were answered while the others were still stopping as later runs.
+- It required `idempotency_key_reused` to say `executed: "no"`. No document promises that, and after an unanswered attempt it says `"maybe"`.
+- It required the status of a datacenter of one node to say that nothing can vouch. That node's hosts have already shown it the loss, and the status says so.
+
+## Not covered
+
+- A node that is isolated from the others of its datacenter but runs. `berth fault` cuts only wide-area links, so a frozen node stands in for it.
+- Real power loss, an operator who vouches for old disks, and a TypeScript host.
+- What an actor does with older state. The audit's hook records it and starts afresh, so kept alarms and receipts are not followed.
+- Recovery at scale. These datacenters have about 2,000 keys.
+- `moved-alarm-rings` judges about 55 moves in each run, but the record cannot show that any was decided without its target hearing of it.
