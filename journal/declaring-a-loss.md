@@ -24,6 +24,7 @@ The number now travels in every Renew and Survey. That removed the reserved keys
 the rejoin's check for a declaration in flight, and the special messages that told of declarations.
 
 A declaration that failed with "maybe" may be on one disk, and take effect when that datacenter is next heard. A claim in flight could do the same before.
+At first any life could tell of a declaration. So a lost datacenter's old disks could bring back one that had failed long before, and stop a live datacenter. What a lost life says of declarations is now ignored.
 
 ## Is it safe for other keys?
 

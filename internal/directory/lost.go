@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -44,7 +45,14 @@ func declarationsIn(m wire.Message) []uint32 {
 	return nil
 }
 
-// learnLosses takes in the declarations that another datacenter knows of. Any life of any datacenter may tell of them.
+// fromLostLife reports whether a frame's sender has been declared lost. Its declarations are ignored: one that succeeded is on
+// a majority anyway, and one that only its own disk has could stop a datacenter that has long been serving again.
+func (d *Directory) fromLostLife(f wire.Frame) bool {
+	survey, _ := f.Body.(*wire.Survey)
+	return f.FromLife < d.firstLife[f.From.DC()] || d.buried(f.From.DC(), survey.GetBeat())
+}
+
+// learnLosses takes in the declarations that another datacenter knows of.
 func (d *Directory) learnLosses(firstLives []uint32) {
 	if len(firstLives) != len(d.firstLife) {
 		return
@@ -80,7 +88,15 @@ func (d *Directory) buried(dc wire.DC, beat uint64) bool {
 }
 
 // gone reports whether this shard's own data is buried. It then says nothing more to other datacenters.
-func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.own().Beat) }
+func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.votingBeat()) }
+
+func (d *Directory) votingBeat() uint64 { return votingBeatOf(&d.t.Progress, d.t.DC()) }
+
+// votingBeatOf returns a beat from the last life in which a shard was a voter. A life that served only on an operator's word
+// does not count, or a lost datacenter that is cut off could reach a life beyond its declaration, and unseat its replacement.
+func votingBeatOf(progress *wire.Progress, dc wire.DC) uint64 {
+	return cmp.Or(progress.BeatBeforeVouch, progress.Seats[dc].Beat)
+}
 
 // surveyAfterLosses surveys each peer that has not been surveyed since the last declaration, or repeats an unanswered question.
 //
