@@ -148,7 +148,8 @@ func (c *checker) checkLastWords(o *op, conn string, l *life, homes stays) {
 			continue
 		}
 		excused := false
-		for at := s.Ended; at < e.At+e.Blur+time.Second && !excused; at += time.Second {
+		// The hook comes first if the socket's node was frozen, so that its client could not be told of the close.
+		for at := min(s.Ended, e.At); at < e.At+e.Blur+time.Second && !excused; at += time.Second {
 			excused = c.mayBreak(o, l, homes, at) || e.Code == client.CloseFailed && c.disturbed(&op{Start: at, End: at}, e.DC)
 		}
 		if excused {
