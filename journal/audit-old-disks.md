@@ -49,15 +49,42 @@ Each new rule has a doctored record that breaks it and no other. Six scenarios w
 | `declare-lost` | 2,498 of `proper-error`, and 36 of `heals` |
 | All six | `nothing-saved-after-1011`, `keys-are-the-subjects-own` and `reused-key-is-refused` |
 
-RESULTS
+## Results
+
+There were 131 runs with fresh seeds, and 6,449,428 requests, while the system was still being changed and fixed. The last 36 were one of each scenario on c9a8cd1, and 33 of those passed.
+The machine had 32 cores and was shared, with a load average of 80 to 470. No binding came from the past in any run, no write was lost untold outside the documented window, no older state was erased, and no loss was reported falsely.
+
+| Seconds until it served | Recoveries | Median | Worst | Worst on c9a8cd1 |
+|---|---|---|---|---|
+| A second node restarts | 20 | 1.0 | 6.2, and never in finding 1 | 1.0 |
+| A power cut, mostly with a machine missing | 18 | 7.4 | 10.2 | 7.5 |
+| A node returns as another goes | 11 | 7.3 | 8.9 | 8.0 |
+| Old or empty disks | 70 | 5.8 | 9.7, and never in findings 4 and 7 | 7.5, and never in finding 7 |
+| Nothing vouches, and the cut heals | 6 | 3.8 | 5.2 | 5.2 |
+| Nothing vouches, and an operator does | 18 | 5.4 | 6.9 | 5.6 |
+| It waits for a datacenter, which is declared lost | 4 | 1.4 | 2.0 | 0.9 |
+
+1. **A clean stop beside a dark machine, in a cut, waited for the heal** (`clean-restart-beside-a-dark-node`). The stopping node's replicas were silent for 5 s while it kept its links, so the last voter's lease lapsed. Fixed in fb772cc.
+2. **Refusals begin late** (`two-others-cut-off`, `past-beside-a-cut`). A shard that gets a leader and then waits for other datacenters holds requests until 5 to 6.5 s after its nodes started. The documents say 3 s. Open on c9a8cd1.
+3. **The told time was false** (`thaw-beside-an-old-disk`). Hooks were told the time at which a frozen node had thawed, and given the state from when it froze. Acknowledged writes from before that time were missing. Fixed in fb772cc.
+4. **After a vouch and then a rollback, generations were used twice, and most actors hung for good** (`past-after-a-vouch`). The shard took the incarnation and the terms of a life that only its hosts had met. Fixed in 6c67d66.
+5. **A returning node was followed by a takeover in a shard that two running voters served** (once, in `second-restart-in-a-cut`). The machine's disk was stalling. The shard refused on and off for about 10 s, and lost nothing. Not seen again, and not fixed.
+6. **At the heal after a correct vouch, three shards of twelve stopped for 3 s and took another incarnation** (once, in `operator-vouches`). Their sockets closed, and nothing was lost. Not seen again, and not fixed.
+7. **As 4, with empty disks in place of old ones** (`empty-after-a-vouch`, in all three runs). Open on c9a8cd1.
+
+Those account for 18 of the 37 runs that failed. One was `declare-lost` before its fix had landed, and five were the audit's own mistakes.
+The other 13 broke only timed rules, mostly at a load average of over 280: `overloaded` in datacenters that had no fault, late alarms, answers after 10.3 s, and the one recovery of 10.2 s. None was run again.
+
+With two other datacenters cut off, a power cut waits for the heal, although three of five are in reach. [rejoin-quorum.md](rejoin-quorum.md) shows why, and the audit holds Berth to that.
 
 ## The audit's own mistakes
 
-Three early alarms were the tool's. Each was corrected, and the run was not repeated.
+Four kinds of alarm were the tool's. Each was corrected.
 
 - The checker ended the unwitnessed window when the first node was told to stop, and so counted writes that were answered while the others were still stopping as later runs.
 - It required `idempotency_key_reused` to say `executed: "no"`. No document promises that, and after an unanswered attempt it says `"maybe"`.
 - It required the status of a datacenter of one node to say that nothing can vouch. That node's hosts have already shown it the loss, and the status says so.
+- `last-messages-arrive`, an older rule, looked for the cause of a close only after the client's own. A socket at a frozen node is closed before its client can know.
 
 ## Not covered
 
