@@ -9,13 +9,25 @@ import (
 // onTheWay allows for all that may delay the enforced deadline: the latency to the home, and a busy process.
 const onTheWay = 500 * time.Millisecond
 
+func (o *op) deadline() moment {
+	return max(o.Start, o.Written) + cmp.Or(o.Timeout, 10*time.Second) + onTheWay
+}
+
 // checkDeadline checks that a handler did not start after the deadline of its request.
 func (c *checker) checkDeadline(e *execution, o *op) {
 	if e.From != "" || o.Stream != nil || !o.Expires && (!c.timed || o.Node != "" && o.Written == 0) {
 		return
 	}
 	c.judge(startsInTime)
-	deadline := max(o.Start, o.Written) + cmp.Or(o.Timeout, 10*time.Second) + onTheWay
+	deadline := o.deadline()
+	if e.after(deadline) && o.Keyed {
+		// A repeat may join a call that is still waiting, which then runs on the repeat's time.
+		for _, repeat := range c.byKey[o.Key] {
+			if repeat.first() == o.first() && repeat.Start < e.At+e.Blur {
+				deadline = max(deadline, repeat.deadline())
+			}
+		}
+	}
 	// A host that is frozen just after giving a handler its turn runs it on thawing.
 	admitted := slices.ContainsFunc(c.Faults, func(f *fault) bool {
 		return f.Kind == hostFroze && f.Process == e.Host && o.Start < f.Start+100*time.Millisecond && e.At < f.End+time.Second && c.witness[e] == nil

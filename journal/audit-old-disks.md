@@ -70,7 +70,7 @@ The machine had 32 cores and was shared, with a load average of 80 to 470. No bi
 4. **After a vouch and then a rollback, generations were used twice, and most actors hung for good** (`past-after-a-vouch`). The shard took the incarnation and the terms of a life that only its hosts had met. Fixed in 6c67d66.
 5. **A returning node was followed by a takeover in a shard that two running voters served** (once, in `second-restart-in-a-cut`). The machine's disk was stalling. The shard refused on and off for about 10 s, and lost nothing. Not seen again, and not fixed.
 6. **At the heal after a correct vouch, three shards of twelve stopped for 3 s and took another incarnation** (once, in `operator-vouches`). Their sockets closed, and nothing was lost. Not seen again, and not fixed.
-7. **As 4, with empty disks in place of old ones** (`empty-after-a-vouch`, in all three runs). Open on c9a8cd1.
+7. **As 4, with empty disks in place of old ones** (`empty-after-a-vouch`, in all three runs). Fixed in 702b63a. On 32c815e this scenario and four related ones then passed, once each, with 235,949 requests.
 
 Those account for 18 of the 37 runs that failed. One was `declare-lost` before its fix had landed, and five were the audit's own mistakes.
 The other 13 broke only timed rules, mostly at a load average of over 280: `overloaded` in datacenters that had no fault, late alarms, answers after 10.3 s, and the one recovery of 10.2 s. None was run again.
@@ -79,12 +79,13 @@ With two other datacenters cut off, a power cut waits for the heal, although thr
 
 ## The audit's own mistakes
 
-Four kinds of alarm were the tool's. Each was corrected.
+Five kinds of alarm were the tool's. Each was corrected.
 
 - The checker ended the unwitnessed window when the first node was told to stop, and so counted writes that were answered while the others were still stopping as later runs.
 - It required `idempotency_key_reused` to say `executed: "no"`. No document promises that, and after an unanswered attempt it says `"maybe"`.
 - It required the status of a datacenter of one node to say that nothing can vouch. That node's hosts have already shown it the loss, and the status says so.
 - `last-messages-arrive`, an older rule, looked for the cause of a close only after the client's own. A socket at a frozen node is closed before its client can know.
+- `starts-before-deadline` did not know that a repeat may join a call that is still waiting, and give it its own deadline. One run of the older rounds of faults, with 159,361 requests, showed that, and broke no other rule.
 
 ## Not covered
 
