@@ -157,54 +157,13 @@ func (c *checker) checkState(l *life, homes stays) {
 		}
 	})
 	c.checkProofs(l, calls, places)
-	c.checkOlderStates(l, calls, places)
+	c.checkOlderStates(l, homes, calls, places)
 	for _, o := range c.byKey[l.key] {
 		if o.Code == "state_lost" && o.target() == l.id && c.losses(homes, o.End) == 0 {
 			c.violate(lossHasCause, l.first, o)
 			break
 		}
 	}
-}
-
-// checkOlderStates checks that older state had every write that was answered before the time that its hook was given.
-func (c *checker) checkOlderStates(l *life, calls []*op, places map[string]place) {
-	if !c.timed || slices.ContainsFunc(c.Faults, func(f *fault) bool { return f.Kind == badClock }) {
-		return
-	}
-	for _, e := range l.executions {
-		if e.Older == nil {
-			continue
-		}
-		c.checked["older states that were kept"]++
-		kept, known := c.placeOfWrite(e.Older.Last, places)
-		if !known {
-			continue
-		}
-		asOf := e.Older.AsOf - e.Ahead.Abs() - e.Blur
-		for _, o := range calls {
-			if o.End < asOf && places[o.Run].compare(kept) > 0 {
-				c.violate(noLostEdits, "older state lacked a write from before its time", o, e)
-				break
-			}
-		}
-	}
-}
-
-// placeOfWrite finds the place of a write by the writes before it, if no caller saw it. No write at all has the first place.
-func (c *checker) placeOfWrite(run string, places map[string]place) (p place, known bool) {
-	p, known = places[run]
-	if known || run == "" {
-		return p, true
-	}
-	e := c.byRun[run]
-	switch {
-	case e == nil: // its host's log lacks it
-		return place{}, false
-	case e.Method == restore:
-		return place{restart: e}, true
-	}
-	p, known = c.placeOfWrite(e.Prev, places)
-	return place{p.restart, p.depth + 1}, known
 }
 
 // losses counts the times, up to a moment, that a datacenter lost everything while it may have been the actor's home.
@@ -234,6 +193,7 @@ func (c *checker) checkEffects() {
 			continue
 		}
 		o := c.op(e.Op)
+		c.checkDeadline(e, o)
 		if e.Method == fail || !o.ok() && !o.Maybe {
 			c.judge(noMeansNo)
 		}

@@ -184,7 +184,7 @@ var doctorings = []doctoring{
 		t.call(get)
 	}},
 	{"another datacenter's loss takes the state", lossHasCause, func(t *tale) { t.fault(dataLoss, "west", ""); t.startAfresh() }},
-	{"older state lacks a write from before its time", noLostEdits, func(t *tale) {
+	{"older state lacks a write from before its time", toldTimeIsTrue, func(t *tale) {
 		_, kept := t.call(add)
 		t.call(add)
 		t.fault(dataLoss, "east", "")
@@ -193,7 +193,7 @@ var doctorings = []doctoring{
 		t.execute(restore, 0).Older = &olderState{Last: kept.Run, AsOf: t.now}
 		t.call(get)
 	}},
-	{"older state lacks every write", noLostEdits, func(t *tale) {
+	{"older state lacks every write", toldTimeIsTrue, func(t *tale) {
 		t.call(add)
 		t.fault(dataLoss, "east", "")
 		t.now += time.Second
@@ -242,7 +242,7 @@ var doctorings = []doctoring{
 }
 
 func TestEachRuleCatchesItsDoctoredRecordAndNothingElseDoes(t *testing.T) {
-	all := slices.Concat(doctorings, socketDoctorings, alarmDoctorings, streamDoctorings, innerDoctorings, hookDoctorings)
+	all := slices.Concat(doctorings, socketDoctorings, alarmDoctorings, streamDoctorings, innerDoctorings, hookDoctorings, diskDoctorings, requestDoctorings)
 	for _, rule := range rules {
 		if !slices.ContainsFunc(all, func(d doctoring) bool { return d.want == rule }) {
 			t.Errorf("no record is doctored to break %s", rule)
