@@ -32,6 +32,10 @@ func (d *Directory) onPeerServing(p *peer) {
 	}
 }
 
+// firstAnswer is how long a new leader waits for a datacenter before it tells callers that it is out of reach.
+// That is two surveys. Callers have already waited for the takeover, and a wrong guess only makes them retry.
+const firstAnswer = 2 * rejoinEvery
+
 // CutOff reports whether the shard cannot finish rejoining until a datacenter that is out of reach answers.
 func (d *Directory) CutOff() bool {
 	if d.ServingAsHome() || d.surveyedEnough() || d.vouchHolds() {
@@ -41,7 +45,7 @@ func (d *Directory) CutOff() bool {
 	for _, p := range d.peers {
 		switch {
 		case d.lost(p):
-		case !p.answered() && d.t.Now-max(p.answeredAt, d.listeningSince) >= silence:
+		case !p.answered() && d.t.Now-p.answeredAt >= silence && d.t.Now-d.listeningSince >= firstAnswer:
 			silent++
 		case !p.answered() || p.answeredServing():
 			mayCount++
