@@ -152,11 +152,11 @@ func (r *recorder) overHTTP(o *op) answer {
 	if err != nil {
 		return answer{Code: malformed, Detail: err.Error()}
 	}
-	patience := giveUp
+	timeout := giveUp
 	if o.HangsUp {
-		patience = o.Timeout + 200*time.Millisecond
+		timeout = o.Timeout + 200*time.Millisecond
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var written atomic.Int64
 	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(int64(r.now())) }}

@@ -1,5 +1,7 @@
 # The store: old and empty disks
 
+[One rule](vouching.md) has since replaced the doubt and the override that this page describes.
+
 Raft trusts a replica to remember its votes and acknowledgements, and a disk cannot tell that it is old.
 The design's rule is that a starting replica hears both peers first, and then votes only in a higher term,
 for a log at least as new as theirs. `internal/store/rejoin.go` has it. Writing it down raised these questions.

@@ -72,7 +72,7 @@ func (g *group) witnessed(old *disk) bool {
 	return witnesses >= g.w.plan.tolerance() // all but one may lose their own data
 }
 
-// replaceDisks leaves the hosts running. Of three nodes it may leave one too, as an operator's override would.
+// replaceDisks leaves the hosts running. Of three nodes it may leave one running too.
 func (w *world) replaceDisks(kind check.FaultKind, dc *datacenter, with []durable) {
 	w.logf("FAULT %s of %s", kind, dc.name)
 	spared := -1

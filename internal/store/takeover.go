@@ -100,7 +100,7 @@ func (r *replica) tickTakeover() {
 	if r.obstacle(present, missing) != "" {
 		r.allowed = 0
 	}
-	if r.allowed < patience(present, missing) || best(present).from != r.node.Self {
+	if r.allowed < takeoverDelay(present, missing) || best(present).from != r.node.Self {
 		r.attempt = nil
 		return
 	}
@@ -111,8 +111,8 @@ func (r *replica) tickTakeover() {
 	r.advanceAttempt()
 }
 
-// patience returns the ticks for which a takeover must have been allowed. On slow disks, each would otherwise undo the last.
-func patience(present []answer, missing []wire.Addr) int {
+// takeoverDelay returns the ticks for which a takeover must have been allowed. On slow disks, each would otherwise undo the last.
+func takeoverDelay(present []answer, missing []wire.Addr) int {
 	for _, a := range present {
 		if a.vouches && epochOf(a.end.Term) < a.epoch() && !slices.ContainsFunc(missing, a.members.Has) {
 			return joinTicks
