@@ -509,3 +509,5 @@ That first fix missed empty disks, which cannot check a host's seal. Such a shar
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.
 
 **Refusals began 6 s after a restart that had to wait for other datacenters,** since the new leader listened for 2.5 s more before it said so. It now does after two unanswered surveys. Found by the audit's `two-others-cut-off`.
+
+**Configurations, certificates and token keys were not synced.** A real loss of power ten seconds after `berth dev` had written them left them empty, and no node could start. `berth init` wrote them in the same way.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"berth.dev/berth/internal/durable"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -95,10 +96,7 @@ func (k *Keys) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", append(text, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(path, append(text, '\n'), 0o644)
 }
 
 func (k Key) public() ed25519.PublicKey {
@@ -144,7 +142,7 @@ func NewSigner(path string) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{private}, errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), file.Close())
+	return &Signer{private}, errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), file.Sync(), file.Close())
 }
 
 // ReadSigner reads what NewSigner or `openssl genpkey -algorithm ed25519` wrote.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"berth.dev/berth/internal/durable"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -55,13 +56,5 @@ func LoadFile(path string, m proto.Message) error {
 
 // SaveFile keeps a message beside a node's store. A crash leaves the old one or the new.
 func SaveFile(path string, m proto.Message) error {
-	f, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteString(protojson.Format(m))
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
+	return durable.WriteFile(path, []byte(protojson.Format(m)), 0o644)
 }

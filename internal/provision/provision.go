@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/durable"
 )
 
 // CAFile is the name of the authority's certificate, in a cluster's folder and in each node's.
@@ -79,8 +80,5 @@ func writeFile(path string, content []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", content, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(path, content, 0o600)
 }
