@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/wire"
 )
 
 func (w *world) waitsFor(node, missing dev.Process) {
@@ -30,7 +31,7 @@ func TestAnOldDiskCannotOutvoteTheTruth(t *testing.T) {
 		w.each(w.Snapshot, b)
 		w.each(w.Kill, behind)
 		c.add(usEast)
-		time.Sleep(time.Second) // longer than the window in which a write has no witness
+		time.Sleep(2 * wire.MaxLaziness) // by which the hosts have heard of the commits, as P6 says
 		w.each(w.Kill, a)
 		w.each(w.Rollback, b)
 		w.each(w.Start, b, behind)

@@ -330,6 +330,26 @@ func TestADatacenterThatCannotServeSaysWhyAndCanBeVouchedFor(t *testing.T) {
 	w.reportsNoLoss(usEast)
 }
 
+// Two nodes die together in a cut, so the shards cannot go on without the one that stays away.
+func TestAVouchFreesAShardThatLacksANode(t *testing.T) {
+	w, c, nodes := startSmall(t)
+	w.isolate(usEast)
+	w.each(w.Kill, nodes[2], nodes[1])
+	w.each(w.Start, nodes[1])
+	w.waitsFor(nodes[1], nodes[2])
+	w.untilReported(usEast, saysVouch)
+	if out, err := w.berth(usEast+"\n", "dc", "vouch", usEast); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	c.add(usEast)
+
+	w.must(w.Heal(w.ctx))
+	w.each(w.Start, nodes[2])
+	w.ready(nodes...)
+	c.add(euWest)
+	w.reportsNoLoss(usEast)
+}
+
 func TestAnOldDataFolderIsRefusedAndLeftUntouched(t *testing.T) {
 	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1})
 	w.add(usEast, "k", 1)

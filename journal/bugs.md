@@ -507,3 +507,6 @@ That first fix missed empty disks, which cannot check a host's seal. Such a shar
 
 **An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.
+
+**A leader that froze in the middle of a batch of events still dated its disk to the present.** It subtracted an interval that it had measured before the freeze from a wall clock that it read afterwards.
+The wall clock is now read when a batch is proposed. Found by review: `TestALeaderThatFreezesBetweenTwoClocksDoesNotDateItsDiskToThePresent`.

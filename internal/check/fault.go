@@ -20,6 +20,8 @@ type Fault struct {
 	// How many nodes of each datacenter a machine fault hit, and whether it left one without a host.
 	Nodes    int
 	AllHosts bool
+	// Silent says that a Kill switched the machine off, so that it did not even refuse connections.
+	Silent bool
 }
 
 // during reports whether the fault, or the given time after it, touches an interval.
@@ -28,6 +30,11 @@ func (f *Fault) during(from, to, after time.Duration) bool {
 }
 
 func (f *Fault) cuts() bool { return f.Kind == Cut || f.Kind == CutOneWay }
+
+// endsOneProcess reports whether the fault took down one node, whose peers could tell that it was not running.
+func (f *Fault) endsOneProcess() bool {
+	return (f.Kind == Kill || f.Kind == Restart) && f.Nodes == 1 && !f.Silent
+}
 
 func (f *Fault) harmsDisks() bool { return (f.Kind == Wipe || f.Kind == Rollback) && f.Nodes > 0 }
 

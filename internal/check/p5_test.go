@@ -43,6 +43,11 @@ func TestP5(t *testing.T) {
 		{"while healing", ownActor, script{fault(Cut, 10, 45, euWest), inside, call}},
 		{"once healed", noFault, script{fault(Cut, 10, 35, euWest), outside, call}},
 		{"with one of its nodes dead", machineFault, script{cut, fault(Kill, 40, 60, euWest), inside, call}},
+		{"with one dead, after a second restarted", machineFault, script{cut, fault(Kill, 12, 90, euWest), fault(Kill, 25, 30, euWest), inside, call}},
+		{"with one dead, that died with the second", originDown, script{cut, fault(Kill, 24, 90, euWest), fault(Kill, 25, 30, euWest), inside, call}},
+		{"after two crashed and returned", ownActor, script{cut, fault(Kill, 20, 30, euWest), fault(Kill, 20, 25, euWest), inside, call}},
+		{"after two were switched off", originDown, script{cut, fault(Kill, 20, 30, euWest).silent(), fault(Kill, 20, 25, euWest).silent(), inside, call}},
+		{"after all three crashed", originDown, script{cut, fault(Kill, 20, 30, euWest).nodes(3), inside, call}},
 		{"with another's node dead", ownActor, script{cut, fault(Kill, 40, 60, usEast), inside, call}},
 		{"cut off one way", ownActor, script{fault(CutOneWay, 10, 100, euWest), inside, call}},
 

@@ -73,6 +73,7 @@ func fault(kind FaultKind, from, to float64, in ...DC) Fault {
 
 func (f Fault) to(dcs ...DC) Fault { f.To = SetOf(dcs...); return f }
 func (f Fault) nodes(n int) Fault  { f.Nodes = n; return f }
+func (f Fault) silent() Fault      { f.Silent = true; return f }
 
 // handler is an execution of the operation that comes at a position of the script, counting from 1.
 func handler(op uint64, start, end float64, id ID, generation uint64, released bool) Execution {

@@ -13,6 +13,8 @@ const (
 	restoring = 30 * time.Second
 	// rerouting is how long Berth may take to find a way around a cut link.
 	rerouting = 5 * time.Second
+	// suspending is how long a shard may take to go on without a dead node.
+	suspending = 10 * time.Second
 )
 
 // world is what all keys share: the cluster, its clocks and its faults.
@@ -73,38 +75,46 @@ func (w *world) stateLosers(f *Fault) DCs {
 // tooMany reports whether that many of a datacenter's nodes may be a majority of some shard's replicas.
 func (w *world) tooMany(nodes int) bool { return nodes >= min(2, max(1, w.NodesPerDC)) }
 
-// mayLeaveNoVoucher reports whether a fault, with those around it, hit so many of a datacenter's nodes
-// that no running replica may be left to vouch for the disks of a shard.
-func (w *world) mayLeaveNoVoucher(f *Fault) bool {
-	if f.Nodes == 0 || f.Kind == Lose {
+// around returns the other faults that hit nodes of the same datacenters during a fault, or so shortly before that they had yet to heal.
+func (w *world) around(f *Fault) (others []*Fault) {
+	for i := range w.faults {
+		if o := &w.faults[i]; o != f && o.Nodes > 0 && o.In&f.In != 0 && o.during(f.Start, f.End, healing) {
+			others = append(others, o)
+		}
+	}
+	return others
+}
+
+// mayLeaveNoVoucher reports whether a fault, with those around it, may leave no running replica that can vouch for the disks of a shard.
+// The third replica still can if just two processes ended. It cannot if two nodes fell silent, since they may have gone on without it.
+func (w *world) mayLeaveNoVoucher(f *Fault, others []*Fault) bool {
+	switch {
+	case f.Nodes == 0 || f.Kind == Lose:
+		return false
+	case w.NodesPerDC == 1:
+		return f.Kind != Pause
+	case w.NodesPerDC >= 3 && len(others) == 1 && f.endsOneProcess() && others[0].endsOneProcess():
 		return false
 	}
-	if w.NodesPerDC == 1 {
-		return f.Kind != Pause
-	}
-	for dc := range f.In.all() {
-		nodes := 0
-		for i := range w.faults {
-			if o := &w.faults[i]; o.In.Has(dc) && o.during(f.Start, f.End, healing) {
-				nodes += o.Nodes
-			}
-		}
-		if w.tooMany(nodes) {
-			return true
-		}
-	}
-	return false
+	return w.tooMany(f.Nodes) || len(others) > 0
 }
 
 // rejoin returns when the nodes that a fault hit could first serve again. A shard that may have lost
 // data must first hear from other datacenters, so it waits for whatever other faults are then in force.
 func (w *world) rejoin(f *Fault) time.Duration {
-	end := f.End
-	if w.mayLeaveNoVoucher(f) || f.Kind != Lose && w.stateLosers(f) != 0 {
+	end, others := f.End, w.around(f)
+	if w.mayLeaveNoVoucher(f, others) || f.Kind != Lose && w.stateLosers(f) != 0 {
 		for _, o := range w.faults {
 			if (o.cuts() || o.Kind == Lose || o.Nodes > 0) && o.Start <= end+healing {
 				end = max(end, o.End)
 			}
+		}
+		return end
+	}
+	// A node joins only once it has heard from every member, so it may wait for one that the shard had yet to go on without.
+	for _, o := range others {
+		if f.endsOneProcess() && f.Start < o.Start+suspending {
+			end = max(end, o.End)
 		}
 	}
 	return end

@@ -46,11 +46,11 @@ func (h *Home) Losses() *wire.Losses { return h.losses }
 // The date is that of the last proof of leadership, and not the present. A leader that has just thawed writes to its
 // own log too, and that log lacks whatever its successor has acknowledged meanwhile.
 func (h *Home) stampProgress() {
-	progress, now := &h.t.Progress, h.t.Wall()
-	progress.WrittenUntil = wire.Millis(now)
+	progress, confirmed := &h.t.Progress, h.t.ConfirmedAt()
+	progress.WrittenUntil = wire.Millis(h.t.Wall())
 	// Unless it serves, only an operator has vouched for the disks, and a witness may yet show a loss.
-	if h.dir.Serving() && h.t.Lease(lead.LongestLease) > 0 {
-		progress.CompleteUntil = wire.Millis(now.Add(-h.t.Unconfirmed()))
+	if h.dir.Serving() && !confirmed.IsZero() {
+		progress.CompleteUntil = wire.Millis(confirmed)
 	}
 }
 

@@ -37,7 +37,7 @@ func simulateBatching(sync, roundTrip time.Duration, rate float64) (waits []time
 		start  time.Duration // and when it begins
 	)
 	random := rand.New(rand.NewPCG(1, 2))
-	t = Begin(Config{Cluster: new(cluster.Cluster), Reader: disk{}, Propose: func(kv.Batch) {
+	t = Begin(Config{Cluster: new(cluster.Cluster), Reader: disk{}, Wall: time.Now, Propose: func(kv.Batch) {
 		for start < t.Now {
 			start = synced
 			synced += sync/2 + time.Duration(random.ExpFloat64()*float64(sync/2))

@@ -85,28 +85,30 @@ type Term struct {
 	// Progress is the shard's standing among the datacenters. Whoever changes it calls SaveProgress.
 	Progress wire.Progress
 
-	start     time.Duration
-	startAge  time.Duration
-	confirmed time.Duration // when the newest committed batch was proposed
-	open      *batch        // nil until something is written or awaited
-	lingering timer.Timer
-	inFlight  []*batch
-	spare     *batch // the last to commit, for its slices
-	dirty     map[string]write
-	scratch   []byte
-	sealed    struct{ beat, seal uint64 } // the last
-	usage     usage
+	start       time.Duration
+	startAge    time.Duration
+	confirmed   time.Duration // when the newest committed batch was proposed
+	confirmedAt time.Time     // the same, by the wall clock
+	open        *batch        // nil until something is written or awaited
+	lingering   timer.Timer
+	inFlight    []*batch
+	spare       *batch // the last to commit, for its slices
+	dirty       map[string]write
+	scratch     []byte
+	sealed      struct{ beat, seal uint64 } // the last
+	usage       usage
 	prefetch
 }
 
 type batch struct {
-	writes   kv.Batch
-	keys     []string
-	waiters  []waiter
-	opened   time.Duration
-	proposed time.Duration
-	hurried  bool
-	hasSave  bool
+	writes     kv.Batch
+	keys       []string
+	waiters    []waiter
+	opened     time.Duration
+	proposed   time.Duration
+	proposedAt time.Time
+	hurried    bool
+	hasSave    bool
 }
 
 // waiter is a function to call or else a frame to send, which is too common to be worth a closure.
@@ -180,8 +182,9 @@ func (t *Term) Every(period time.Duration, fn func()) {
 // The lease runs from the last moment at which no later leader can have begun.
 func (t *Term) Lease(length time.Duration) time.Duration { return max(0, t.confirmed+length-t.Now) }
 
-// Unconfirmed returns how long ago this leader was last sure that no later one had begun. It is huge until its first commit.
-func (t *Term) Unconfirmed() time.Duration { return t.Now - t.confirmed }
+// ConfirmedAt returns when, by the wall clock, this leader was last sure that no later one had begun. It is zero until its first commit.
+// It cannot be worked out from Now: the process may have been frozen since that was read.
+func (t *Term) ConfirmedAt() time.Time { return t.confirmedAt }
 
 // Inherited returns when every lease of the given length from earlier leaders will have lapsed.
 func (t *Term) Inherited(length time.Duration) time.Duration { return t.start + clock.Outlast(length) }
@@ -304,7 +307,7 @@ func (t *Term) propose() {
 	b := t.open
 	t.Timers.Stop(&t.lingering)
 	t.saveUsage(b)
-	b.proposed = t.Now
+	b.proposed, b.proposedAt = t.Now, t.Wall()
 	t.open, t.inFlight = nil, append(t.inFlight, b)
 	t.Propose(b.writes)
 }
@@ -313,7 +316,7 @@ func (t *Term) propose() {
 func (t *Term) Committed() {
 	b := t.inFlight[0]
 	t.inFlight = append(t.inFlight[:0], t.inFlight[1:]...)
-	t.confirmed = b.proposed
+	t.confirmed, t.confirmedAt = b.proposed, b.proposedAt
 	for _, key := range b.keys {
 		if t.dirty[key].batch == b {
 			delete(t.dirty, key)

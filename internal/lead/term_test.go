@@ -40,7 +40,7 @@ func (d disk) write(op kv.Op, key, value []byte) {
 func begin(t *testing.T) *stage {
 	s := &stage{t: t, disk: disk{values: map[string][]byte{}}}
 	s.Term = Begin(Config{
-		Cluster: new(cluster.Cluster), Reader: s.disk,
+		Cluster: new(cluster.Cluster), Reader: s.disk, Wall: time.Now,
 		Propose: func(b kv.Batch) { s.proposed = append(s.proposed, b) },
 	}, time.Minute)
 	return s

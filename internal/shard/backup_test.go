@@ -261,8 +261,11 @@ func TestALargeActorIsBackedUpAndRestoredAPageAtATime(t *testing.T) {
 	if err != nil || taker.Actors != 3 || restored != 3 {
 		t.Fatalf("%d actors were backed up, and %d restored: %v", taker.Actors, restored, err)
 	}
-	answer := s.ask(0, &wire.Inspect{Key: savedKey, Id: s.latest().Id, From: []byte("2"), Limit: 1}).(*wire.Inspected)
-	if len(answer.Entries) != 1 || len(answer.Entries[0].Value) != wire.PageBytes {
-		t.Fatal("the last page was not restored")
+	for page := range savedPages {
+		from := fmt.Append(nil, page)
+		got := s.ask(0, &wire.Inspect{Key: savedKey, Id: s.latest().Id, From: from, Limit: 1}).(*wire.Inspected).Entries
+		if len(got) != 1 || !bytes.HasSuffix(got[0].Key, from) || !bytes.Equal(got[0].Value, bytes.Repeat([]byte{1}, wire.PageBytes)) {
+			t.Fatalf("page %d was not restored", page)
+		}
 	}
 }

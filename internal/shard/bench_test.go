@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,7 +39,7 @@ func benchLookups(b *testing.B, reader *countingReader, draw func() int) {
 	before := scannedBytes()
 	l := shard.Lead(lead.Config{
 		Cluster: &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, 3)}}},
-		Self:    wire.NodeAddr(0, 0), Reader: reader, Transmit: func(wire.Frame) {},
+		Self:    wire.NodeAddr(0, 0), Reader: reader, Transmit: func(wire.Frame) {}, Wall: time.Now,
 	}, 0)
 	reader.gets = 0
 	b.ReportAllocs()

@@ -383,3 +383,17 @@ func (s *backupStage) pagesIn(dc wire.DC) (n int) {
 	})
 	return n
 }
+
+// The leader reads its clock once for a batch of events. If it freezes in the middle of one, only the wall clock shows it.
+func TestALeaderThatFreezesBetweenTwoClocksDoesNotDateItsDiskToThePresent(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(time.Second)
+	readBeforeFreezing, l := s.now+250*time.Millisecond, s.leaders[0]
+	s.now = readBeforeFreezing
+	frozenAt := s.wall()
+	s.now += 5 * time.Second
+	l.Settle(readBeforeFreezing)
+	if complete := l.t.Progress.CompleteUntil; complete > frozenAt {
+		t.Fatalf("the disk claims to be complete until %d, though its leader froze at %d", complete, frozenAt)
+	}
+}

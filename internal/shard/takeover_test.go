@@ -47,7 +47,7 @@ func benchTakeOver(b *testing.B, db *state.DB, prefetch bool) {
 		began := time.Now()
 		l := shard.Lead(lead.Config{
 			Cluster: &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, 3)}}},
-			Self:    wire.NodeAddr(0, 0), Reader: db.Reader(0), Transmit: func(wire.Frame) {}, Parallel: loop.Parallel,
+			Self:    wire.NodeAddr(0, 0), Reader: db.Reader(0), Transmit: func(wire.Frame) {}, Parallel: loop.Parallel, Wall: time.Now,
 		}, 0)
 		opened := time.Now()
 		for turn := range slices.Chunk(frames, 256) {

@@ -141,9 +141,9 @@ func (w *world) twoNodes(dc *datacenter) (first, second *node) {
 
 func (w *world) drillSecondRestart(dc *datacenter, k *key) {
 	first, second := w.twoNodes(dc)
-	cutOff := w.oneIn(2)
-	if cutOff {
-		w.isolate(dc)
+	var cut *fault
+	if w.oneIn(2) {
+		cut = w.isolate(dc)
 	}
 	w.takeDown(first)
 	w.runFor(promisedAbsence + w.spread(2*time.Second))
@@ -151,11 +151,17 @@ func (w *world) drillSecondRestart(dc *datacenter, k *key) {
 	downFor := w.spread(longAbsence)
 	// A node that hears nothing at all from the only two others, for longer than its lease, cannot rule out
 	// that they went on without it. It must then wait for other datacenters: see journal/vouching.md.
-	if cutOff && len(dc.nodes) == 3 && first.dark() && second.dark() {
-		downFor = min(downFor, 2*time.Second)
+	const withinLease = 2 * time.Second
+	needsHeal := cut != nil && len(dc.nodes) == 3 && first.dark() && second.dark() && downFor > withinLease
+	if needsHeal && w.oneIn(2) {
+		downFor, needsHeal = withinLease, false
 	}
 	w.runFor(downFor)
 	w.end(down)
+	if needsHeal {
+		w.runFor(w.upTo(longestFault))
+		w.end(cut)
+	}
 	w.requireService(dc, k)
 }
 

@@ -181,7 +181,7 @@ func TestRealStore(t *testing.T) {
 		}
 	})
 	const endedEarly = "sim: store: ended at a loss that nobody witnessed"
-	if early := reached[endedEarly]; early > 1+int(cmp.Or(*count, seeds))/20 {
+	if early := reached[endedEarly]; early > 1+int(cmp.Or(*count, seeds))/50 {
 		t.Errorf("%d runs ended early, and were not judged", early)
 	}
 	for _, note := range notesInSource(t, "sim") {

@@ -51,8 +51,9 @@ type term struct {
 	proposed   []kv.Batch
 	probedFor  *wire.Binding // the last claim that it was seen to send
 	committing bool
-	lost       bool // see store.Event
-	deposed    bool // and told so
+	lost       bool   // see store.Event
+	epoch      uint64 // likewise
+	deposed    bool   // and told so
 }
 
 func (w *world) newGroup(dc *datacenter, shard wire.Shard) *group {

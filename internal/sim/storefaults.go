@@ -101,7 +101,7 @@ func (w *world) nodeNear(victim *process) *node {
 
 // takeDown ends a node in one of the three ways that its peers can tell apart. It returns the fault, which restarts the node.
 func (w *world) takeDown(n *node) *fault {
-	ended := false
+	ended, record := false, w.trouble(check.Kill, n.process)
 	switch way := w.IntN(3); {
 	case way == 0 && n.state == running:
 		n.logf("is asked to stop")
@@ -119,10 +119,11 @@ func (w *world) takeDown(n *node) *fault {
 		n.after(10*time.Millisecond, watch)
 	case way == 1:
 		n.powerOff()
+		record.Silent = true
 	default:
 		n.kill()
 	}
-	return w.inflict(w.trouble(check.Kill, n.process), func() {
+	return w.inflict(record, func() {
 		ended = true
 		n.kill()
 		n.restart()

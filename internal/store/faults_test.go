@@ -124,14 +124,14 @@ func (s *sim) rollBackAtWill() {
 }
 
 // everyVoucherHasSeenMore keeps a rollback out of the one window that the store cannot see into: two disks
-// that go back together, to a moment after the last commit that a third replica heard of, while that still has its lease.
+// that go back together, to a moment after the last commit that a third replica heard of, while that is still current.
 func (s *sim) everyVoucherHasSeenMore(except int, ends []raftlog.Position) bool {
 	for _, m := range s.machines {
 		if m.node == nil || m.index == except {
 			continue
 		}
 		for shard, r := range m.node.replicas {
-			if r.vouches() && len(r.peers) > 1 && !ends[shard].Before(r.witnessed) {
+			if r.current() && len(r.peers) > 1 && !ends[shard].Before(r.witnessed) {
 				return false
 			}
 		}

@@ -260,7 +260,7 @@ func healTwoHistories(t *testing.T, restarted ...int) {
 			return false
 		}
 		r := s.machines[l.leader()].node.replicas[0]
-		return r.epoch() != 0 && r.applied.Lost
+		return r.epoch() != 0 && r.applied.Lost && l.losses > 0
 	})
 	l.mayLose = false
 	s.converge()
