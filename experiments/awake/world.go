@@ -46,7 +46,6 @@ func newWorld() *world {
 		m.Settle(0)
 		w.gateways = append(w.gateways, gateway.New(gateway.Config{
 			Cluster: c, Self: self, View: m.View, Random: random.Uint64, Note: func(string) {},
-			Wall:     time.Now,
 			Transmit: func(f wire.Frame) bool { w.Send(f); return true }, Connected: func(wire.Addr) bool { return true },
 		}))
 		w.leaders = append(w.leaders, shard.Lead(lead.Config{
