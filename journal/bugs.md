@@ -508,6 +508,8 @@ That first fix missed empty disks, which cannot check a host's seal. Such a shar
 **An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.
 
+**A leader that froze in the middle of a batch of events still dated its disk to the present.** It subtracted an interval that it had measured before the freeze from a wall clock that it read afterwards.
+The wall clock is now read when a batch is proposed. Found by review: `TestALeaderThatFreezesBetweenTwoClocksDoesNotDateItsDiskToThePresent`.
 **Refusals began 6 s after a restart that had to wait for other datacenters,** since the new leader listened for 2.5 s more before it said so. It now does after two unanswered surveys. Found by the audit's `two-others-cut-off`.
 
 **Configurations, certificates and token keys were not synced.** A real loss of power ten seconds after `berth dev` had written them left them empty, and no node could start. `berth init` wrote them in the same way.

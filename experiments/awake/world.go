@@ -50,6 +50,7 @@ func newWorld() *world {
 		}))
 		w.leaders = append(w.leaders, shard.Lead(lead.Config{
 			Cluster: c, Self: self, Elected: 1, Reader: disk{}, Transmit: w.Send, Random: random.Uint64, Note: func(string) {},
+			Wall:    time.Now,
 			Propose: func(kv.Batch) { w.events = append(w.events, func() { w.leaders[self.DC()].Committed(w.now) }) },
 		}, 0))
 	}
