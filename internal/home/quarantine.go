@@ -3,6 +3,7 @@ package home
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"berth.dev/berth/internal/lead"
@@ -107,7 +108,8 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 		switch {
 		case a == nil:
 		case !m.Ended:
-			s.trial.actor, s.trial.method = a, m.Method[:min(len(m.Method), 64)]
+			// A slice of the name would keep all of it in memory, and a host can make it as long as a frame.
+			s.trial.actor, s.trial.method = a, strings.Clone(m.Method[:min(len(m.Method), 64)])
 		case m.Passed:
 			record.Crashes = 0 // only in memory: it just sets how long the actor's next trial may take
 		}

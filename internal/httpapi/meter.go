@@ -149,6 +149,11 @@ type payload struct {
 }
 
 func (p payload) Read(buf []byte) (int, error) {
+	// A WebSocket fills the whole buffer before it returns, and until then what it has read counts as waste.
+	// With a larger buffer an honest message would be charged as if it were empty fragments.
+	if p.meter != nil && p.meter.upgraded.Load() {
+		buf = buf[:min(len(buf), maxSocketWaste/2)]
+	}
 	n, err := p.Reader.Read(buf)
 	p.meter.used(n + n/16) // with its share of chunks' or fragments' headers, unless those are tiny
 	return n, err

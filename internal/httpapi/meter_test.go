@@ -180,3 +180,71 @@ func TestRequestsWithNoTokenAreHeldToTheirBudget(t *testing.T) {
 		t.Errorf("%d requests took only %v", count, took)
 	}
 }
+
+// onePipe is a listener that accepts what is put in it.
+type onePipe chan net.Conn
+
+func (l onePipe) Close() error   { close(l); return nil }
+func (l onePipe) Addr() net.Addr { return new(net.TCPAddr) }
+
+func (l onePipe) Accept() (net.Conn, error) {
+	c, ok := <-l
+	if !ok {
+		return nil, net.ErrClosed
+	}
+	return c, nil
+}
+
+// The clock is simulated, so all the time that passes is spent waiting for the account.
+func TestAnHonestMessageIsNotChargedAsWaste(t *testing.T) {
+	for _, size := range []int{wire.MaxMessage, limit.Small, 3 << 10, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			const count = 20
+			near, far := net.Pipe()
+			m := tenantsMeter(8 * wire.MaxMessage)
+			m.Conn, m.closed = far, func() {}
+			c := &conn{Conn: m, meter: m, tenants: limit.NewTenants(8, func(string) *wire.Limits { return nil })}
+			c.party.Store(new(limit.Party))
+			_ = c.tenants.Connect(limit.Party{}) // there is room
+
+			done, listener := make(chan struct{}), make(onePipe, 1)
+			server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				defer close(done)
+				conn, err := accept(w, r, protocolAccepted)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer func() { _ = conn.CloseNow() }()
+				conn.SetReadLimit(wire.MaxMessage)
+				s := &socket{meter: m}
+				for range count {
+					_, data, reserved, err := s.readMessage(t.Context(), func() {}, conn)
+					if m.account().Release(reserved); len(data) != size {
+						t.Errorf("%d bytes came of %d: %v", len(data), size, err)
+					}
+				}
+			}))
+			defer server.Close()
+			listener <- c
+			go func() { _ = server.Serve(listener) }()
+
+			transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return near, nil }}
+			client, _, err := websocket.Dial(t.Context(), "ws://localhost", &websocket.DialOptions{ //nolint:bodyclose // there is none
+				HTTPClient: &http.Client{Transport: transport},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = client.CloseNow() }()
+			began := time.Now()
+			for range count {
+				_ = client.Write(t.Context(), websocket.MessageBinary, make([]byte, size)) // a failure shows in the read
+			}
+			<-done
+			if waited := time.Since(began); waited > 2*count*time.Duration(size)*limit.BulkBytePrice {
+				t.Errorf("%d messages of %d bytes waited %v", count, size, waited)
+			}
+		})
+	}
+}

@@ -245,3 +245,19 @@ func TestAPrefetchedRecordNeverHidesAWrite(t *testing.T) {
 	s.reads("after", 2)
 	s.reads("a", 0)
 }
+
+// After a loss of data, other nodes ignore reports in the old life, since they have seen higher terms in it.
+func TestUsageIsReportedAgainInANewLife(t *testing.T) {
+	s := begin(t)
+	s.Self, s.Progress.Seats = wire.NodeAddr(0, 0), []*wire.Seat{{Life: 1}}
+	s.ChangeUsage("acme").StateBytes = 10
+	before := s.TakeUsage()
+	s.Progress.Seats[0].Life++
+	after := s.TakeUsage()
+	if after.GetTerm() <= before.Term || len(after.Namespaces) != 1 || after.Namespaces[0].StateBytes != 10 {
+		t.Fatalf("wrong report: {%v} follows {%v}", after, before)
+	}
+	if again := s.TakeUsage(); again != nil {
+		t.Fatalf("wrong report: {%v}, though nothing has changed", again)
+	}
+}

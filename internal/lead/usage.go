@@ -1,6 +1,9 @@
 package lead
 
 import (
+	"maps"
+	"slices"
+
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/wire"
 )
@@ -11,6 +14,7 @@ type usage struct {
 	counts     map[string]*count
 	unsaved    []*count // changed in the open batch
 	unreported []*count // changed since TakeUsage
+	reportedIn uint64   // the term's number at the last TakeUsage
 }
 
 type count struct {
@@ -70,7 +74,15 @@ func (t *Term) saveUsage(b *batch) {
 }
 
 // TakeUsage returns the counts that have changed since it was last called, or nil. The first call of a term returns all.
+// So does the first of a new life: after a loss of data, other nodes may have heard higher terms of the old life, and
+// would go on counting what was lost.
 func (t *Term) TakeUsage() *wire.ShardUsage {
+	if t.usage.reportedIn != t.Number() {
+		t.usage.reportedIn = t.Number()
+		for _, namespace := range slices.Sorted(maps.Keys(t.usage.counts)) {
+			t.count(namespace)
+		}
+	}
 	if len(t.usage.unreported) == 0 {
 		return nil
 	}

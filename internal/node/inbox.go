@@ -14,8 +14,8 @@ const (
 	maxAhead = 4 * maxTurn
 	// maxWaitingBytes bounds one namespace's hosts' frames at all of a node's leaders together.
 	maxWaitingBytes = 256 << 20
-	// A frame takes about this much more memory than its bytes, and so does each message or string in a list.
-	frameOverhead, itemOverhead = 256, 128
+	// A frame takes about this much more memory than its Size.
+	frameOverhead = 256
 )
 
 // sender is whose frames count together at a node: those of one namespace's hosts, or those of all nodes.
@@ -41,13 +41,8 @@ func (s *senders) hostsOf(namespace string) *sender {
 	return from.(*sender)
 }
 
-// weigh estimates the memory of a host's frame.
-func weigh(f wire.Frame) int {
-	if m, ok := f.Body.(*wire.Heartbeat); ok { // if it has been given the methods of an earlier one, it has been given that one's size too
-		return frameOverhead + int(f.Size) + itemOverhead*len(m.Methods)
-	}
-	return frameOverhead + int(f.Size)
-}
+// weigh estimates the memory of a host's frame. A heartbeat that was given the methods of an earlier one has that one's Size too.
+func weigh(f wire.Frame) int { return frameOverhead + int(f.Size) }
 
 // line is one sender's letters in one inbox.
 type line struct {

@@ -128,3 +128,10 @@ func TestAnInboxAllocatesNothingOnceWarm(t *testing.T) {
 		t.Fatalf("a turn takes %v allocations", allocations)
 	}
 }
+
+func TestAHeartbeatsMethodsAreWeighedOnce(t *testing.T) {
+	f := fromAHost(t, &wire.Heartbeat{Methods: slices.Repeat([]string{"a/b/c"}, 100)})
+	if got := weigh(f); got > frameOverhead+int(f.Size) {
+		t.Fatalf("a heartbeat that takes %d bytes weighs %d", f.Size, got)
+	}
+}

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
+	"weak"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -133,4 +136,23 @@ func TestAnAlarmThatKillsHostsIsPutOffAndKept(t *testing.T) {
 	if rings == 0 {
 		t.Fatal("the alarm was lost")
 	}
+}
+
+func TestATrialDoesNotKeepItsFrameInMemory(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(poison)
+	s.crash()
+	a := s.hang(poison)
+	method := strings.Repeat("x", 1<<20)
+	held := weak.Make(unsafe.StringData(method))
+	l := s.leaders[0]
+	l.t.Transmit = func(wire.Frame) {}
+	l.Receive(s.now, wire.Frame{
+		From: s.host.addr, To: wire.LeaderAddr(0), Body: &wire.Trial{Key: a.Key, Id: a.Id, Generation: a.Generation, Number: 1, Method: method},
+	})
+	runtime.GC()
+	if held.Value() != nil {
+		t.Error("the leader keeps all of a method's name")
+	}
+	runtime.KeepAlive(l)
 }
