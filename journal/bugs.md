@@ -509,6 +509,6 @@ That first fix missed empty disks, which cannot check a host's seal. Such a shar
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.
 
 **An honest WebSocket message of over 4 KiB was charged as if it were empty fragments,** which held a node of two cores to about 1 MB a second of them. The library fills a whole buffer before it returns, so it is now given a small one.
-Found by review: `TestAnHonestMessageIsNotChargedAsWaste`.
+A body in one large chunk was overcharged likewise. Found by review: `TestAnHonestMessageIsNotChargedAsWaste`.
 **After a loss of data, other datacenters went on counting the lost bytes** until the shard's usage next changed, since it was still reported under the old life's term. Found by review: `TestUsageIsReportedAgainInANewLife`.
 **A host could make a leader keep 16 MiB for each of its sessions,** in the name of a method on trial. Found by review: `TestATrialDoesNotKeepItsFrameInMemory`.

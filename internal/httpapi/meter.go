@@ -71,11 +71,16 @@ func (m *meter) payForWaste() bool {
 	if m == nil {
 		return true
 	}
-	allowed, price := int64(maxHTTPWaste), limit.ParsedBytePrice
-	if m.upgraded.Load() {
-		allowed, price = maxSocketWaste, limit.FragmentBytePrice
-	}
+	allowed, price := m.wasteTerms()
 	return m.waste.Load() <= allowed || m.pay(time.Duration(m.waste.Swap(0))*price)
+}
+
+// wasteTerms returns how many bytes the connection may waste before it pays, and the price of each.
+func (m *meter) wasteTerms() (allowed int64, price time.Duration) {
+	if m != nil && m.upgraded.Load() {
+		return maxSocketWaste, limit.FragmentBytePrice
+	}
+	return maxHTTPWaste, limit.ParsedBytePrice
 }
 
 // wasted counts bytes that a tenant's connection has read, until they are used.
@@ -149,12 +154,10 @@ type payload struct {
 }
 
 func (p payload) Read(buf []byte) (int, error) {
-	// A WebSocket fills the whole buffer before it returns, and until then what it has read counts as waste.
-	// With a larger buffer an honest message would be charged as if it were empty fragments.
-	if p.meter != nil && p.meter.upgraded.Load() {
-		buf = buf[:min(len(buf), maxSocketWaste/2)]
-	}
-	n, err := p.Reader.Read(buf)
+	// A WebSocket or a chunked body fills the whole buffer before it returns, and until then what it has read counts as waste.
+	// With a larger buffer an honest payload would be charged as if it were empty fragments.
+	allowed, _ := p.meter.wasteTerms()
+	n, err := p.Reader.Read(buf[:min(len(buf), int(allowed/2))])
 	p.meter.used(n + n/16) // with its share of chunks' or fragments' headers, unless those are tiny
 	return n, err
 }

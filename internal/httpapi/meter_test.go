@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -247,4 +249,25 @@ func TestAnHonestMessageIsNotChargedAsWaste(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABodyInOneChunkIsNotChargedAsWaste(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		m := tenantsMeter(8 * wire.MaxBody)
+		m.Conn = far
+		c := &conn{Conn: m, meter: m}
+		c.handling.Store(true)
+		go func() {
+			defer near.Close()
+			for record := range slices.Chunk(fmt.Appendf(nil, "%x\r\n%s\r\n0\r\n", wire.MaxBody, make([]byte, wire.MaxBody)), 16<<10) {
+				_, _ = near.Write(record) // a failure shows in the read
+			}
+		}()
+		began := time.Now()
+		data, _, err := readPayload(m, httputil.NewChunkedReader(c), wire.MaxBody)
+		if waited := time.Since(began); len(data) != wire.MaxBody || waited > 0 {
+			t.Errorf("%d bytes waited %v: %v", len(data), waited, err)
+		}
+	})
 }
