@@ -180,3 +180,21 @@ func tellQuotas(s *story) {
 		s.Fatal("a host and its home disagree about a size")
 	}
 }
+
+func TestStateThatWasRolledBackIsNoLongerCounted(t *testing.T) {
+	w := start(t, 1)
+	node := w.processes("node", euWest)[0]
+	w.do(201, euWest, "PUT", "k", "")
+	w.each(w.Snapshot, node)
+	for range 3 { // so that the state is written in a higher term than the old disk will reach
+		w.each(w.Kill, node)
+		w.each(w.Start, node)
+		w.ready(node)
+	}
+	w.add(euWest, "k", 1)
+	w.awaitUsage("the state", func(u wire.Use) bool { return u.StateBytes > 0 })
+	w.each(w.Rollback, node)
+	w.each(w.Start, node)
+	w.ready(node)
+	w.awaitUsage("no state", func(u wire.Use) bool { return u.StateBytes == 0 })
+}

@@ -510,5 +510,5 @@ Only a life in which a shard has voted now says whether it is lost. Found by rev
 
 **An honest WebSocket message of over 4 KiB was charged as if it were empty fragments,** which held a node of two cores to about 1 MB a second of them. The library fills a whole buffer before it returns, so it is now given a small one.
 A body in one large chunk was overcharged likewise. Found by review: `TestAnHonestMessageIsNotChargedAsWaste`.
-**After a loss of data, other datacenters went on counting the lost bytes** until the shard's usage next changed, since it was still reported under the old life's term. Found by review: `TestUsageIsReportedAgainInANewLife`.
+**After a loss of data, other datacenters went on counting the lost bytes** until the shard's usage next changed, since it was still reported under the old life's term. Found by review: `TestStateThatWasRolledBackIsNoLongerCounted`.
 **A host could make a leader keep 16 MiB for each of its sessions,** in the name of a method on trial. Found by review: `TestATrialDoesNotKeepItsFrameInMemory`.
