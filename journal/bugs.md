@@ -510,6 +510,10 @@ Only a life in which a shard has voted now says whether it is lost. Found by rev
 
 **A leader that froze in the middle of a batch of events still dated its disk to the present.** It subtracted an interval that it had measured before the freeze from a wall clock that it read afterwards.
 The wall clock is now read when a batch is proposed. Found by review: `TestALeaderThatFreezesBetweenTwoClocksDoesNotDateItsDiskToThePresent`.
+**An honest WebSocket message of over 4 KiB was charged as if it were empty fragments,** which held a node of two cores to about 1 MB a second of them. The library fills a whole buffer before it returns, so it is now given a small one.
+A body in one large chunk was overcharged likewise. Found by review: `TestAnHonestMessageIsNotChargedAsWaste`.
+**After a loss of data, other datacenters went on counting the lost bytes** until the shard's usage next changed, since it was still reported under the old life's term. Found by review: `TestStateThatWasRolledBackIsNoLongerCounted`.
+**A host could make a leader keep 16 MiB for each of its sessions,** in the name of a method on trial. Found by review: `TestATrialDoesNotKeepItsFrameInMemory`.
 **Refusals began 6 s after a restart that had to wait for other datacenters,** since the new leader listened for 2.5 s more before it said so. It now does after two unanswered surveys. Found by the audit's `two-others-cut-off`.
 
 **Configurations, certificates and token keys were not synced.** A real loss of power ten seconds after `berth dev` had written them left them empty, and no node could start. `berth init` wrote them in the same way.
