@@ -130,14 +130,15 @@ type checker struct {
 	witness map[*execution]*op
 	next    map[*execution]*execution // the write that followed, among those
 
-	dcs       []string
-	end       moment                  // of the last request
-	changes   map[string][]*op        // each key's moves and destroys
-	runsOf    map[int][]*execution    // by the first op with their idempotency key
-	hooksOf   map[string][]*execution // by connection
-	ringsOf   map[setting][]*execution
-	calledOff map[setting]moment // when a run first cancelled or replaced it
-	worlds    map[*execution]world
+	dcs        []string
+	end        moment                  // of the last request
+	changes    map[string][]*op        // each key's moves and destroys
+	runsOf     map[int][]*execution    // by the first op with their idempotency key
+	hooksOf    map[string][]*execution // by connection
+	ringsOf    map[setting][]*execution
+	calledOff  map[setting]moment // when a run first cancelled or replaced it
+	worlds     map[*execution]world
+	firstHeard map[string]moment // by run: when a client first heard something that it had sent
 
 	violations []violation
 	judged     map[string]int // how many cases each rule had that could have broken it
@@ -155,6 +156,7 @@ func check(r *record, timed bool) *checker {
 	}
 	c.index()
 	c.indexLive()
+	c.indexHeard()
 	livesOf := map[string][]*life{}
 	for _, id := range slices.Sorted(maps.Keys(c.lives)) {
 		l := c.lives[id]

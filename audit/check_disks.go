@@ -254,10 +254,29 @@ func (c *checker) droppedAt(l *life, f *fault) (gone []*execution) {
 	return nil
 }
 
+func (c *checker) indexHeard() {
+	c.firstHeard = map[string]moment{}
+	for _, ops := range c.byKey {
+		for _, o := range ops {
+			if o.Socket == nil {
+				continue
+			}
+			for _, h := range o.Socket.Heard {
+				if first, ok := c.firstHeard[h.Run]; !ok || h.At < first {
+					c.firstHeard[h.Run] = h.At
+				}
+			}
+		}
+	}
+}
+
 // answeredAt is when a write got out, as far as the record shows.
 func (c *checker) answeredAt(e *execution) moment {
 	if e.Op != 0 && c.op(e.Op).Run == e.Run {
 		return c.op(e.Op).End
+	}
+	if at, ok := c.firstHeard[e.Run]; ok { // a handler may take seconds, and what it sends leaves once it is saved
+		return at
 	}
 	return e.At + hostLag
 }

@@ -517,3 +517,9 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **Refusals began 6 s after a restart that had to wait for other datacenters,** since the new leader listened for 2.5 s more before it said so. It now does after two unanswered surveys. Found by the audit's `two-others-cut-off`.
 
 **Configurations, certificates and token keys were not synced.** A real loss of power ten seconds after `berth dev` had written them left them empty, and no node could start. `berth init` wrote them in the same way.
+
+**At the heal after a vouch, a shard stopped all its actors for 3 s** if one was marked and a quorum had answered just before the last datacenter. It now waits 2.5 s for that answer. Found by the audit, twice.
+
+**After a power cut, 600 hosts with 100 methods each took 29 s to get sessions,** since the budget for new sessions took them for an attack. Sessions are now free for 5 s after a rejoin. Found by review.
+
+**The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its reply was first heard.

@@ -72,3 +72,9 @@ That showed a hole in the benchmark, which still said that every promise had hel
 On b69ab7e at scale 0.01, `chaos.json` and `failover.json` had no violation and no unexcused failure, and `failover.json` no failure at all.
 On dbce2c6, `cutoff.json` at 0.002 with the cut stretched to 44 minutes held every promise over 1.8 million operations, with no unexcused failure.
 The full hour, which is `TestAnHoursCut` in `make soak`, has not been run.
+
+## Again, with the rule for old disks
+
+After [that rule](vouching.md) every power cut ends in a takeover and a rejoin. So we ran `berth dev` on each of three virtual machines of 8 cores, wrote to counters from 30 threads, and cut the power, dropping all that was not synced.
+The first attempts could not restart, because the configuration files had not been synced. With that fixed, each machine went through two power cuts. The whole cluster served again after 6.3 to 10.4 s.
+None of 81,206 acknowledged writes was missing, no key changed its ID, and no loss was reported. Each cluster was on one machine, so this says nothing of one datacenter failing alone.

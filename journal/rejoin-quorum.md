@@ -70,7 +70,7 @@ The log costs each datacenter one more small, sequential write for each create, 
 ## The operator's word
 
 A shard that is cut off cannot rejoin. If an operator vouches for its disks, it serves as a home, once the old leases have lapsed, and goes on surveying. It does not vote, so a wrong operator cannot make two decisions.
-Actors whose destroy or move it had proposed stay stopped. The word is ignored for an empty disk, and once any witness has shown a loss. When the cut heals, the rejoin ends without stopping any actor, unless it ends before the last datacenter has answered and some actor is marked.
+Actors whose destroy or move it had proposed stay stopped. The word is ignored for an empty disk, and once any witness has shown a loss. When the cut heals, the rejoin ends without stopping any actor, unless some actor is marked and a datacenter has still not answered 2.5 s after the quorum.
 
 ## Evidence
 

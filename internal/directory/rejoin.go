@@ -191,6 +191,11 @@ func (d *Directory) finishRejoin() {
 	}
 	inDoubt := d.actorsInDoubt(inFlight)
 	if d.ServingAsHome() && len(inDoubt) > 0 {
+		// After a heal the last answer is usually a moment behind the others, and it leaves no actor in doubt.
+		d.reopenAt = cmp.Or(d.reopenAt, d.t.Now+silence)
+		if d.t.Now < d.reopenAt {
+			return
+		}
 		d.mustReopen = true // they may be running, and must stop first
 	}
 	if !d.Outdated() && d.surveyedEnough() {

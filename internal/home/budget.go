@@ -28,6 +28,10 @@ const (
 	stalePerSecond, staleReserve = 2 << 10, 8 << 10
 )
 
+// freeSessionsFor is how long sessions cost nothing after a rejoin. That ends them all, so every honest host needs a new one
+// at once, and no host can bring it about.
+const freeSessionsFor = 5 * time.Second
+
 // budget is a token bucket that may be overdrawn by one charge, so that no piece of work is too large ever to be done.
 type budget struct {
 	namespace          string
@@ -91,7 +95,9 @@ func (h *Home) announce(b *budget, m *wire.Heartbeat) bool {
 	}
 	cost := sessionCost + m.SizeVT() + methodCost*len(m.Methods)
 	cost += min(h.dir.Announce(m.Methods), maxCatalogCost)
-	b.charge(h.t.Now, cost)
+	if h.t.Now >= h.freeSessionsUntil {
+		b.charge(h.t.Now, cost)
+	}
 	return true
 }
 

@@ -52,6 +52,8 @@ type Home struct {
 	auditor  auditor
 	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
+	freeSessionsUntil time.Duration
+
 	losses  *wire.Losses    // replaced and never changed, since other threads read it
 	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
 
@@ -321,7 +323,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 // OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.
 func (h *Home) OnRejoined(lostData bool) {
 	h.t.Clear(lead.Sessions)
-	h.t.Progress.Sessions = 0
+	h.t.Progress.Sessions, h.freeSessionsUntil = 0, h.t.Now+freeSessionsFor
 	if lostData {
 		h.recordLoss()
 	} else {

@@ -87,3 +87,21 @@ func TestAHostCannotHaveALeaderLookUpKeysWithoutEnd(t *testing.T) {
 		t.Errorf("%d keys were looked up", *evictions)
 	}
 }
+
+func TestAWholeFleetGetsSessionsAtOnceAfterAPowerCut(t *testing.T) {
+	s := newStageOfFive(t)
+	s.cutPower(dcA)
+	s.run(leasesLapse)
+	var methods []string
+	for i := range 100 {
+		methods = append(methods, fmt.Sprintf("default/whiteboard/method%d", i))
+	}
+	before := s.leaders[dcA].t.Progress.Sessions
+	for i := range uint64(600) {
+		s.say(&host{addr: wire.HostAddr(200 + i)}, &wire.Heartbeat{Methods: methods})
+		s.run(tick)
+	}
+	if s.run(10 * tick); s.leaders[dcA].t.Progress.Sessions < before+600 {
+		t.Fatalf("only %d of 600 hosts got a session", s.leaders[dcA].t.Progress.Sessions-before)
+	}
+}

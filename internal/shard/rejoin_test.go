@@ -352,3 +352,35 @@ func TestNoActorMovesAwayWhileAWitnessHasYetToAnswer(t *testing.T) {
 		t.Fatal("the actor cannot move, though every datacenter has answered")
 	}
 }
+
+// The actor is still marked at the other datacenters, for a destroy that the restart ended. After a heal their answers come at different times.
+func TestAHealAfterAVouchWaitsForTheLastAnswerBeforeItStopsActors(t *testing.T) {
+	s := newStageOfFive(t)
+	s.run(100 * time.Millisecond) // so that no beat falls between this disk and the restart
+	disk, b := s.diskOf(dcA), s.leaders[dcA].dir.Binding(savedKey)
+	s.drops = func(f wire.Frame) bool {
+		_, consensus := f.Body.(*wire.Consensus)
+		return consensus
+	}
+	s.send(wire.Frame{
+		From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA),
+		Body: &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: savedKey, Id: b.Id, Version: b.Version, Token: 7},
+	})
+	for !s.leaders[dcA].dir.InFlight(savedKey) {
+		s.run(tick)
+	}
+	s.restartCutOff(disk)
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	life := s.leaders[dcA].t.Life(dcA)
+
+	s.drops = nil
+	s.cut[dcA], s.cut[dcE] = false, true
+	s.run(time.Second)
+	s.cut[dcE] = false
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, false)
+	if s.leaders[dcA].t.Life(dcA) != life {
+		t.Fatal("every actor was stopped for want of an answer that was on its way")
+	}
+}
