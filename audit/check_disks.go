@@ -137,11 +137,11 @@ func (c *checker) keptUntil(homes stays, by moment) moment {
 func (c *checker) checkOlderStates(l *life, homes stays, calls []*op, places map[string]place) {
 	moved := slices.ContainsFunc(c.changes[l.key], func(o *op) bool { return o.Kind == move })
 	for _, e := range l.executions {
-		if e.Method != restore || c.void(e) {
+		if e.Method != restore {
 			continue
 		}
 		// A move takes the state off its old home's disks, so only an actor that never moved is sure to have some left.
-		if kept := c.keptUntil(homes, e.At); !moved && kept != never {
+		if kept := c.keptUntil(homes, e.At); !moved && kept != never && !c.void(e) {
 			i := slices.IndexFunc(calls, func(o *op) bool { return o.Kind == add && o.End < kept })
 			if i >= 0 {
 				c.checkOlderIsKept(e, calls[i], kept)
@@ -275,10 +275,13 @@ func (c *checker) answeredAt(e *execution) moment {
 	if e.Op != 0 && c.op(e.Op).Run == e.Run {
 		return c.op(e.Op).End
 	}
-	if at, ok := c.firstHeard[e.Run]; ok { // a handler may take seconds, and what it sends leaves once it is saved
-		return at
+	// A handler that calls other actors may take seconds, and its write is saved when it returns.
+	// Hearing from it can only make the date earlier, or a slow delivery would excuse the loss of an older write.
+	saved := e.At + e.Lasted + hostLag
+	if heard, ok := c.firstHeard[e.Run]; ok {
+		return min(saved, heard)
 	}
-	return e.At + hostLag
+	return saved
 }
 
 func (c *checker) checkToldLate(l *life, loss *fault, write *execution) {

@@ -28,6 +28,19 @@ func (t *tale) loseUnwitnessed() *fault {
 	return f
 }
 
+// loseSlowMessage loses a message's write with no witness. The window opens a second after its handler started,
+// and its client hears the acknowledgement 2 s after that.
+func (t *tale) loseSlowMessage(lasted time.Duration) {
+	s := t.open()
+	e := t.say()
+	e.Lasted = lasted
+	t.now += 3 * time.Second
+	s.Heard[len(s.Heard)-1].At, s.Ended = e.At+3*time.Second, t.now+time.Second/2
+	_, f := t.rollBack()
+	f.Unwitnessed, f.Down, t.state = e.At+time.Second, f.Start, e.Prev
+	t.call(get)
+}
+
 func (t *tale) witnessReturns() {
 	t.Faults = append(t.Faults, &fault{Kind: dataLoss, DC: "east", Start: t.now + time.Second*3/4, End: t.now + time.Second*7/8, LateWitness: true})
 	t.now += time.Second
@@ -71,11 +84,13 @@ var diskDoctorings = []doctoring{
 		t.witnessReturns()
 		t.tell(nil)
 	}},
+	{"a slow handler's write is lost within the unwitnessed window", "", func(t *tale) { t.loseSlowMessage(2900 * time.Millisecond) }},
 	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
 	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
 
 	{"older state is served untold", noLostEdits, func(t *tale) { first, _ := t.rollBack(); t.state = first.Run; t.call(get) }},
 	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += hostLag }},
+	{"a write from before the window is lost untold, and was heard late", sentIsSaved, func(t *tale) { t.loseSlowMessage(0) }},
 	{"a witness returns, and the actor is not told", toldLate, func(t *tale) {
 		t.loseUnwitnessed()
 		t.witnessReturns()
@@ -85,6 +100,12 @@ var diskDoctorings = []doctoring{
 	{"older state is erased", olderIsKept, func(t *tale) { t.rollBack(); t.tell(nil) }},
 	{"a sleeper's state is erased", olderIsKept, func(t *tale) { first, _ := t.rollBack(); t.Inspections = []inspection{{Write: first.N}} }},
 	{"the told time is too late", toldTimeIsTrue, func(t *tale) { first, _ := t.rollBack(); t.tell(&olderState{Last: first.Run, AsOf: t.now}) }},
+	{"a hook that was given up on is told too late a time", toldTimeIsTrue, func(t *tale) {
+		first, _ := t.rollBack()
+		t.state = ""
+		e := t.execute(restore, 0)
+		e.Older, e.Void = &olderState{Last: first.Run, AsOf: t.now}, true
+	}},
 	{"the told time is uselessly early", toldTimeIsTrue, func(t *tale) { first, _ := t.rollBack(); t.tell(&olderState{Last: first.Run}) }},
 	{"a witnessed loss is not reported", lossIsReported, func(t *tale) { _, f := t.rollBack(); f.Witnessed = true; t.finalStatus() }},
 	{"a power cut is reported as a loss", noFalseReport, func(t *tale) { t.fault(outage, "east", "its shards"); t.now += time.Second; t.finalStatus(lossReport) }},

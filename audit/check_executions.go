@@ -206,6 +206,9 @@ func (c *checker) checkEffects() {
 		if e.Method == fail || e.Failed || !o.ok() && !o.Maybe {
 			c.violate(noMeansNo, o, e, c.witness[e])
 		}
+		if o.Code == keyReused && o.Maybe { // an attempt went unanswered, but the key was another request's all along
+			c.violate(reuseRefused, o, e, c.witness[e])
+		}
 		if o.Maybe && o.Code != unseen {
 			c.checked["writes saved after maybe"]++
 			if o.ID != "" && o.ID != e.ID {

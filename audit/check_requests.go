@@ -23,7 +23,7 @@ func (c *checker) checkDeadline(e *execution, o *op) {
 	if e.after(deadline) && o.Keyed {
 		// A repeat may join a call that is still waiting, which then runs on the repeat's time.
 		for _, repeat := range c.byKey[o.Key] {
-			if repeat.first() == o.first() && repeat.Start < e.At+e.Blur {
+			if repeat.first() == o.first() && repeat.Code != notSent && repeat.Start < e.At+e.Blur {
 				deadline = max(deadline, repeat.deadline())
 			}
 		}

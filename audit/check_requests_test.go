@@ -22,11 +22,29 @@ func (t *tale) hurry(delay time.Duration) *op {
 	return o
 }
 
+// repeatHurried repeats a hurried call whose handler starts after 1.25 s. The repeat starts after some delay, and has no answer in time either.
+func (t *tale) repeatHurried(delay, timeout time.Duration) *op {
+	first := t.hurry(1250 * time.Millisecond)
+	o := t.ask(get)
+	first.Keyed, o.Keyed, o.Repeats, o.Node, o.Timeout = true, true, first.N, "n2", timeout
+	o.Start, o.Written = first.Start+delay, first.Start+delay
+	refuse(o, "timeout", true)
+	return o
+}
+
 var requestDoctorings = []doctoring{
 	{"a hurried call starts in time", "", func(t *tale) { t.hurry(200 * time.Millisecond) }},
+	{"a call starts within its repeat's deadline", "", func(t *tale) { t.repeatHurried(200*time.Millisecond, time.Second) }},
+	{"a reused key is refused with maybe", "", func(t *tale) { o := t.borrow("alice"); o.answer = answer{Code: keyReused, Maybe: true} }},
 	{"another subject's call runs", "", func(t *tale) { t.borrow("bob") }},
 
 	{"a call starts after its deadline", startsInTime, func(t *tale) { t.hurry(time.Second) }},
+	{"a call starts after its repeat's deadline too", startsInTime, func(t *tale) { t.repeatHurried(200*time.Millisecond, 300*time.Millisecond) }},
+	{"a call starts late, before its repeat", startsInTime, func(t *tale) { t.repeatHurried(1400*time.Millisecond, time.Second) }},
+	{"a call starts late, and its repeat was never sent", startsInTime, func(t *tale) {
+		refuse(t.repeatHurried(200*time.Millisecond, time.Second), notSent, false)
+		t.Faults = append(t.Faults, &fault{Kind: nodeDown, DC: "east", Process: "n2", End: never})
+	}},
 	{"a call that expired in a frozen node starts", startsInTime, func(t *tale) { t.hurry(0).Expires = true }},
 	{"a call that expired in a frozen node revives its key", unasked, func(t *tale) {
 		o := t.ask(add)
@@ -42,6 +60,11 @@ var requestDoctorings = []doctoring{
 		o.Retryable = false
 	}},
 	{"a key is used for two requests", reuseRefused, func(t *tale) { t.borrow("alice") }},
+	{"a reused key is refused with maybe, and its write is saved", reuseRefused, func(t *tale) {
+		o, _ := t.call(add)
+		o.Borrows, o.answer = 3, answer{Code: keyReused, Maybe: true}
+		t.call(get)
+	}},
 	{"a message is saved after 1011", nothingAfter1011, func(t *tale) {
 		t.open()
 		t.say()

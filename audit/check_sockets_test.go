@@ -69,6 +69,13 @@ func (t *tale) hangUp() *execution {
 	return e
 }
 
+// closeEarly runs the close hook with 1012, two seconds before the client closes.
+func (t *tale) closeEarly() {
+	s := t.open()
+	e := t.hangUp()
+	e.Code, s.Ended = client.CloseLost, e.At+2*time.Second
+}
+
 func (t *tale) kick() {
 	e := t.broadcast()
 	e.Posts = append(e.Posts, post{To: conn, Close: true})
@@ -160,6 +167,11 @@ var socketDoctorings = []doctoring{
 	{"it stalls", goesOn, func(t *tale) { s := t.open(); s.Sent = append(s.Sent, t.now); s.Ended += stall }},
 	{"it outlives its actor", destroyCloses, func(t *tale) { s := t.open(); t.destroy(); s.Ended += 10 * time.Second }},
 	{"a close overtakes a message", lastWords, func(t *tale) { s := t.open(); s.Sent = append(s.Sent, t.now); t.hangUp() }},
+	{"the close hook runs before the client closes, for no cause", lastWords, func(t *tale) { t.closeEarly() }},
+	{"the close hook runs before the client closes, at a frozen node", "", func(t *tale) {
+		t.fault(nodeFroze, "east", "east-node-1")
+		t.closeEarly()
+	}},
 	{"the close hook never runs", closeHookRuns, func(t *tale) { t.open(); t.readLast() }},
 	{"the close hook is saved twice", closeHookRuns, func(t *tale) { t.open(); t.hangUp(); t.hangUp() }},
 	{"a refused connect is accepted", noMeansNo, func(t *tale) {

@@ -87,6 +87,8 @@ Five kinds of alarm were the tool's. Each was corrected.
 - `last-messages-arrive`, an older rule, looked for the cause of a close only after the client's own. A socket at a frozen node is closed before its client can know.
 - `starts-before-deadline` did not know that a repeat may join a call that is still waiting, and give it its own deadline. One run of the older rounds of faults, with 159,361 requests, showed that, and broke no other rule.
 
+Review found that each of those old rules was wrong, and closed two gaps in the corrections: a call that is refused as a reuse with `"maybe"` must still never be saved, and a repeat that was never sent extends no deadline.
+
 ## Not covered
 
 - A node that is isolated from the others of its datacenter but runs. `berth fault` cuts only wide-area links, so a frozen node stands in for it.
