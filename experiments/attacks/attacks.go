@@ -48,6 +48,7 @@ var attacks = []attack{
 	{"heartbeat-flood", "A host: sends heartbeats as fast as it can.", floodHeartbeats},
 	{"large-backup", "An ordinary actor: grows to -actor-mib, and is backed up.", backUpLargeActor},
 	{"writes", "An ordinary tenant: writes as fast as 256 callers can.", floodWrites},
+	{"steady-writes", "An ordinary tenant: writes 13,000 times a second, evenly.", writeSteadily},
 	{"poison-call", "One call: its TypeScript handler leaves a promise rejected. There are six hosts.", sendPoisonCall},
 }
 

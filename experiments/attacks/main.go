@@ -36,8 +36,8 @@ type settings struct {
 
 type options struct {
 	settings
-	attacks, commit, cores, otherCores, workDir, profiles string
-	port                                                  int
+	attacks, commit, cores, otherCores, workDir, profiles, limit string
+	port                                                         int
 }
 
 const roleVariable, settingsVariable = "ATTACKS_ROLE", "ATTACKS_SETTINGS"
@@ -68,6 +68,7 @@ func benchmark(ctx context.Context) error {
 	flag.StringVar(&o.SDK, "sdk", "sdk/typescript", "the TypeScript SDK, built, for poison-call")
 	flag.StringVar(&o.workDir, "dir", "", "where to put the clusters (default: the temporary folder)")
 	flag.StringVar(&o.profiles, "profiles", "", "a folder in which to save the node's log, and its CPU and heap profiles")
+	flag.StringVar(&o.limit, "limit", "", "a limit of the attacker's namespace, such as requests_per_second=5000 (default: none is set)")
 	flag.IntVar(&o.port, "port", 7900, "the first of six free ports")
 	list := flag.Bool("list", false, "describe the attacks, and run none")
 	flag.Parse()

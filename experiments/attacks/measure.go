@@ -143,8 +143,12 @@ func (t *trial) startCluster(attack string) (none procfs.Proc, _ error) {
 		}
 	}
 	for _, namespace := range []string{victimNamespace, attackerNamespace} {
+		create := []string{"namespace", "create", "--dir", t.Dir, namespace}
+		if namespace == attackerNamespace && t.limit != "" {
+			create = append(create, "--limit", t.limit)
+		}
 		err := retry(t.ctx, func() error {
-			_, err := t.berth(t.ctx, "namespace", "create", "--dir", t.Dir, namespace)
+			_, err := t.berth(t.ctx, create...)
 			return err
 		})
 		if err != nil {

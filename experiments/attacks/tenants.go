@@ -52,6 +52,17 @@ func floodWrites(a *attacker) {
 	a.callers(256, wholeNamespace, func(c *client.Client, caller int) error { return put(a.ctx, c, attackerNamespace, caller) })
 }
 
+// writeSteadily gives each write its own moment. Callers that fall behind catch up as fast as they can.
+func writeSteadily(a *attacker) {
+	const interval = time.Second / 13_000
+	var started atomic.Int64
+	began := time.Now()
+	a.callers(256, wholeNamespace, func(c *client.Client, caller int) error {
+		time.Sleep(time.Until(began.Add(time.Duration(started.Add(1)) * interval)))
+		return put(a.ctx, c, attackerNamespace, caller)
+	})
+}
+
 // backUpLargeActor takes as long as it takes. If the actor's growth is refused, it backs up what there is.
 func backUpLargeActor(a *attacker) {
 	ctx := context.WithoutCancel(a.ctx)
