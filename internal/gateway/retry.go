@@ -96,6 +96,9 @@ func (g *Gateway) again(r *request) {
 		if r.acts {
 			r.mayHaveActed()
 		}
+		if r.to.IsHost() {
+			r.unansweredBy = r.generation
+		}
 		r.lastErr = wire.Errorf(wire.CodeTimeout, "%s did not answer in time", g.describe(r.to))
 		g.routes.drop(r.Key)
 	}
@@ -160,6 +163,10 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	if err.Maybe && r.acts {
 		r.mayHaveActed()
 	}
+	if err.Quarantined {
+		g.fail(r, err)
+		return
+	}
 	if err.CutOff {
 		g.passOnRefusal(r, err)
 		return
@@ -204,7 +211,7 @@ func (g *Gateway) reachable(r *request, dc wire.DC) bool {
 }
 
 func (g *Gateway) fail(r *request, err *wire.Error) {
-	g.finish(r, &wire.Reply{Error: &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff}})
+	g.finish(r, &wire.Reply{Error: &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Quarantined: err.Quarantined}})
 }
 
 // finish is the one way in which a request that was admitted ends.

@@ -149,7 +149,9 @@ type Request struct {
 	// The token that let it in may not create actors. The node that checked the token sets it.
 	CreateForbidden bool `protobuf:"varint,80,opt,name=create_forbidden,json=createForbidden,proto3" json:"create_forbidden,omitempty"`
 	// The sender's span, if the caller traces.
-	Trace         *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
+	// Of a call: an earlier attempt went unanswered, so it may be what killed a host. See Trial.
+	Repeat        bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Request) GetTrace() *Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Request) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
@@ -548,7 +557,9 @@ type Error struct {
 	// A datacenter that the request needs has been out of reach for seconds, or its shard cannot serve soon. A prompt retry would be wasted.
 	CutOff bool `protobuf:"varint,130,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The gateway is short of room for all requests of this shard, and not only for this key or its host.
-	Full          bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
+	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
+	Quarantined   bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +629,13 @@ func (x *Error) GetFull() bool {
 	return false
 }
 
+func (x *Error) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
+	}
+	return false
+}
+
 // Ask goes from a gateway to the leader of the key's shard. For CALL, the answer is a route.
 // DESTROY, RESCHEDULE and MOVE are only resolved unless they name a version; then they are carried out by the home.
 type Ask struct {
@@ -640,7 +658,9 @@ type Ask struct {
 	// Of the call that an inquest is about.
 	IdempotencyKey string `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The deadline of the request that it serves, translated like Request.timeout_from. The leader starts nothing after it.
-	Deadline      int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Of a call: the generation whose host left an earlier attempt unanswered, or 0.
+	UnansweredBy  uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +782,13 @@ func (x *Ask) GetIdempotencyKey() string {
 func (x *Ask) GetDeadline() int64 {
 	if x != nil {
 		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Ask) GetUnansweredBy() uint64 {
+	if x != nil {
+		return x.UnansweredBy
 	}
 	return 0
 }
@@ -891,7 +918,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xf6\x04\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x8f\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -920,7 +947,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
-	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\"5\n" +
+	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
+	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\xe0\x02\n" +
@@ -941,13 +969,14 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
 	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x16\n" +
-	"\x06opened\x18( \x01(\bR\x06opened\"x\n" +
+	"\x06opened\x18( \x01(\bR\x06opened\"\x9b\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
-	"\x04full\x18\x83\x01 \x01(\bR\x04full\"\xdc\x02\n" +
+	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
+	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\x82\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -963,7 +992,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
-	"\bdeadline\x18\r \x01(\x03R\bdeadline\"\xae\x02\n" +
+	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
+	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xae\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
