@@ -77,11 +77,11 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 	l.notify(func(now time.Duration) {
 		n.logf("leads shard %d in term %d, suspect: %v", l.shard, elected, suspect)
 		l.core = shard.Lead(lead.Config{
-			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect,
-			Reader: t.data, Propose: t.propose, Random: n.w.Uint64, Wall: n.wall, Note: n.note,
+			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost,
+			Reader: t.reader, Propose: t.submit, Random: n.w.Uint64, Wall: n.wall, Note: n.note,
 			Aside:     func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
-			Elsewhere: noQuotas,
 			Secret:    []byte(lead.Number(uint64(now))),
+			Elsewhere: noQuotas,
 			Transmit: func(f wire.Frame) {
 				if t.group.current != t {
 					n.w.note("sim: a deposed leader spoke")
