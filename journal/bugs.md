@@ -508,4 +508,18 @@ That first fix missed empty disks, which cannot check a host's seal. Such a shar
 **An operator's word could revive a lost datacenter.** After 64 restarts during a cut it served in a life beyond its declaration, and unseated its replacement at the heal.
 Only a life in which a shard has voted now says whether it is lost. Found by review: `TestAnOperatorsWordDoesNotReviveALostLife`.
 
+**A leader that froze in the middle of a batch of events still dated its disk to the present.** It subtracted an interval that it had measured before the freeze from a wall clock that it read afterwards.
+The wall clock is now read when a batch is proposed. Found by review: `TestALeaderThatFreezesBetweenTwoClocksDoesNotDateItsDiskToThePresent`.
+**An honest WebSocket message of over 4 KiB was charged as if it were empty fragments,** which held a node of two cores to about 1 MB a second of them. The library fills a whole buffer before it returns, so it is now given a small one.
+A body in one large chunk was overcharged likewise. Found by review: `TestAnHonestMessageIsNotChargedAsWaste`.
+**After a loss of data, other datacenters went on counting the lost bytes** until the shard's usage next changed, since it was still reported under the old life's term. Found by review: `TestStateThatWasRolledBackIsNoLongerCounted`.
+**A host could make a leader keep 16 MiB for each of its sessions,** in the name of a method on trial. Found by review: `TestATrialDoesNotKeepItsFrameInMemory`.
 **Refusals began 6 s after a restart that had to wait for other datacenters,** since the new leader listened for 2.5 s more before it said so. It now does after two unanswered surveys. Found by the audit's `two-others-cut-off`.
+
+**Configurations, certificates and token keys were not synced.** A real loss of power ten seconds after `berth dev` had written them left them empty, and no node could start. `berth init` wrote them in the same way.
+
+**At the heal after a vouch, a shard stopped all its actors for 3 s** if one was marked and a quorum had answered just before the last datacenter. It now waits 2.5 s for that answer. Found by the audit, twice.
+
+**After a power cut, 600 hosts with 100 methods each took 29 s to get sessions,** since the budget for new sessions took them for an attack. Sessions are now free for 5 s after a rejoin. Found by review.
+
+**The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its reply was first heard.
