@@ -34,6 +34,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Tokens and namespaces](tokens.md), and [believing a relayed frame](relays.md)
 - [One tenant must not starve another](limits.md)
 - [Charging for bytes and CPU time before parsing](charging-before-parsing.md)
+- [What the defenses against attacks achieve, and what they cost](attacks-measured.md)
 - [Finding and stopping a caller](stopping-a-caller.md)
 - [Adding and removing nodes](members.md)
 - [Drains, deploys and versions](deploys.md)

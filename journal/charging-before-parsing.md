@@ -16,7 +16,7 @@ This replaced the count of fields in frames of over 2 MiB, the leader's own esti
 
 The node has two cores, and the attacker has the victim's address. Attacks lasted 6 s before (`282ff26`) and 10 s after. Each figure is from one run.
 
-**The machine had 32 cores and a load average of 170 to 470, so the latencies are only a guide.** With no attack at all, the victim's p99 was 16 to 240 ms, so these runs cannot show whether the target of 25 ms is met.
+**The machine had 32 cores and a load average of 170 to 470, so the latencies are only a guide.** With no attack at all, the victim's p99 was 16 to 240 ms, so these runs cannot show whether the target of 25 ms is met. [Later runs on a quiet machine](attacks-measured.md) do.
 The load also kept the old node from getting both of its cores. Alone, the node uses about 0.16 cores and 45 MiB.
 
 | Attack | Cores, before | after | Peak MiB, before | after | Victim's p50 in ms, before | after |

@@ -1,0 +1,109 @@
+# What the defenses against attacks achieve, and what they cost
+
+The pages on [charging before parsing](charging-before-parsing.md), [quotas](quotas.md) and [stopping a caller](stopping-a-caller.md) have latencies from a very busy machine.
+These figures were taken on a quiet 32-core machine. It is virtual, and its host has other users. Every run that we made is here.
+
+There were two targets. Under each attack, the victim has no failure and a p99 of at most 25 ms, and the node stays under 1 GiB. And the main job costs at most 2% more CPU.
+
+- All of the security review's attacks meet the first. **Three of our own miss the 25 ms,** and under four, one new caller in 52 failed.
+- The defenses cost about 1% more CPU. **Together with the other changes since `282ff26`, the cost is 4 to 5%, which misses the second target.**
+
+## The attacks
+
+```sh
+make typescript
+go run ./experiments/attacks -cores 0,1 -other-cores 4-31
+```
+
+The node is that of `9ceb255`, with two cores. Both namespaces are made by `berth namespace create`, so they have the default quotas, and no limit is set.
+The victim writes 100 times a second for 10 s, so its p99 is about its tenth slowest write. The attacker has the victim's source address. Each figure is from one run.
+
+**None of the victim's writes failed, and no health check did.** The second table has the attacks that we added to the review's.
+
+| Attack | p50, ms | p99, ms | Peak MiB | New callers: failed, of 52 | Slowest, ms | |
+|---|---|---|---|---|---|---|
+| `none` | 2.2 | 3.5 | 46 | 0 | 8 | |
+| `healthz` | 2.5 | 6.7 | 66 | 0 | 283 | |
+| `bad-signatures` | 2.5 | 6.1 | 69 | 0 | 304 | |
+| `silent` | 2.2 | 14.0 | 178 | 0 | 675 | |
+| `greetings` | 2.3 | 4.9 | 55 | 0 | 318 | |
+| `half-messages` | 2.2 | 10.4 | 368 | **1** | 1,006 | |
+| `empty-entries` | 2.8 | 8.0 | 88 | 0 | 11 | |
+| `unknown-fields` | 2.7 | 10.0 | 57 | 0 | 11 | |
+| `creates` | 2.3 | 5.4 | 124 | 0 | 10 | 5,476 keys were created, at the subject's rate. |
+| `heartbeats` | 2.2 | 3.7 | 65 | 0 | 9 | |
+| `large-backup` | 2.4 | 16.7 | 312 | 0 of 30 | 19 | The quota stopped the actor at 127 MiB. The backup took 4 s. |
+| `steady-writes` | 3.8 | 5.6 | 150 | 0 | 11 | 13,000 writes a second. |
+| `poison-call` | 2.5 | 4.9 | 46 | 0 | 9 | None of the six hosts died. |
+
+| Attack | p50, ms | p99, ms | Peak MiB | New callers: failed, of 52 | Slowest, ms |
+|---|---|---|---|---|---|
+| `half-frames`, two runs | 3.2, 3.4 | **31.3, 30.4** | 428, 422 | 0, **1** | 754, 2,918 |
+| `half-bodies`, two runs | 2.2, 2.2 | **28.9, 31.8** | 582, 669 | **1, 1** | 1,031, 1,027 |
+| `host-entries` | 2.4 | **51.1** | 160 | 0 | 77 |
+| `writes`, which reached 42,000 a second | 4.0 | 8.5 | 245 | 0 | 17 |
+| `handshakes` | 2.6 | 6.9 | 56 | 0 | 284 |
+| `big-headers` | 2.7 | 11.7 | 115 | 0 | 301 |
+| `slow-headers` | 2.4 | 12.5 | 229 | **1** | 1,018 |
+| `empty-strings` | 3.1 | 9.1 | 91 | 0 | 10 |
+| `large-calls` | 3.0 | 10.2 | 175 | 0 | 22 |
+| `empty-fragments` | 2.8 | 5.6 | 49 | 0 | 10 |
+| `pings` | 3.5 | 7.5 | 54 | 0 | 12 |
+| `forbidden` | 2.8 | 9.4 | 67 | 0 | 300 |
+| `many-tokens` | 4.2 | 13.0 | 83 | 0 | 226 |
+| `refreshes` | 3.0 | 8.9 | 66 | 0 | 16 |
+
+We have not profiled the three misses, so we do not know their causes. Each new caller that failed was a Go client whose connection was reset during its greeting.
+Those four attacks open 2,000 or more connections at once from its address, which is [a known limit](../docs/operations/limits.md#what-is-not-limited).
+
+### A tenant that writes a lot
+
+The review measured a p99 of 46 ms beside 13,000 writes a second. We expected to need a default `requests_per_second` for created namespaces, and so also measured with one, as in `-limit requests_per_second=5000`.
+
+| Victim's p99, ms | No limit | 5,000 a second | 2,000 a second |
+|---|---|---|---|
+| `writes` | 8.5 | 7.0 | 5.6 |
+| `steady-writes` | 5.6 | 5.7 | |
+| `creates` | 5.4 | | 5.4 |
+
+The target is met with no limit, so we added no default. That does not show that anything was fixed: no change was aimed at this attack, and we did not run `282ff26` on this machine.
+The 256 callers of `writes` used only 0.85 of the node's two cores. A tenant with more callers, or a node with a slower disk, may still delay the others until the operator sets a rate.
+
+## The cost
+
+The workload is the peak with a tenth of its population and a fifth of its awake actors. No run had a failure or a violation.
+
+```sh
+jq '.population = 4000000 | .awake = 400000 | .phases[0].duration_s = 10 | .phases[1].duration_s = 30' workloads/peak.json > short.json
+bin/berth bench short.json --scale 0.25 --concurrency 4096
+```
+
+First the two commits ran alternately, at 81,881 operations a second. One datacenter's processes were profiled in each run.
+
+| Runs 1, 2, 3 | `282ff26` | `b85b7b2` |
+|---|---|---|
+| CPU an operation, µs | 152.9, 146.6, 152.4 | 151.3, 160.2, 167.2 |
+| p99 over the floor, ms | 17.4, 16.6, 17.5 | 15.8, 17.7, 17.7 |
+| Steal, s | 5, 3, 11 | 2, 2, 26 |
+
+The median is 5.1% higher, but one commit's runs differ by 10%, so this cannot resolve 2%. We then ran two clusters at the same time, so that both met the same noise.
+Each had `--scale 0.125 --concurrency 2048` and its own `--port`, with phases of 8 and 25 s. Two clusters crowd the machine, so only the ratio in each row means anything.
+`c9a8cd1` has most of the work on lost data, deadlines and backups that came after `282ff26`, and none of the defenses.
+
+| Beside `9ceb255` | Its CPU an operation, µs | That of `9ceb255` | Difference | p99, ms: its own, and that of `9ceb255` | Steal, s |
+|---|---|---|---|---|---|
+| `282ff26` | 239.0 | 248.4 | **+4.0%** | 55, 34 | 29 |
+| `282ff26` | 208.8 | 219.8 | **+5.3%** | 151, 211 | 292 |
+| `c9a8cd1` | 233.9 | 235.9 | +0.9% | 45, 46 | 100 |
+| `c9a8cd1` | 239.1 | 241.9 | +1.2% | 42, 37 | 110 |
+
+So about 1% came after `c9a8cd1`, and by subtraction 3 to 4% came before it. Nearly all of it is in the nodes. The profiles show no single cause:
+
+| New since `282ff26` | Share of that process's CPU | One of the defenses? |
+|---|---|---|
+| Raising and saving the beat in each batch that has a Save (`home/state.go: countSave`) | 0.8% of a node, besides storing and replicating that entry | No |
+| Scoping an idempotency key to its subject (`wire.ScopeIdempotencyKey`) | 0.6% of a node | No |
+| Scanning a frame before it is decoded (`wire.Measure`) | 0.5% of a node | Yes |
+| Judging an actor's growth (`host/quota.go: chargeGrowth`) | 0.6% of a host | Yes |
+
+We would try the beat first: it writes the shard's whole progress record, where one number would do.
