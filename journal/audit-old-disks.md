@@ -96,3 +96,10 @@ Review found that each of those old rules was wrong, and closed two gaps in the 
 - What an actor does with older state. The audit's hook records it and starts afresh, so kept alarms and receipts are not followed.
 - Recovery at scale. These datacenters have about 2,000 keys.
 - `moved-alarm-rings` judges about 55 moves in each run, but the record cannot show that any was decided without its target hearing of it.
+
+## After the last fixes
+
+All 36 scenarios were run twice more with fresh seeds, four at a time on a 32-core machine, at load averages of 57 to 109.
+On the first run two failed: one for the stop at the heal after a vouch, which was then fixed, and one for the checker's dating of a slow handler's write. [Both are among the bugs](bugs.md).
+On d5cd45c all passed, with 1.37 million requests. A second restart served within 1.2 s, a power cut within 7.3 s, a return as another node went within 7.2 s, and old or empty disks within 7.4 s.
+The needless takeover during a stall of the disk was seen once, at a load average near 300, and its cause is not known.
