@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -23,7 +24,8 @@ type faultCmd struct {
 	Start   processArgs `cmd:"" group:"Processes" help:"Start a process that is down."`
 	Restart processArgs `cmd:"" group:"Processes" help:"Stop a process cleanly, and start it."`
 	Pause   processArgs `cmd:"" group:"Processes" help:"Freeze a process."`
-	Resume  processArgs `cmd:"" group:"Processes" help:"Thaw a process."`
+	Slow    slowArgs    `cmd:"" group:"Processes" help:"Freeze and thaw a process in turn until it is resumed, so that it runs half of the time."`
+	Resume  processArgs `cmd:"" group:"Processes" help:"Undo a pause or a slow."`
 	Roll    dcsArgs     `cmd:"" group:"Processes" help:"Restart every node, each once the last is ready."`
 	Deploy  deployArgs  `cmd:"" group:"Processes" help:"Restart every host at a new version, each once the last is ready."`
 
@@ -69,6 +71,11 @@ type processArgs struct {
 	Name string `arg:"" help:"A process, such as us-east-node-1 or us-east-host-2."`
 }
 
+type slowArgs struct {
+	processArgs
+	Freeze time.Duration `default:"200ms" help:"The length of each freeze."`
+}
+
 func (c *faultCmd) Run(ctx context.Context, command *kong.Context) error {
 	manifest, err := dev.Find(ctx, c.Dir)
 	if err != nil {
@@ -104,6 +111,8 @@ func (c *faultCmd) act(ctx context.Context, control *dev.Control, verb string) e
 		return control.RollAll(ctx, provision.RoleHost, c.Deploy.In, c.Deploy.Version)
 	case "pause":
 		return control.Pause(ctx, c.Pause.Name)
+	case "slow":
+		return control.Slow(ctx, c.Slow.Name, c.Slow.Freeze)
 	case "resume":
 		return control.Resume(ctx, c.Resume.Name)
 	case "wipe":

@@ -117,7 +117,12 @@ func (s *saboteur) onMachines(ctx context.Context, f workload.Fault, victims []d
 		workload.Kill: c.Kill, workload.Restart: c.Stop, workload.Pause: c.Pause, workload.Wipe: c.Wipe, workload.Rollback: c.Rollback,
 	}[f.Do]
 	undoing, undo := "start", c.Start
-	if f.Do == workload.Pause {
+	if f.Do == workload.Slow {
+		do = func(ctx context.Context, name string) error {
+			return c.Slow(ctx, name, workload.Seconds(f.Amount).Duration())
+		}
+	}
+	if f.Do == workload.Pause || f.Do == workload.Slow {
 		undoing, undo = "resume", c.Resume
 	}
 	if f.Do == workload.Rollback {
@@ -197,6 +202,9 @@ func (s *saboteur) stepEach(ctx context.Context, what string, victims []dev.Proc
 
 // record tells the checkers of a fault in each datacenter apart, if it is one of machines.
 func (s *saboteur) record(f workload.Fault, start, end time.Duration, victims []dev.Process) {
+	if f.Do == workload.Slow {
+		return // it excuses no failure
+	}
 	fault := check.Fault{Kind: check.FaultKind(f.Do), Start: start, End: end, In: setOf(f.In), To: setOf(f.To)}
 	if f.OnLinks() || f.Do == workload.Lose {
 		s.history.AddFault(fault)

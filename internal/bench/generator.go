@@ -102,7 +102,7 @@ func (g *generator) run(ctx context.Context) error {
 	running.Go(func() { g.measure(ctx, m) })
 	if g.Slice.leads() {
 		running.Go(func() { g.applyFaults(ctx, m) })
-		running.Go(func() { g.watchDrift(ctx) })
+		running.Go(func() { g.sampleProcesses(ctx) })
 	}
 	g.sendLoad(ctx)
 	running.Wait()

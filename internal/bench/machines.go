@@ -49,7 +49,9 @@ func mayHit(f workload.Fault, p dev.Process) bool {
 }
 
 // isUp is true of every process in a manifest that gives no states.
-func isUp(p dev.Process) bool { return isAlive(p) && p.State != provision.StatePaused }
+func isUp(p dev.Process) bool {
+	return isAlive(p) && p.State != provision.StatePaused && p.State != provision.StateSlow
+}
 
 func isAlive(p dev.Process) bool {
 	return p.State != provision.StateDown && p.State != provision.StateLost

@@ -32,7 +32,7 @@ func (g *generator) cores() int {
 		for _, weight := range phase.Weights {
 			all += weight
 		}
-		cost := costPerOp + costPerByte*time.Duration(phase.PayloadBytes[0])
+		cost := costPerOp + costPerByte*time.Duration(phase.PayloadBytes.Mean())
 		most = max(most, rate*origins/all/float64(g.Slice.Share.Of)*cost.Seconds())
 	}
 	return max(1, int(math.Ceil(most)))

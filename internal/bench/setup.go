@@ -78,8 +78,11 @@ func (s *setup) bind(ctx context.Context, home workload.DC, key workload.Key) er
 	return err
 }
 
-// seed creates an actor, gives it its state, and has it sleep at once.
+// seed creates an actor. If the run will touch it, seed also gives it its state, and has it sleep at once.
 func (s *setup) seed(ctx context.Context, home workload.DC, key workload.Key) error {
+	if !s.plan.Touches(key) {
+		return s.bind(ctx, home, key)
+	}
 	s.bindings.Add(1)
 	s.states.Add(1)
 	var id string

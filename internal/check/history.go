@@ -97,6 +97,19 @@ func (h *History) Ops() iter.Seq[*Op] {
 	}
 }
 
+// Actors yields every actor that setup recorded, in no useful order.
+func (h *History) Actors() iter.Seq[Actor] {
+	return func(yield func(Actor) bool) {
+		for b := range h.buckets {
+			for _, actor := range slices.Concat(h.buckets[b].actors...) {
+				if !yield(actor) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Merge takes in the records of another generator of the same run, which must not be used again.
 // The larger of the two skews holds.
 func (h *History) Merge(other *History) {

@@ -44,8 +44,9 @@ type child struct {
 	changed sync.Cond
 	process *os.Process // nil once it has ended
 	paused  bool
-	doomed  bool  // it was told to end
-	failure error // why it ended, unless with status 0
+	slowing chan struct{} // non-nil while it is slowed; closing it ends that
+	doomed  bool          // it was told to end
+	failure error         // why it ended, unless with status 0
 }
 
 // start starts a child that cannot outlive this process. Changed hears when it pauses, resumes or ends.
@@ -73,7 +74,9 @@ func (cmd command) start(changed func(*child)) (*child, error) {
 		c.pid, c.process = run.Process.Pid, run.Process
 		started <- nil
 		for c.observe() {
-			changed(c)
+			if c.state() != provision.StateSlow { // or cluster.json would be rewritten at every freeze
+				changed(c)
+			}
 		}
 		changed(c)
 		close(c.done)
@@ -144,6 +147,8 @@ func (c *child) state() string {
 	switch {
 	case c.process == nil:
 		return provision.StateDown
+	case c.slowing != nil:
+		return provision.StateSlow
 	case c.paused:
 		return provision.StatePaused
 	default:
@@ -173,9 +178,52 @@ func (c *child) setPaused(paused bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.endSlowing()
+	if c.process != nil {
+		_ = c.process.Signal(signal) // c.paused may not yet show the last signal of a slow fault
+	}
 	for c.process != nil && c.paused != paused {
 		_ = c.process.Signal(signal) // fails only if it has ended, which observe will see
 		c.changed.Wait()
+	}
+}
+
+// slow freezes and thaws the child in turn, each for so long, until it is paused, resumed or told to end.
+func (c *child) slow(freeze time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endSlowing()
+	ended := make(chan struct{})
+	c.slowing = ended
+	go func() {
+		ticker := time.NewTicker(freeze)
+		defer ticker.Stop()
+		signals := [2]syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT}
+		for turn := 0; c.signalWhileSlowing(ended, signals[turn%2]); turn++ {
+			select {
+			case <-ticker.C:
+			case <-ended:
+			}
+		}
+	}()
+}
+
+// signalWhileSlowing sends nothing once that slow fault is over, since a late SIGSTOP would freeze the child for good.
+func (c *child) signalWhileSlowing(fault chan struct{}, signal syscall.Signal) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.process == nil || c.slowing != fault {
+		return false
+	}
+	_ = c.process.Signal(signal) // fails only if it has ended, which observe will see
+	return true
+}
+
+// endSlowing needs c.mu.
+func (c *child) endSlowing() {
+	if c.slowing != nil {
+		close(c.slowing)
+		c.slowing = nil
 	}
 }
 
@@ -200,6 +248,7 @@ func (c *child) stop(grace time.Duration) bool {
 func (c *child) doom(signals ...syscall.Signal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.endSlowing()
 	if c.process != nil {
 		c.doomed = true
 		for _, signal := range signals {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"berth.dev/berth/internal/dev/wan"
 	"berth.dev/berth/internal/provision"
@@ -81,7 +82,12 @@ func (c *Control) Pause(ctx context.Context, name string) error {
 	return c.do(ctx, order{Do: doPause, Name: name})
 }
 
-// Resume thaws a process.
+// Slow freezes and thaws a process in turn, each for so long, until Resume.
+func (c *Control) Slow(ctx context.Context, name string, freeze time.Duration) error {
+	return c.do(ctx, order{Do: doSlow, Name: name, Freeze: freeze})
+}
+
+// Resume undoes Pause or Slow.
 func (c *Control) Resume(ctx context.Context, name string) error {
 	return c.do(ctx, order{Do: doResume, Name: name})
 }
@@ -128,13 +134,14 @@ func (c *Control) Lateness(ctx context.Context) (late wan.Lateness, err error) {
 
 // order is what a Control posts. The answer is the Manifest afterwards, or a 400 with the reason as text.
 type order struct {
-	Do      verb     `json:"do"`
-	Name    string   `json:"name,omitempty"`
-	From    []string `json:"from,omitempty"`
-	To      []string `json:"to,omitempty"`
-	OneWay  bool     `json:"one_way,omitempty"`
-	Factor  float64  `json:"factor,omitempty"`
-	Version uint64   `json:"version,omitempty"`
+	Do      verb          `json:"do"`
+	Name    string        `json:"name,omitempty"`
+	From    []string      `json:"from,omitempty"`
+	To      []string      `json:"to,omitempty"`
+	OneWay  bool          `json:"one_way,omitempty"`
+	Factor  float64       `json:"factor,omitempty"`
+	Freeze  time.Duration `json:"freeze,omitempty"`
+	Version uint64        `json:"version,omitempty"`
 }
 
 type verb string
@@ -150,6 +157,7 @@ const (
 	doStart    verb = "start"
 	doRoll     verb = "roll"
 	doPause    verb = "pause"
+	doSlow     verb = "slow"
 	doResume   verb = "resume"
 	doWipe     verb = "wipe"
 	doSnapshot verb = "snapshot"

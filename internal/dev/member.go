@@ -153,6 +153,18 @@ func (m *member) pause() error {
 	return nil
 }
 
+func (m *member) slow(freeze time.Duration) error {
+	run := m.live()
+	switch {
+	case run == nil:
+		return errors.New("it is not running")
+	case freeze < time.Millisecond:
+		return fmt.Errorf("a freeze of %v: want at least 1ms", freeze)
+	}
+	run.slow(freeze)
+	return nil
+}
+
 func (m *member) resume() error {
 	if run := m.live(); run != nil {
 		run.setPaused(false)
@@ -176,7 +188,7 @@ func (m *member) snapshot() error {
 	if err := os.RemoveAll(m.snapshotPath()); err != nil { // slow, so not while frozen
 		return err
 	}
-	if run := m.child.Load(); run.state() == provision.StateRunning {
+	if run := m.child.Load(); run.state() == provision.StateRunning || run.state() == provision.StateSlow {
 		run.setPaused(true)
 		defer run.setPaused(false)
 	}

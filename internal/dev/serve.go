@@ -114,6 +114,12 @@ func (c *Cluster) obey(ctx context.Context, o order) error {
 		return m.suffer(fault)
 	}
 	switch o.Do {
+	case doSlow:
+		m, err := c.member(o.Name)
+		if err != nil {
+			return err
+		}
+		return m.suffer(func(m *member) error { return m.slow(o.Freeze) })
 	case doCut:
 		return c.network.change(o.From, o.To, o.OneWay, (*wan.Link).Cut)
 	case doUncut:

@@ -48,6 +48,7 @@ const (
 const (
 	StateRunning = "running"
 	StatePaused  = "paused"
+	StateSlow    = "slow" // frozen half of the time
 	StateDown    = "down"
 	StateLost    = "lost" // with its datacenter
 )

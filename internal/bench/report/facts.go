@@ -40,7 +40,8 @@ type Facts struct {
 	Usage      map[string]Usage   `json:"usage"`
 	// ProxyLateness is what the delay proxy added to a crossing in the timed phases. It is part of the waits.
 	ProxyLateness *Percentiles `json:"proxy_lateness_ms,omitempty"`
-	Holdings      []Holdings   `json:"holdings,omitempty"` // by minute
+	// Samples has each process's readings by its name. New moves them into the report's timeline.
+	Samples map[string]Series `json:"samples,omitempty"`
 
 	// WrongAnswers counts the replies that were damaged or meant for another call. Each is a violation.
 	WrongAnswers  int      `json:"wrong_answers"`
@@ -103,7 +104,10 @@ func (f *Facts) Add(other Facts) {
 		f.Usage[role] = f.Usage[role].Plus(usage)
 	}
 	f.ProxyLateness = cmp.Or(f.ProxyLateness, other.ProxyLateness)
-	f.Holdings = slices.Concat(f.Holdings, other.Holdings) // only one generator has any
+	samples := map[string]Series{}
+	maps.Copy(samples, f.Samples)
+	maps.Copy(samples, other.Samples)
+	f.Samples = samples
 	f.WrongAnswers += other.WrongAnswers
 	f.WrongExamples = slices.Concat(f.WrongExamples, other.WrongExamples)
 	f.WrongExamples = f.WrongExamples[:min(len(f.WrongExamples), MaxExamples)]

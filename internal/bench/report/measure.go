@@ -27,8 +27,9 @@ func (r *Report) measure(history *check.History) error {
 	floors := newFloors(r.Facts, history)
 	phases, storms := make([]ledger, len(w.Phases)), make([]tally, len(w.Storms))
 	turns := newTurns(w.Faults)
-	var second, timedStorms tally
-	byMinute := minutes{start: w.PhaseStart(1), held: r.Holdings}
+	var second [workload.DCs]tally
+	var timedStorms tally
+	byMinute := minutes{start: w.PhaseStart(1)}
 	for op := range w.Schedule() {
 		record, phase := records[op.Number], w.PhaseAt(op.Due)
 		if record == nil && !op.Verb.ByID() && !w.Lost(op.Origin, op.Due) {
@@ -46,7 +47,7 @@ func (r *Report) measure(history *check.History) error {
 		r.closeSeconds(&second, op.Due)
 		byMinute.add(op, o)
 		if op.Class != workload.StormKey {
-			second.add(o)
+			second[op.Origin].add(o)
 			continue
 		}
 		storms[op.Storm].add(o)
@@ -62,11 +63,13 @@ func (r *Report) measure(history *check.History) error {
 	var timed ledger
 	for i, phase := range w.Phases {
 		r.Phases = append(r.Phases, phases[i].period(phase.Name, phase.DurationS.Duration()))
+		r.rateAnswers(r.Phases[i].Origins, w.PhaseStart(i), w.PhaseStart(i+1))
 		if i > 0 {
 			timed.merge(&phases[i])
 		}
 	}
 	r.Timed = timed.period("timed", w.End()-w.PhaseStart(1))
+	r.rateAnswers(r.Timed.Origins, w.PhaseStart(1), w.End())
 	for i, storm := range w.Storms {
 		r.Storms = append(r.Storms, Storm{AtS: storm.AtS, Keys: *storm.Key, Waits: storms[i].waits()})
 	}
@@ -132,14 +135,24 @@ func isLocal(call *check.Op, homes check.DCs) bool {
 	return homes.Has(call.Origin)
 }
 
-// closeSeconds adds every second that is over by now to the timeline. The tally is of the first of them.
-func (r *Report) closeSeconds(t *tally, now time.Duration) {
+// closeSeconds adds every second that is over by now to the timeline. The tallies are of the first of them.
+func (r *Report) closeSeconds(origins *[workload.DCs]tally, now time.Duration) {
 	for len(r.Timeline) < int(now/time.Second) {
-		w := t.waits()
-		r.Timeline = append(r.Timeline, Second{
-			AtS: len(r.Timeline), Ops: w.Ops, Failed: w.Failed, WaitMS: w.WaitMS, OverFloorMS: w.OverFloorMS,
-		})
-		*t = tally{}
+		second := Second{AtS: len(r.Timeline)}
+		var all tally
+		for dc := range origins {
+			t := &origins[dc]
+			w := t.waits()
+			second.Origins[dc] = OriginSecond{
+				Refused: w.Refused, TimedOut: w.TimedOut, Failed: w.Failed,
+				ServedP99MS: t.overFloor.percentiles(0).P99, RefusalP99MS: w.RefusalMS.P99,
+			}
+			all.merge(t)
+			*t = tally{}
+		}
+		w := all.waits()
+		second.Ops, second.Failed, second.WaitMS, second.OverFloorMS = w.Ops, w.Failed, w.WaitMS, w.OverFloorMS
+		r.Timeline = append(r.Timeline, second)
 	}
 }
 
@@ -147,7 +160,18 @@ func (r *Report) closeSeconds(t *tally, now time.Duration) {
 func (r *Report) countAnswers(records []*check.Op) {
 	for _, op := range records {
 		if op != nil && !op.Failed() && int(op.Answered/time.Second) < len(r.Timeline) {
-			r.Timeline[op.Answered/time.Second].Answered++
+			second := &r.Timeline[op.Answered/time.Second]
+			second.Answered++
+			second.Origins[op.Origin].Answered++
+		}
+	}
+}
+
+func (r *Report) rateAnswers(origins []Origin, from, to time.Duration) {
+	seconds := r.Timeline[from/time.Second : to/time.Second]
+	for dc := range origins {
+		for _, second := range seconds {
+			origins[dc].AnsweredPerS += float64(second.Origins[dc].Answered) / float64(len(seconds))
 		}
 	}
 }

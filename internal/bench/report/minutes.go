@@ -13,9 +13,11 @@ type Minute struct {
 	P99OverFloorMS float64 `json:"p99_over_floor_ms"` // the worst among calls and get-or-creates
 	Waits
 	Holdings
+	// SpaceAmplification is the highest of any second in the minute.
+	SpaceAmplification float64 `json:"space_amplification"`
 }
 
-// Holdings are the most that any one process held at the end of a minute.
+// Holdings are the most that any one process held during a minute.
 type Holdings struct {
 	NodeRSSBytes int64 `json:"node_rss_bytes"`
 	HostRSSBytes int64 `json:"host_rss_bytes"`
@@ -26,7 +28,6 @@ type Holdings struct {
 // minutes is given outcomes in the order in which they fell due.
 type minutes struct {
 	start  time.Duration
-	held   []Holdings
 	open   table
 	closed []Minute
 }
@@ -43,9 +44,6 @@ func (m *minutes) close(now time.Duration) []Minute {
 	for len(m.closed) < int((now-m.start)/time.Minute) {
 		rows, waits := m.open.rows()
 		minute := Minute{P99OverFloorMS: theNumber(rows), Waits: waits}
-		if i := len(m.closed); i < len(m.held) {
-			minute.Holdings = m.held[i]
-		}
 		m.closed, m.open = append(m.closed, minute), table{}
 	}
 	return m.closed
@@ -55,10 +53,10 @@ func printMinutes(b *strings.Builder, minutes []Minute) {
 	if len(minutes) < 2 {
 		return
 	}
-	const layout = "%-6v %7v %11v %19v %6v %18v %6v %6v %16v\n"
-	fmt.Fprintf(b, "\n"+layout, "minute", "failed", "worst p99", "all over floor p50", "p99", "largest node, MiB", "host", "disk", "compaction debt")
+	const layout = "%-6v %7v %11v %19v %6v %18v %6v %6v %16v %14v\n"
+	fmt.Fprintf(b, "\n"+layout, "minute", "failed", "worst p99", "all over floor p50", "p99", "largest node, MiB", "host", "disk", "compaction debt", "amplification")
 	for i, m := range minutes {
 		fmt.Fprintf(b, layout, i+1, m.Failed, figure(m.P99OverFloorMS), figure(m.OverFloorMS.P50), figure(m.OverFloorMS.P99),
-			m.NodeRSSBytes>>20, m.HostRSSBytes>>20, m.DiskBytes>>20, m.DebtBytes>>20)
+			m.NodeRSSBytes>>20, m.HostRSSBytes>>20, m.DiskBytes>>20, m.DebtBytes>>20, fmt.Sprintf("%.2f", m.SpaceAmplification))
 	}
 }

@@ -29,6 +29,8 @@ func (r *Report) String() string {
 	}
 	printTurns(&b, r.Turns)
 	r.printUsage(&b)
+	fmt.Fprintf(&b, "The nodes' folders held at most %d MiB, for %d MiB of replicated bindings and state. The largest compaction debt was %d MiB.\n",
+		r.Space.PeakDiskBytes>>20, r.Space.LiveBytes>>20, r.Space.PeakDebtBytes>>20)
 	if late := r.ProxyLateness; late != nil {
 		fmt.Fprintf(&b, "The proxy delivered late by %.2f at p50, %.2f at p99, %.1f at most.\n", late.P50, late.P99, late.Max)
 	}
@@ -45,7 +47,7 @@ func (r *Report) String() string {
 	if r.StormSlowestMS > 0 {
 		fmt.Fprintf(&b, "slowest in a storm %s, ", withUnit(r.StormSlowestMS))
 	}
-	fmt.Fprintf(&b, "%.1f µs of CPU per op\n", r.CPUUSPerOp)
+	fmt.Fprintf(&b, "%.1f µs of CPU per op, space amplification %.2f\n", r.CPUUSPerOp, r.SpaceAmplification)
 	return b.String()
 }
 
@@ -56,10 +58,12 @@ func (p Period) print(b *strings.Builder) {
 	for _, row := range p.Rows {
 		row.print(b, row.Op.String(), row.Keys.String())
 	}
-	fmt.Fprintf(b, "\n%-14s %9s %7s %15s %21s\n", "origin", "ops", "failed", "p99 over floor", "of local calls alone")
+	const layout = "%-14s %9v %7v %15s %21s %11s %8v %12s %10v\n"
+	fmt.Fprintf(b, "\n"+layout, "origin", "ops", "failed", "p99 over floor", "of local calls alone", "answered/s", "refused", "refusal p99", "timed out")
 	for _, o := range p.Origins {
-		fmt.Fprintf(b, "%-14s %9d %7d %15s %21s\n",
-			o.Name, o.Ops, o.Failed, figure(o.P99OverFloorMS), figure(o.LocalCalls.OverFloorMS.P99))
+		fmt.Fprintf(b, layout,
+			o.Name, o.Ops, o.Failed, figure(o.P99OverFloorMS), figure(o.LocalCalls.OverFloorMS.P99),
+			fmt.Sprintf("%.0f", o.AnsweredPerS), o.Refused, figure(o.RefusalMS.P99), o.TimedOut)
 	}
 	for _, code := range slices.Sorted(maps.Keys(p.FailedByCode)) {
 		fmt.Fprintf(b, "failed with %s: %d\n", code, p.FailedByCode[code])

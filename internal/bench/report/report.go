@@ -28,8 +28,11 @@ type Report struct {
 	P99OverFloorMS float64 `json:"p99_over_floor_ms"`
 	StormSlowestMS float64 `json:"storm_slowest_ms"` // the whole wait, floor included
 	CPUUSPerOp     float64 `json:"cpu_us_per_op"`    // nodes and hosts
+	// SpaceAmplification is Space.PeakDiskBytes over Space.LiveBytes, from time 0 on.
+	SpaceAmplification float64 `json:"space_amplification"`
 
 	Facts
+	Space    Space        `json:"space"`
 	Timed    Period       `json:"timed"`
 	Phases   []Period     `json:"phases"`
 	Storms   []Storm      `json:"storms"`
@@ -55,6 +58,8 @@ type Period struct {
 type Origin struct {
 	Name           string  `json:"name"`
 	P99OverFloorMS float64 `json:"p99_over_floor_ms"`
+	// AnsweredPerS counts answers that came in the period's whole seconds, whenever they fell due.
+	AnsweredPerS float64 `json:"answered_per_s"`
 	Waits
 	// LocalCalls are the calls to actors that the origin is home to, which must not suffer when it is cut off.
 	LocalCalls Waits `json:"local_calls"`
@@ -83,6 +88,25 @@ type Second struct {
 	Answered    int         `json:"answered"` // in this second and not failed, whenever they fell due
 	WaitMS      Percentiles `json:"wait_ms"`
 	OverFloorMS Percentiles `json:"over_floor_ms"`
+	// Origins has the same second for each origin, in the order of the datacenters.
+	Origins [workload.DCs]OriginSecond `json:"origins"`
+
+	// These are as of the end of the second.
+	DiskBytes    int64             `json:"disk_bytes"`     // of all nodes' folders
+	LiveBytes    int64             `json:"live_bytes"`     // see Space
+	HostRSSBytes int64             `json:"host_rss_bytes"` // of the largest host process
+	Nodes        map[string]Sample `json:"nodes,omitempty"`
+}
+
+// OriginSecond is one origin's part of a Second. All but Answered go by when operations fell due.
+type OriginSecond struct {
+	Answered int `json:"answered"`
+	Refused  int `json:"refused"`
+	TimedOut int `json:"timed_out"`
+	Failed   int `json:"failed"` // for any reason
+	// ServedP99MS is over the floor, of those that were answered.
+	ServedP99MS  float64 `json:"served_p99_ms"`
+	RefusalP99MS float64 `json:"refusal_p99_ms"`
 }
 
 // Sweep counts the reads that follow the last phase.
@@ -98,6 +122,7 @@ func New(facts Facts, history *check.History) (*Report, error) {
 	if err := r.measure(history); err != nil {
 		return nil, err
 	}
+	r.measureSpace(history)
 	r.OpsPerS, r.Failed, r.P99OverFloorMS = r.Timed.OpsPerS, r.Timed.Failed, r.Timed.P99OverFloorMS
 	if answered := r.Timed.Ops - r.Timed.Failed; answered > 0 {
 		r.CPUUSPerOp = (r.Usage[RoleNode].CPUS + r.Usage[RoleHost].CPUS) * 1e6 / float64(answered)

@@ -14,9 +14,12 @@ type Waits struct {
 	Ops          int            `json:"ops"`
 	Failed       int            `json:"failed"`
 	FailedByCode map[string]int `json:"failed_by_code,omitempty"`
-	Skipped      int            `json:"skipped"`
-	WaitMS       Percentiles    `json:"wait_ms"`
-	OverFloorMS  Percentiles    `json:"over_floor_ms"`
+	// Refused and TimedOut are parts of Failed: those that ended as overloaded, and those that had no final answer in time.
+	Refused     int         `json:"refused"`
+	TimedOut    int         `json:"timed_out"`
+	Skipped     int         `json:"skipped"`
+	WaitMS      Percentiles `json:"wait_ms"`
+	OverFloorMS Percentiles `json:"over_floor_ms"`
 	// If any were refused as overloaded: how soon, and the wait over the floor of those that were answered.
 	RefusalMS Percentiles `json:"refusal_ms,omitzero"`
 	ServedMS  Percentiles `json:"served_ms,omitzero"`
@@ -81,6 +84,7 @@ func (t *tally) waits() Waits {
 			w.Failed, w.FailedByCode[check.Code(code).String()] = w.Failed+n, n
 		}
 	}
+	w.Refused, w.TimedOut = t.failed[check.Overloaded], t.failed[check.Timeout]
 	w.Ops = t.wait.count() + w.Failed
 	w.WaitMS, w.OverFloorMS = t.wait.percentiles(w.Failed), t.overFloor.percentiles(w.Failed)
 	if t.refusal.count() > 0 {

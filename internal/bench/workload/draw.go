@@ -19,6 +19,12 @@ func (s Sizes) distribution() logNormal {
 	return logNormal{median: median, sigma: math.Log(p99/median) / z99, most: sizeCap * p99}
 }
 
+// Mean is the average size, ignoring the cap.
+func (s Sizes) Mean() float64 {
+	l := s.distribution()
+	return l.median * math.Exp(l.sigma*l.sigma/2)
+}
+
 func (l logNormal) draw(r *rand.Rand) int {
 	return int(math.Round(min(l.most, l.median*math.Exp(l.sigma*r.NormFloat64()))))
 }

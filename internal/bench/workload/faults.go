@@ -22,7 +22,7 @@ func (f Fault) Machines(up int) int {
 	if f.Do == Roll {
 		return up
 	}
-	if f.Amount == 0 || f.Do == Rollback {
+	if f.Amount == 0 || f.Do == Rollback || f.Do == Slow {
 		return min(1, up)
 	}
 	return roundUp(f.Amount * float64(up))
@@ -75,6 +75,10 @@ func (f *Fault) validateAmount() error {
 		if f.Amount <= 0 || f.Amount > float64(f.AtS) {
 			return errors.New("rollback needs an amount above 0 and at most at_s: the age of the copy in seconds")
 		}
+	case Slow:
+		if f.Amount < 0.001 || f.Amount > float64(f.ForS) {
+			return errors.New("slow needs an amount from 0.001 to for_s: the seconds of each freeze")
+		}
 	case Roll:
 		if f.Amount < 0 || f.Amount != float64(uint32(f.Amount)) || f.Amount != 0 && f.On != OnWorker {
 			return errors.New("only a roll of workers takes an amount, which is a whole number: their new version")
@@ -82,7 +86,7 @@ func (f *Fault) validateAmount() error {
 	case Kill, Restart, Pause, Wipe:
 		return within("amount", f.Amount, 1)
 	default:
-		return fmt.Errorf("unknown do %q: want one of cut, cut_one_way, latency, kill, restart, roll, pause, wipe, rollback, lose, backup, add, remove", f.Do)
+		return fmt.Errorf("unknown do %q: want one of cut, cut_one_way, latency, kill, restart, roll, pause, slow, wipe, rollback, lose, backup, add, remove", f.Do)
 	}
 	return nil
 }

@@ -13,7 +13,9 @@ type Plan struct {
 	Population int    `json:"population"`
 	// Of the population, the run touches no key from this one on.
 	Touched int `json:"touched"`
-	NewKeys int `json:"new_keys"`
+	// ColdEnds is the same limit for each home. Datacenters with less traffic draw fewer cold keys.
+	ColdEnds [DCs]Key `json:"cold_ends"`
+	NewKeys  int      `json:"new_keys"`
 }
 
 // Plan walks the schedule of a scaled workload, and shows each operation to visit.
@@ -37,9 +39,12 @@ func (w *Workload) Plan(visit func(Op)) (Plan, error) {
 		}
 		plan.Touched = max(plan.Touched, last+1)
 	}
-	plan.NewKeys = int(s.keys.nextNew) - w.Population
+	plan.ColdEnds, plan.NewKeys = s.keys.nextCold, int(s.keys.nextNew)-w.Population
 	return plan, nil
 }
+
+// Touches reports whether a key of the population starts in a slot, or is drawn as a cold key.
+func (p *Plan) Touches(key Key) bool { return key < p.ColdEnds[key.FirstHome()] }
 
 // Keys is the number of keys that the run may touch.
 func (p *Plan) Keys() int { return p.Touched + p.NewKeys }

@@ -73,6 +73,7 @@ const (
 	Restart   = "restart"
 	Roll      = "roll"
 	Pause     = "pause"
+	Slow      = "slow"
 	Add       = "add"
 	Remove    = "remove"
 	Wipe      = "wipe"
