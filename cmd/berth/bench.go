@@ -6,44 +6,88 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/bench"
-	"berth.dev/berth/internal/bench/workload"
 	"berth.dev/berth/internal/dev"
 )
 
 type benchCmd struct {
 	Load  benchRunCmd   `cmd:"" name:"run" default:"withargs" help:"Run a workload: 'berth bench FILE' for short. 'berth bench run --help' lists the flags."`
 	Board benchBoardCmd `cmd:"" help:"Have thousands of WebSockets listen to one actor, and check every delivery."`
-	Merge benchMergeCmd `cmd:"" help:"Check and report on a run from its generators' parts."`
+
+	Prepare benchPrepareCmd `cmd:"" help:"Write the folder that each machine needs for runs on separate machines."`
+	Machine benchMachineCmd `cmd:"" help:"Do this machine's part of a run on separate machines."`
+	Copy    benchCopyCmd    `cmd:"" help:"Measure what one plain TCP connection carries between two machines."`
 }
 
-type benchRunCmd struct {
+type benchLoadFlags struct {
 	File        string  `arg:"" help:"The workload: see workloads/README.md."`
 	Scale       float64 `default:"1" help:"Multiplies the population and the rates. 0.01 suits a small machine."`
 	JSON        string  `name:"json" placeholder:"OUT" help:"Write the whole report to this file."`
 	HTTP        bool    `name:"http" help:"Send the load over HTTP, and not through the Go client."`
-	Concurrency int     `placeholder:"N" help:"Requests under way from each origin in setup and in the sweep. The default is 512 to 8192, by the population."`
-	Cluster     string  `placeholder:"FILE" help:"Use the running cluster that this cluster.json describes."`
-	Part        string  `placeholder:"DIR" help:"Save the record here, for 'berth bench merge'."`
+	Concurrency int     `placeholder:"N" help:"Requests that a generator keeps under way from each origin in setup and in the sweep. The default follows the population."`
+}
+
+func (f benchLoadFlags) options(cluster string) bench.Options {
+	return bench.Options{File: f.File, Scale: f.Scale, HTTP: f.HTTP, Concurrency: f.Concurrency, Cluster: cluster, Output: benchOutput(f.JSON)}
+}
+
+type benchRunCmd struct {
+	benchLoadFlags
+	Cluster string `placeholder:"FILE" help:"Use the running cluster that this cluster.json describes."`
 
 	Dir        string `group:"A fresh cluster" placeholder:"DIR" help:"Its folder, which is kept. The default is a temporary one."`
 	Port       int    `group:"A fresh cluster" help:"The first of at most 500 ports. The default is any that are free."`
 	NodesPerDC int    `group:"A fresh cluster" name:"nodes-per-dc" placeholder:"3" help:"1, or 3 to 16."`
 	Shards     int    `group:"A fresh cluster" placeholder:"N" help:"The default is four for each node of a datacenter."`
 	HostsPerDC int    `group:"A fresh cluster" name:"hosts-per-dc" placeholder:"2" help:"Host processes in each datacenter."`
-
-	Name    string        `group:"One of several generators" name:"run" placeholder:"NAME" help:"The run's name, new to the cluster and the same for all."`
-	StartAt time.Time     `group:"One of several generators" placeholder:"TIME" help:"Time 0, in RFC 3339. It must leave room for everyone's setup."`
-	Origins []workload.DC `group:"One of several generators" placeholder:"DC" help:"The datacenters whose load this one sends. The default is all."`
-	Share   bench.Share   `group:"One of several generators" placeholder:"N/OF" help:"Which share of those datacenters' load it sends."`
 }
 
 func (c *benchRunCmd) Run(ctx context.Context) error {
-	return bench.Run(ctx, bench.Options{
-		File: c.File, Scale: c.Scale, HTTP: c.HTTP, Concurrency: c.Concurrency, Cluster: c.Cluster,
-		Fresh: dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC},
-		Name:  c.Name, StartAt: c.StartAt, PartDir: c.Part, Slice: bench.Slice{Origins: c.Origins, Share: c.Share},
-		Output: benchOutput(c.JSON),
-	})
+	o := c.options(c.Cluster)
+	o.Fresh = dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC}
+	return bench.Run(ctx, o)
+}
+
+type benchPrepareCmd struct {
+	Out             string   `required:"" placeholder:"DIR" help:"The folder to write, which must be missing or empty. It holds secret keys."`
+	Nodes           []string `required:"" placeholder:"ADDRESS" help:"The machine of each node. Each list is split evenly among the five datacenters, in order."`
+	Hosts           []string `required:"" placeholder:"ADDRESS" help:"The machine of each host process."`
+	Generators      []string `placeholder:"ADDRESS" help:"The machine of each generator; by default, those of the hosts. The first one writes the report."`
+	HostsPerProcess int      `default:"1" help:"Separate hosts in each host process."`
+	Shards          int      `placeholder:"N" help:"The default is four for each node of a datacenter."`
+	Port            int      `default:"${port}" help:"The first port. A run uses two more for each node, and one for each host process."`
+	Binary          string   `placeholder:"FILE" help:"Another build of berth, if that is to run the nodes and hosts."`
+}
+
+func (c *benchPrepareCmd) Run(ctx context.Context) error {
+	layout := bench.Layout{Nodes: c.Nodes, Hosts: c.Hosts, Generators: c.Generators, HostsPerProcess: c.HostsPerProcess, Port: c.Port}
+	return bench.Prepare(ctx, layout, c.Shards, c.Binary, c.Out)
+}
+
+type benchMachineCmd struct {
+	benchLoadFlags
+	Cluster string `required:"" placeholder:"FILE" help:"The cluster.json in this machine's copy of the prepared folder."`
+	Self    string `required:"" placeholder:"ADDRESS" help:"This machine, as it was given to 'berth bench prepare'."`
+	Data    string `required:"" placeholder:"DIR" help:"Where to make the nodes' disk folders, which are deleted at the end."`
+	Logs    string `required:"" placeholder:"DIR" help:"Where to write the output of nodes and hosts."`
+	Binary  string `placeholder:"FILE" help:"Another build of berth to run the nodes and hosts. The generator is still this one."`
+}
+
+func (c *benchMachineCmd) Run(ctx context.Context) error {
+	return bench.RunMachine(ctx, bench.MachineOptions{Options: c.options(c.Cluster), Self: c.Self, Binary: c.Binary, Data: c.Data, Logs: c.Logs})
+}
+
+type benchCopyCmd struct {
+	Listen string        `xor:"end" required:"" placeholder:"[HOST]:PORT" help:"Receive one copy here, and print its rate."`
+	Into   string        `placeholder:"DIR" help:"With --listen: write it to a temporary file in this folder, and sync that."`
+	To     string        `xor:"end" required:"" placeholder:"HOST:PORT" help:"Send to the machine that listens there."`
+	Length time.Duration `default:"10s" help:"With --to: how long to send."`
+}
+
+func (c *benchCopyCmd) Run(ctx context.Context) error {
+	if c.To != "" {
+		return bench.SendCopy(ctx, c.To, c.Length)
+	}
+	return bench.ReceiveCopy(ctx, c.Listen, c.Into, os.Stdout)
 }
 
 type benchBoardCmd struct {
@@ -63,14 +107,6 @@ func (c *benchBoardCmd) Run(ctx context.Context) error {
 		Fresh: dev.Options{Dir: c.Dir, Port: c.Port}, Output: benchOutput(c.JSON),
 	})
 }
-
-type benchMergeCmd struct {
-	Parts []string      `arg:"" name:"dir" help:"The --part folder of each generator."`
-	Skew  time.Duration `default:"5ms" help:"The most by which any two generators' clocks differed."`
-	JSON  string        `name:"json" placeholder:"OUT" help:"Write the whole report to this file."`
-}
-
-func (c *benchMergeCmd) Run() error { return bench.Merge(c.Parts, c.Skew, benchOutput(c.JSON)) }
 
 func benchOutput(json string) bench.Output {
 	return bench.Output{JSON: json, Report: os.Stdout, Progress: os.Stderr}

@@ -2,8 +2,8 @@
 //
 // The load is open-loop: an operation is sent when it falls due, whatever is outstanding, and
 // its wait runs from then, so neither a slow cluster nor a slow generator can hide. All of
-// it, setup included, goes through the public API. One run may be split among generators
-// on several machines, which share nothing but the file, a name and a time to start.
+// it, setup included, goes through the public API. Run does all this on one machine.
+// RunMachine is one machine's part of a run on many, each of which runs its own nodes, hosts and generator.
 package bench
 
 import (
@@ -20,47 +20,36 @@ import (
 	"berth.dev/berth/internal/check"
 )
 
-// Run runs a workload, or one generator's slice of it. A violation is an error.
+// Run runs a workload with one generator. A violation is an error.
 func Run(ctx context.Context, o Options) error {
-	if err := errors.Join(o.complete(), o.checkFolder()); err != nil {
-		return err
-	}
-	full, err := workload.Load(o.File)
+	g, err := newGenerator(o, wholeRun)
 	if err != nil {
 		return err
 	}
-	w, err := full.Scaled(o.Scale)
-	if err != nil {
-		return err
-	}
-	// A create takes up to 150 ms, so 512 from each origin make at most 17,000 a second, whatever the cluster could do.
-	o.Concurrency = cmp.Or(o.Concurrency, min(max(w.Population/2000, 512), 8192))
-	if o.PartDir != "" {
-		if err := os.MkdirAll(o.PartDir, 0o755); err != nil {
-			return err
-		}
-	}
-	g := &generator{Options: o, w: w}
-	o.say("Drawing the schedule.")
 	if err := g.rehearse(); err != nil {
-		return fmt.Errorf("%s: %w", o.File, err)
+		return err
 	}
 	if err := g.runOnCluster(ctx); err != nil {
 		return err
 	}
-	if o.PartDir != "" {
-		if err := (part{Slice: o.Slice, Facts: g.facts}).save(o.PartDir, g.history); err != nil {
-			return err
-		}
+	return o.conclude(g.facts, g.history)
+}
+
+func newGenerator(o Options, slice Slice) (*generator, error) {
+	if err := o.validate(); err != nil {
+		return nil, err
 	}
-	if o.Slice.whole() {
-		return o.conclude(g.facts, g.history)
+	full, err := workload.Load(o.File)
+	if err != nil {
+		return nil, err
 	}
-	o.say("Saved this generator's part in %s. `berth bench merge` checks it with the others.", o.PartDir)
-	if g.facts.WrongAnswers > 0 {
-		return fmt.Errorf("%d wrong answers, such as: %s", g.facts.WrongAnswers, g.facts.WrongExamples[0])
+	w, err := full.Scaled(o.Scale)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	// A create takes up to 150 ms, so 512 from each origin make at most 17,000 a second, whatever the cluster could do.
+	o.Concurrency = cmp.Or(o.Concurrency, min(max(w.Population/2000, 512), 8192)/slice.Share.Of)
+	return &generator{Options: o, Slice: slice, name: newRunName(), w: w}, nil
 }
 
 // runOnCluster has stopped a fresh cluster by the time it returns, which leaves the machine to the check.

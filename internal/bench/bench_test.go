@@ -27,23 +27,12 @@ func TestAnOriginPinsWhatItLastSaw(t *testing.T) {
 	want(0, second)
 }
 
-func TestPartsMustMakeOneWholeRun(t *testing.T) {
-	slice := func(nth, of int, origins ...workload.DC) part {
-		return part{Slice: Slice{Origins: origins, Share: Share{nth, of}}}
-	}
-	whole := []part{slice(1, 2, 0, 1), slice(2, 2, 0, 1), slice(1, 1, 2, 3, 4)}
-	if err := checkCover(whole); err != nil {
-		t.Error(err)
-	}
-	for _, parts := range [][]part{whole[1:], whole[:2], append(whole, whole[2])} {
-		if checkCover(parts) == nil {
-			t.Errorf("took %v", parts)
-		}
-	}
+func TestEachOperationHasOneGenerator(t *testing.T) {
+	l := Layout{Nodes: []string{"node"}, Generators: strings.Fields("a b c d e f g h i j")}
 	for i := range 1000 {
 		origin, key, takers := workload.DC(i%3*2), workload.Key(i), 0
-		for _, p := range whole {
-			if p.Slice.has(origin, key) {
+		for _, machine := range l.machines() {
+			if l.slice(machine).has(origin, key) {
 				takers++
 			}
 		}

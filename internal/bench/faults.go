@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,7 @@ type saboteur struct {
 	meter    *meter
 	control  *dev.Control
 	machines machines
+	catchUps sync.WaitGroup
 	backups  string // a folder
 	// backingUp is read-locked by each backup, so that a loss which is to be restored waits for one on a slow machine.
 	backingUp sync.RWMutex
@@ -39,6 +41,10 @@ func (g *generator) applyFaults(ctx context.Context, m *meter) {
 	defer os.RemoveAll(s.backups)
 	var faults sync.WaitGroup
 	for i, f := range g.w.Faults {
+		if g.machine != nil && f.OnLinks() {
+			s.expectFromOutside(f)
+			continue
+		}
 		if s.control == nil && f.Resizes() {
 			continue
 		}
@@ -59,6 +65,15 @@ func (g *generator) applyFaults(ctx context.Context, m *meter) {
 		})
 	}
 	faults.Wait()
+	s.catchUps.Wait()
+}
+
+// expectFromOutside records a fault of the links between machines, which no process of the run can make.
+func (s *saboteur) expectFromOutside(f workload.Fault) {
+	if s.machine.Self == s.machine.layout.coordinator() {
+		s.note("%v is taken to be applied from outside, from %v s for %v s", f, f.AtS, f.ForS)
+		s.record(f, f.Start(), f.End(), nil)
+	}
 }
 
 func (s *saboteur) apply(ctx context.Context, f workload.Fault, index int) error {
@@ -79,11 +94,10 @@ func (s *saboteur) apply(ctx context.Context, f workload.Fault, index int) error
 	case f.Resizes():
 		return s.resize(ctx, f, index)
 	}
-	processes, err := s.cluster.processes(ctx)
+	victims, err := s.drawVictims(ctx, index)
 	if err != nil {
 		return err
 	}
-	victims := s.machines.draw(processes, f, s.w.Seed, index)
 	if len(victims) == 0 {
 		return errors.New("no such machine is up")
 	}
@@ -92,6 +106,22 @@ func (s *saboteur) apply(ctx context.Context, f workload.Fault, index int) error
 		return s.roll(ctx, f, victims)
 	}
 	return s.onMachines(ctx, f, victims)
+}
+
+func (s *saboteur) drawVictims(ctx context.Context, index int) ([]dev.Process, error) {
+	if s.machine != nil {
+		return plannedVictims(s.cluster.Processes, s.w)[index], nil
+	}
+	processes, err := s.cluster.processes(ctx)
+	return s.machines.draw(processes, s.w.Faults[index], s.w.Seed, index), err
+}
+
+// local keeps the victims that run on this machine, with their folders and logs.
+func (s *saboteur) local(ctx context.Context, victims []dev.Process) ([]dev.Process, error) {
+	processes, err := s.cluster.processes(context.WithoutCancel(ctx))
+	return slices.DeleteFunc(processes, func(p dev.Process) bool {
+		return !slices.ContainsFunc(victims, func(victim dev.Process) bool { return victim.Name == p.Name })
+	}), err
 }
 
 func (s *saboteur) onLinks(ctx context.Context, f workload.Fault) error {
@@ -112,6 +142,10 @@ func (s *saboteur) onLinks(ctx context.Context, f workload.Fault) error {
 }
 
 func (s *saboteur) onMachines(ctx context.Context, f workload.Fault, victims []dev.Process) error {
+	own, err := s.local(ctx, victims)
+	if err != nil || len(own) == 0 {
+		return err
+	}
 	c := s.control
 	do := map[string]func(context.Context, string) error{
 		workload.Kill: c.Kill, workload.Restart: c.Stop, workload.Pause: c.Pause, workload.Wipe: c.Wipe, workload.Rollback: c.Rollback,
@@ -128,7 +162,7 @@ func (s *saboteur) onMachines(ctx context.Context, f workload.Fault, victims []d
 	if f.Do == workload.Rollback {
 		// The node is frozen while its disk is copied, which is a fault too.
 		start := s.now()
-		err := s.stepEach(ctx, "copy the disk of", victims, c.Snapshot)
+		err := s.stepEach(ctx, "copy the disk of", own, c.Snapshot)
 		s.record(workload.Fault{Do: workload.Pause, In: f.In}, start, s.now(), victims)
 		if err != nil || !s.await(ctx, f.Start()) {
 			return err
@@ -136,10 +170,15 @@ func (s *saboteur) onMachines(ctx context.Context, f workload.Fault, victims []d
 	}
 	s.meter.sample(ctx)
 	start := s.now()
-	err := s.stepEach(ctx, f.Do, victims, do)
+	err = s.stepEach(ctx, f.Do, own, do)
 	s.await(ctx, f.End())
-	err = errors.Join(err, s.stepEach(ctx, undoing, victims, undo))
+	err = errors.Join(err, s.stepEach(ctx, undoing, own, undo))
 	s.record(f, start, s.now(), victims)
+	for _, p := range own {
+		if undoing == "start" && p.Role == provision.RoleNode {
+			s.catchUps.Go(func() { s.watchCatchUp(ctx, p, f.Do) })
+		}
+	}
 	return err
 }
 
@@ -211,6 +250,11 @@ func (s *saboteur) record(f workload.Fault, start, end time.Duration, victims []
 		return
 	}
 	for _, dc := range f.In {
+		// Only the first victim's machine records it. Two records would count as two faults, and excuse more.
+		first := slices.IndexFunc(victims, func(p dev.Process) bool { return p.DC == dc.String() })
+		if s.machine != nil && (first < 0 || !s.machine.runs(victims[first])) {
+			continue
+		}
 		hosts := count(victims, dc, provision.RoleHost)
 		fault.In, fault.Nodes = check.SetOf(check.DC(dc)), count(victims, dc, provision.RoleNode)
 		fault.AllHosts = hosts > 0 && hosts == count(s.cluster.Processes, dc, provision.RoleHost)

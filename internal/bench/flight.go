@@ -29,7 +29,7 @@ type flight struct {
 }
 
 // Deadline is all that callers need to give up in time. Done tells only of the end of the whole run.
-func (f *flight) Deadline() (time.Time, bool) { return f.g.zero.Add(f.deadline), true }
+func (f *flight) Deadline() (time.Time, bool) { return f.g.localTime(f.deadline), true }
 
 var verbs = [workload.Verbs]struct {
 	op   client.Op
@@ -167,7 +167,7 @@ func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, 
 		flags |= check.Inquest
 	}
 	f.g.history.AddAttempt(check.Attempt{
-		Op: f.record.Number, Key: f.record.Key, Sent: a.Sent.Sub(f.g.zero), Answered: f.g.now(),
+		Op: f.record.Number, Key: f.record.Key, Sent: f.g.runTime(a.Sent), Answered: f.g.now(),
 		ID: check.IDOf(result.ID), Code: code, Flags: flags,
 	})
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/internal/bench/report"
@@ -16,6 +18,9 @@ import (
 // generator is one process's share of a run.
 type generator struct {
 	Options
+	Slice   Slice
+	name    string   // starts every key, so it must be new to the cluster
+	machine *machine // nil unless the run is on separate machines
 	w       *workload.Workload
 	plan    workload.Plan
 	uses    []use // by the plan's index
@@ -23,6 +28,7 @@ type generator struct {
 	callers [workload.DCs]caller // of its own origins
 
 	zero    time.Time
+	offset  atomic.Int64 // added to this machine's clock, to get the coordinator's
 	seen    *sightings
 	history *check.History
 	gauges  gauges
@@ -42,6 +48,10 @@ const (
 
 // rehearse walks the schedule without sending it, to learn what setup and the sweep must do.
 func (g *generator) rehearse() (err error) {
+	if g.Slice.empty() {
+		return nil
+	}
+	g.say("Drawing the schedule.")
 	var ofPopulation, ofNewKeys []use
 	g.plan, err = g.w.Plan(func(op workload.Op) {
 		var u use
@@ -61,7 +71,7 @@ func (g *generator) rehearse() (err error) {
 		}
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", g.File, err)
 	}
 	g.uses = make([]use, g.plan.Keys())
 	copy(g.uses, ofPopulation)
@@ -90,21 +100,21 @@ func (g *generator) run(ctx context.Context) error {
 	if err := g.setUp(ctx); err != nil {
 		return fmt.Errorf("setup: %w", err)
 	}
-	if err := g.fixZero(); err != nil {
+	if err := g.fixZero(ctx); err != nil {
 		return err
 	}
 
-	m := newMeter(g.cluster, g.Slice.leads())
+	m := newMeter(g.cluster, !g.Slice.empty())
 	var running, tuning sync.WaitGroup
 	loading, loaded := context.WithCancel(ctx)
-	tuning.Go(func() { g.tuneRuntime(loading) })
-	running.Go(func() { g.showProgress(ctx) })
 	running.Go(func() { g.measure(ctx, m) })
-	if g.Slice.leads() {
-		running.Go(func() { g.applyFaults(ctx, m) })
-		running.Go(func() { g.sampleProcesses(ctx) })
+	running.Go(func() { g.applyFaults(ctx, m) })
+	running.Go(func() { g.sampleProcesses(ctx) })
+	if !g.Slice.empty() {
+		tuning.Go(func() { g.tuneRuntime(loading) })
+		running.Go(func() { g.showProgress(ctx) })
+		g.sendLoad(ctx)
 	}
-	g.sendLoad(ctx)
 	running.Wait()
 	g.gauges.underWay.Wait()
 	loaded()
@@ -125,32 +135,59 @@ func (g *generator) begin() {
 	}
 	g.history, g.seen = check.NewHistory(run), newSightings(g.plan.Keys())
 	g.facts = report.Facts{
-		Run: g.Name, File: filepath.Base(g.File), Scale: g.Scale, Protocol: "the Go client", Generators: 1,
-		Nodes: len(g.cluster.Processes) - len(g.cluster.hosts), Hosts: len(g.cluster.hosts),
+		Run: g.name, File: filepath.Base(g.File), Scale: g.Scale, Protocol: "the Go client",
+		Nodes: len(slices.Concat(g.cluster.nodes[:]...)), Hosts: len(g.cluster.hosts),
 		RoundTrips: g.cluster.roundTrips, Workload: g.w, Plan: g.plan,
+	}
+	if !g.Slice.empty() {
+		g.facts.Generators = 1
+	}
+	if g.machine != nil {
+		g.facts.Machines = []report.Machine{{Address: g.machine.Self}}
 	}
 	if g.HTTP {
 		g.facts.Protocol = "HTTP"
 	}
 }
 
-// fixZero reads the wall clock for the last time. From here on the run is timed on the monotonic one.
-func (g *generator) fixZero() error {
-	const leadIn = 2 * time.Second // for the last cold actors to fall asleep, and the last bindings to spread
-	now := time.Now()
-	if g.StartAt.IsZero() {
-		g.StartAt = now.Add(leadIn).Round(0)
+// leadIn is the time from the end of setup to time 0, for the last cold actors to fall asleep and the last bindings to spread.
+const leadIn = 2 * time.Second
+
+// fixZero sets time 0. From here on the run is timed on the monotonic clock.
+func (g *generator) fixZero(ctx context.Context) (err error) {
+	g.zero = time.Now().Add(leadIn)
+	g.facts.Started = g.zero.Round(0)
+	if g.machine != nil {
+		g.zero, g.facts.Started, err = g.machine.agreeOnZero(ctx)
+		if err != nil {
+			return err
+		}
+		g.machine.loaded.Store(true)
 	}
-	left := g.StartAt.Sub(now)
-	if left < leadIn {
-		return fmt.Errorf("setup ended too late for --start-at: allow at least %v more", (leadIn - left).Round(time.Second))
-	}
-	g.zero, g.facts.Started = now.Add(left), g.StartAt
-	g.say("Time 0 is in %v. The run has %d operations in %v.", left.Round(time.Second), g.plan.Ops, g.w.End())
+	g.say("Time 0 is at %s. The run lasts %v.", g.facts.Started.Format("15:04:05.000 MST"), g.w.End())
 	return nil
 }
 
-func (g *generator) now() time.Duration { return time.Since(g.zero) }
+func (g *generator) now() time.Duration { return g.runTime(time.Now()) }
+
+// runTime converts a reading of this machine's clock to the time of the run.
+func (g *generator) runTime(t time.Time) time.Duration {
+	return t.Sub(g.zero) + time.Duration(g.offset.Load())
+}
+
+// localTime undoes runTime.
+func (g *generator) localTime(t time.Duration) time.Time {
+	return g.zero.Add(t - time.Duration(g.offset.Load()))
+}
+
+// meet returns once every machine of the run has come as far.
+func (g *generator) meet(ctx context.Context, barrier string) error {
+	if g.machine == nil {
+		return nil
+	}
+	_, err := g.machine.link.meet(ctx, barrier, "")
+	return err
+}
 
 // await returns at time t of the run, or false if ctx ends first.
 func (g *generator) await(ctx context.Context, t time.Duration) bool { return pause(ctx, t-g.now()) }
@@ -167,7 +204,7 @@ func pause(ctx context.Context, d time.Duration) bool {
 
 func (g *generator) keyName(key workload.Key) string {
 	var name [80]byte
-	return string(key.AppendName(append(append(name[:0], g.Name...), '.')))
+	return string(key.AppendName(append(append(name[:0], g.name...), '.')))
 }
 
 // note tells of something that bears on the figures, both now and in the report.

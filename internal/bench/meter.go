@@ -20,7 +20,8 @@ const meterEvery = time.Second
 // meter adds up the CPU that processes use in the timed phases. It reads them often,
 // and again before a fault, because a process that dies takes its figures with it.
 type meter struct {
-	cluster *target // nil if another generator measures it
+	cluster   *target
+	generates bool // this process sends load
 
 	mu       sync.Mutex
 	running  bool
@@ -48,12 +49,8 @@ type account struct {
 	peakRSS int64
 }
 
-func newMeter(cluster *target, leads bool) *meter {
-	m := &meter{accounts: map[string]*account{}}
-	if leads {
-		m.cluster = cluster
-	}
-	return m
+func newMeter(cluster *target, generates bool) *meter {
+	return &meter{cluster: cluster, generates: generates, accounts: map[string]*account{}}
 }
 
 func (g *generator) measure(ctx context.Context, m *meter) {
@@ -61,6 +58,7 @@ func (g *generator) measure(ctx context.Context, m *meter) {
 	g.await(ctx, start)
 	m.start(ctx)
 	m.proxyLateness(ctx)
+	sentBefore, receivedBefore := g.traffic()
 	for t := start; t < end && ctx.Err() == nil; {
 		t = min(g.now()+meterEvery, end)
 		g.await(ctx, t)
@@ -68,27 +66,32 @@ func (g *generator) measure(ctx context.Context, m *meter) {
 	}
 	usage, unread := m.stop()
 	late := m.proxyLateness(ctx)
+	sent, received := g.traffic()
 	g.mu.Lock()
+	for i := range g.facts.Machines { // only its own so far
+		g.facts.Machines[i].SentMBPerS = float64(sent-sentBefore) / 1e6 / (end - start).Seconds()
+		g.facts.Machines[i].ReceivedMBPerS = float64(received-receivedBefore) / 1e6 / (end - start).Seconds()
+	}
 	g.facts.Usage, g.facts.ProxyLateness = usage, late
 	g.mu.Unlock()
 	if len(unread) > 0 && ctx.Err() == nil {
 		g.note("the CPU of %d processes, such as %s, could not be read and is left out", len(unread), unread[0])
 	}
-	if m.cluster != nil && len(m.cluster.hosts) == 0 {
+	if len(m.cluster.hosts) == 0 {
 		g.note("the manifest lists no hosts, so their CPU is left out")
 	}
 }
 
 // proxyLateness is since the last call, and nil if there is no proxy to ask.
 func (m *meter) proxyLateness(ctx context.Context) *report.Percentiles {
-	if m.cluster == nil || m.cluster.control == nil {
+	if m.cluster.Control == "" {
 		return nil
 	}
 	late, err := m.cluster.control.Lateness(ctx)
 	if err != nil {
 		return nil
 	}
-	ms := func(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+	ms := milliseconds
 	return &report.Percentiles{P50: ms(late.P50), P99: ms(late.P99), P999: ms(late.P999), Max: ms(late.Max)}
 }
 
@@ -151,12 +154,12 @@ func (a *account) add(r reading) {
 }
 
 func (m *meter) sources(ctx context.Context) []source {
-	sources := []source{{name: "the generator", role: report.RoleGenerator, pid: os.Getpid()}}
-	if m.cluster == nil {
-		return sources
+	var sources []source
+	if m.generates {
+		sources = append(sources, source{name: "the generator", role: report.RoleGenerator, pid: os.Getpid()})
 	}
 	local := m.cluster.control != nil
-	if local {
+	if m.cluster.Control != "" {
 		sources = append(sources, source{name: "the proxy", role: report.RoleProxy, pid: m.cluster.PID})
 	}
 	processes, _ := m.cluster.processes(ctx) // the figures are running totals, so the next reading makes up for this one

@@ -16,6 +16,8 @@ const (
 	costPerOp, costPerByte = 20 * time.Microsecond, 3 * time.Nanosecond
 
 	garbagePerCollection = 256 << 20
+	// gcPercentAfterLoad keeps the heap from doubling, since the record of a long run can fill half of a machine.
+	gcPercentAfterLoad = 25
 )
 
 // cores estimates how many the generator needs in its heaviest phase.
@@ -45,7 +47,7 @@ func (g *generator) tuneRuntime(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" && !g.HTTP {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), g.cores()+1)))
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetGCPercent(gcPercentAfterLoad)
 	runtime.GC() // what setup held is no longer live
 	for again := true; again; again = pause(ctx, progressEvery) {
 		punctual.CollectEvery(garbagePerCollection)

@@ -16,6 +16,7 @@ import (
 	"berth.dev/berth/internal/bench/workload"
 	"berth.dev/berth/internal/check"
 	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/provision"
 )
 
 const (
@@ -48,18 +49,22 @@ func (g *generator) setUp(ctx context.Context) error {
 			return err
 		}
 	}
-	if g.StartAt.IsZero() { // or else there is a wait already, and no time for another
-		s.awaitDisks(ctx)
+	if err := g.meet(ctx, "created"); err != nil {
+		return err
+	}
+	if err := g.forEach(ctx, "Setup, learning IDs from other generators' actors", 0, g.plan.Touched, s.lacksID, s.learnID); err != nil {
+		return err
+	}
+	s.awaitDisks(ctx)
+	if err := g.meet(ctx, "compacted"); err != nil {
+		return err
 	}
 	wakingBegan := time.Now()
 	if err := g.forEach(ctx, "Setup, waking the slots", 0, g.w.Awake, g.atHome, s.wake); err != nil {
 		return err
 	}
-	if took := time.Since(wakingBegan); g.StartAt.IsZero() && took > g.w.SleepAfterS.Duration()/2 {
-		g.note("waking the slots took %v, so some had long been idle at time 0; --start-at avoids that", took.Round(time.Second))
-	}
-	if err := g.forEach(ctx, "Setup, learning IDs from other generators' actors", 0, g.plan.Touched, s.lacksID, s.learnID); err != nil {
-		return err
+	if took := time.Since(wakingBegan); took > g.w.SleepAfterS.Duration()/2 {
+		g.note("waking the slots took %v, so some had long been idle at time 0", took.Round(time.Second))
 	}
 	made := &g.facts.Setup
 	made.Bindings, made.States, made.Awake = int(s.bindings.Load()), int(s.states.Load()), int(s.awake.Load())
@@ -100,7 +105,7 @@ func (s *setup) seed(ctx context.Context, home workload.DC, key workload.Key) er
 // wake leaves an actor as if it had last been called at time 0, as nearly as that time is known.
 func (s *setup) wake(ctx context.Context, home workload.DC, key workload.Key) error {
 	s.awake.Add(1)
-	_, err := s.call(ctx, home, key, testactor.Read, s.w.SleepAfterS.Duration()+max(0, time.Until(s.StartAt)))
+	_, err := s.call(ctx, home, key, testactor.Read, s.w.SleepAfterS.Duration())
 	return err
 }
 
@@ -122,9 +127,9 @@ func (s *setup) lacksID(index int) (workload.DC, workload.Key, bool) {
 	return s.Slice.Origins[index%len(s.Slice.Origins)], key, !made && s.uses[index]&pinnedHere != 0
 }
 
-// learnID waits for another generator to create a key, since in a run of one the ID would have been seen.
+// learnID looks up a key that another generator created, since in a run of one the ID would have been seen.
 func (s *setup) learnID(ctx context.Context, origin workload.DC, key workload.Key) error {
-	for {
+	for giveUp := time.Now().Add(setupPatience); ; {
 		result, err := s.insist(ctx, origin, key, client.Request{Op: client.OpLookup})
 		if err == nil {
 			s.seen.saw(key.FirstHome(), s.plan.Index(key), result.ID)
@@ -132,8 +137,8 @@ func (s *setup) learnID(ctx context.Context, origin workload.DC, key workload.Ke
 		if !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		if !pause(ctx, time.Second) || time.Until(s.StartAt) <= 0 {
-			return fmt.Errorf("the generator for %s had not created it by --start-at", key.FirstHome())
+		if !pause(ctx, time.Second) || time.Now().After(giveUp) {
+			return fmt.Errorf("it was created in %s, but is still not known here", key.FirstHome())
 		}
 	}
 }
@@ -156,7 +161,9 @@ func (s *setup) insist(ctx context.Context, origin workload.DC, key workload.Key
 // awaitDisks returns once each node has been seen neither flushing nor compacting. Setup
 // writes far faster than the run will, so its aftermath is no part of what is measured.
 func (s *setup) awaitDisks(ctx context.Context) {
-	began, busy := time.Now(), slices.Concat(s.cluster.nodes[:]...)
+	began := time.Now()
+	busy, _ := s.cluster.processes(ctx) // on separate machines, each waits for its own
+	busy = slices.DeleteFunc(slices.Clone(busy), func(p dev.Process) bool { return p.Role != provision.RoleNode })
 	for {
 		var still []dev.Process
 		for i, m := range s.cluster.scrapeAll(ctx, busy) {

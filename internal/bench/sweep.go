@@ -19,7 +19,7 @@ const settle = 30 * time.Second
 // sweep reads back everything that the run changed, so that what was lost and never asked for again is missed too.
 func (g *generator) sweep(ctx context.Context) error {
 	// With no fault and no failure, nothing is still under way. Of other generators, that cannot be known.
-	if quiet := g.Slice.whole() && len(g.w.Faults) == 0 && g.gauges.failed.Load() == 0; !quiet {
+	if quiet := g.machine == nil && len(g.w.Faults) == 0 && g.gauges.failed.Load() == 0; !quiet {
 		g.say("Waiting until %v after the last phase.", settle)
 		g.await(ctx, g.w.End()+settle)
 	}

@@ -17,7 +17,7 @@ import (
 // target is the cluster under test.
 type target struct {
 	dev.Manifest
-	control    *dev.Control // nil unless it is a `berth dev`, and so on this machine
+	control    *dev.Control // of the processes on this machine; nil for a cluster that someone else runs
 	tokens     *bearer.Keeper
 	nodes      [workload.DCs][]dev.Process
 	hosts      map[string]uint16
@@ -72,7 +72,7 @@ func newTarget(m dev.Manifest) (*target, error) {
 	return t, nil
 }
 
-// processes lists the nodes and hosts, as they are now if that can be known.
+// processes lists the nodes and hosts that this machine measures, as they are now if that can be known.
 func (t *target) processes(ctx context.Context) ([]dev.Process, error) {
 	if t.control == nil {
 		return t.Processes, nil

@@ -1,15 +1,12 @@
 package check
 
 import (
-	"bufio"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 )
 
-// A history's file is a gob stream: a header, then each bucket.
+// An encoded history is a gob stream: a header, then each bucket.
 type (
 	fileHeader struct {
 		Format string
@@ -26,16 +23,8 @@ type (
 
 const fileFormat = "berth history 2"
 
-// WriteFile saves the history.
-func (h *History) WriteFile(path string) error {
-	f, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(h.encode(f), f.Close())
-}
-
-func (h *History) encode(w io.Writer) error {
+// Encode writes the history.
+func (h *History) Encode(w io.Writer) error {
 	enc := gob.NewEncoder(w)
 	if err := enc.Encode(fileHeader{fileFormat, h.Run, h.faults}); err != nil {
 		return err
@@ -49,20 +38,8 @@ func (h *History) encode(w io.Writer) error {
 	return nil
 }
 
-// ReadFile loads a history that WriteFile saved.
-func ReadFile(path string) (*History, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	h, err := decode(bufio.NewReader(f))
-	if err = errors.Join(err, f.Close()); err != nil {
-		return nil, fmt.Errorf("reading the history %s: %w", path, err)
-	}
-	return h, nil
-}
-
-func decode(r io.Reader) (*History, error) {
+// Decode reads a history that Encode wrote.
+func Decode(r io.Reader) (*History, error) {
 	dec := gob.NewDecoder(r)
 	var header fileHeader
 	if err := dec.Decode(&header); err != nil {

@@ -1,9 +1,8 @@
 package check
 
 import (
+	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -40,12 +39,13 @@ func TestFilesMerge(t *testing.T) {
 		shared.and(clocksDiffer(0.1), read(4, a, 0)).history(),
 	}
 	var loaded []*History
-	path := filepath.Join(t.TempDir(), "history")
+	var encoded bytes.Buffer
 	for _, h := range halves {
-		if err := h.WriteFile(path); err != nil {
+		encoded.Reset()
+		if err := h.Encode(&encoded); err != nil {
 			t.Fatal(err)
 		}
-		got, err := ReadFile(path)
+		got, err := Decode(bytes.NewReader(encoded.Bytes()))
 		if err != nil || !reflect.DeepEqual(got, h) {
 			t.Fatalf("the history came back changed, with error %v", err)
 		}
@@ -58,10 +58,8 @@ func TestFilesMerge(t *testing.T) {
 		t.Errorf("want the lost edit that neither half shows, got %v", r)
 	}
 
-	if err := os.Truncate(path, 1500); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := ReadFile(path); err == nil {
+	encoded.Truncate(1500)
+	if _, err := Decode(&encoded); err == nil {
 		t.Error("a truncated file was read")
 	}
 }

@@ -27,7 +27,10 @@ var ErrNotRunning = errors.New("the cluster is not running")
 //
 // Links are named by datacenters, where an empty to means all that are not in from.
 // Processes are named as in the Manifest.
-type Control struct{ url string }
+type Control struct {
+	url   string
+	group *Group // in place of url
+}
 
 // NewControl returns the Control at a Manifest's Control address.
 func NewControl(url string) *Control { return &Control{url: url} }
@@ -177,6 +180,9 @@ func (c *Control) do(ctx context.Context, o order) error {
 }
 
 func (c *Control) send(ctx context.Context, o order) (m Manifest, err error) {
+	if c.group != nil {
+		return c.group.obey(o)
+	}
 	if c.url == "" {
 		return m, errors.New("only a cluster run by `berth dev` has fault controls")
 	}

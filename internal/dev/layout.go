@@ -14,7 +14,8 @@ import (
 // datacenters is in the order that workloads assume.
 var datacenters = []string{"us-east", "us-west", "eu-west", "eu-central", "ap-northeast"}
 
-var roundTripsMS = provision.RoundTrips{
+// RoundTripsMS are the times between datacenters that the workloads assume.
+var RoundTripsMS = provision.RoundTrips{
 	"us-east":    {"us-west": 65, "eu-west": 75, "eu-central": 90, "ap-northeast": 150},
 	"us-west":    {"eu-west": 130, "eu-central": 145, "ap-northeast": 100},
 	"eu-west":    {"eu-central": 40, "ap-northeast": 150},
@@ -67,7 +68,7 @@ func newLayout(o Options, saved *cluster.Cluster) (*layout, error) {
 		return nil, fmt.Errorf("port %d: want 1 to %d", l.port, 1<<16-maxPorts)
 	}
 
-	plan.RoundTripsMS = roundTripsMS
+	plan.RoundTripsMS = RoundTripsMS
 	for dc, name := range datacenters {
 		planned := provision.PlannedDatacenter{Name: name}
 		for n := range l.nodesPerDC {

@@ -36,7 +36,8 @@ type member struct {
 
 func (c *Cluster) newMember(p Process, args ...string) *member {
 	env := append(environment(len(datacenters)*(c.layout.nodesPerDC+c.layout.hostsPerDC)), c.options.Env...)
-	m := &member{Process: p, command: command{binary: c.options.Binary, args: args, env: env, log: c.folder.log(p.Name)}}
+	p.Log = c.folder.log(p.Name)
+	m := &member{Process: p, command: command{binary: c.options.Binary, args: args, env: env, log: p.Log}}
 	m.versionFile = c.folder.version(p.Name)
 	m.changed = func(run *child) {
 		if why := run.surprise(); why != nil && !m.leaving.Load() {

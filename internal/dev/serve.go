@@ -105,8 +105,16 @@ var processFaults = map[verb]func(*member) error{
 	doWipe: (*member).wipe, doSnapshot: (*member).snapshot, doRollback: (*member).rollback,
 }
 
+// processFault returns what an order does to one process, or nil if it is of another kind.
+func processFault(o order) func(*member) error {
+	if o.Do == doSlow {
+		return func(m *member) error { return m.slow(o.Freeze) }
+	}
+	return processFaults[o.Do]
+}
+
 func (c *Cluster) obey(ctx context.Context, o order) error {
-	if fault, ok := processFaults[o.Do]; ok {
+	if fault := processFault(o); fault != nil {
 		m, err := c.member(o.Name)
 		if err != nil {
 			return err
@@ -114,12 +122,6 @@ func (c *Cluster) obey(ctx context.Context, o order) error {
 		return m.suffer(fault)
 	}
 	switch o.Do {
-	case doSlow:
-		m, err := c.member(o.Name)
-		if err != nil {
-			return err
-		}
-		return m.suffer(func(m *member) error { return m.slow(o.Freeze) })
 	case doCut:
 		return c.network.change(o.From, o.To, o.OneWay, (*wan.Link).Cut)
 	case doUncut:

@@ -26,7 +26,7 @@ func (a Addition) URL() string {
 
 // Check finds what would keep Write from working, before the cluster is told of the node.
 func (a Addition) Check(dir string) error {
-	if _, http := a.web(); listenAddress(a.Address) == "" || listenAddress(http) == "" || a.Address == http {
+	if _, http := a.web(); ListenAddress(a.Address) == "" || ListenAddress(http) == "" || a.Address == http {
 		return errors.New("the address and the HTTP address must be two of the form host:port")
 	}
 	_, sibling, err := a.sibling(dir)
@@ -62,7 +62,7 @@ func (a Addition) Write(dir string, c *cluster.Cluster) error {
 		return fmt.Errorf("the node that was asked is not in %s, so %s was added elsewhere: remove it, and add one of another name", a.DC, a.Name)
 	}
 	scheme, http := a.web()
-	if err := WriteConfigLike(dir, sibling, a.Name, listenAddress(a.Address), strings.TrimPrefix(scheme, "http://")+listenAddress(http), *c); err != nil {
+	if err := WriteConfigLike(dir, sibling, a.Name, ListenAddress(a.Address), strings.TrimPrefix(scheme, "http://")+ListenAddress(http), *c); err != nil {
 		return err
 	}
 	m.Processes = slices.DeleteFunc(m.Processes, func(p Process) bool { return p.Name == a.Name })

@@ -31,7 +31,7 @@ func FuzzPlan(f *testing.F) {
 			return
 		}
 		node := c.Datacenters[0].Nodes[0]
-		if err := WriteConfig(dir, node.Name, listenAddress(node.Address), node.URL, *c, cluster.Auth{}); err != nil {
+		if err := WriteConfig(dir, node.Name, ListenAddress(node.Address), node.URL, *c, cluster.Auth{}); err != nil {
 			t.Fatal(err)
 		}
 		defer os.RemoveAll(filepath.Join(dir, node.Name))

@@ -63,7 +63,7 @@ func (s Signer) Certify(dir string, node pki.Subject, life time.Duration) error 
 	if err != nil {
 		return err
 	}
-	for name, content := range map[string][]byte{CAFile: roots, keyFile: key, proofFile: proof} {
+	for name, content := range map[string][]byte{CAFile: roots, KeyFile: key, proofFile: proof} {
 		if err := writeFile(filepath.Join(dir, node.Node, name), content); err != nil {
 			return err
 		}

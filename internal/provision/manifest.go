@@ -35,6 +35,7 @@ type Process struct {
 	URL     string `json:"url,omitempty"`     // a node's HTTP
 	Address string `json:"address,omitempty"` // a node's TLS listener
 	Data    string `json:"data,omitempty"`    // a node's disk folder
+	Log     string `json:"log,omitempty"`     // the file of its output
 	Metrics string `json:"metrics,omitempty"` // where a host serves /metrics and /debug/pprof
 }
 

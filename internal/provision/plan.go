@@ -51,7 +51,7 @@ func (n PlannedNode) web() (scheme, address string) {
 			return scheme, address
 		}
 	}
-	if listenAddress(n.HTTP) == n.HTTP {
+	if ListenAddress(n.HTTP) == n.HTTP {
 		return "http://", n.HTTP
 	}
 	return "https://", n.HTTP
@@ -95,7 +95,7 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 			name := fmt.Sprintf("%s-node-%d", dc.Name, i+1)
 			scheme, http := node.web()
 			for _, address := range []string{node.Address, http} {
-				if listenAddress(address) == "" || used[address] {
+				if ListenAddress(address) == "" || used[address] {
 					return nil, fmt.Errorf("%s: address and http must each be a host:port used nowhere else, not %q", name, address)
 				}
 				used[address] = true
@@ -168,8 +168,8 @@ func (p *Plan) Init(dir string) (Manifest, error) {
 		for d, dc := range c.Datacenters {
 			for n, node := range dc.Nodes {
 				scheme, http := p.Datacenters[d].Nodes[n].web()
-				listen := strings.TrimPrefix(scheme, "http://") + listenAddress(http)
-				if err := WriteConfig(draft, node.Name, listenAddress(node.Address), listen, *c, access); err != nil {
+				listen := strings.TrimPrefix(scheme, "http://") + ListenAddress(http)
+				if err := WriteConfig(draft, node.Name, ListenAddress(node.Address), listen, *c, access); err != nil {
 					return err
 				}
 				names = append(names, node.Name)
@@ -188,9 +188,9 @@ func (p *Plan) Init(dir string) (Manifest, error) {
 	return m, err
 }
 
-// listenAddress returns where to listen so as to be reached at address, or "" if that is malformed.
+// ListenAddress returns where to listen so as to be reached at address, or "" if that is malformed.
 // A machine often does not own the address that others know it by, so only loopback is kept.
-func listenAddress(address string) string {
+func ListenAddress(address string) string {
 	host, port, err := net.SplitHostPort(address)
 	if n, _ := strconv.Atoi(port); err != nil || host == "" || n < 1 || n > 65535 {
 		return ""

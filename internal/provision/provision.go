@@ -20,15 +20,15 @@ import (
 // CAFile is the name of the authority's certificate, in a cluster's folder and in each node's.
 const CAFile = "ca.pem"
 
-// CertFile is a node's certificate, and RequestFile asks an authority that is kept elsewhere for it.
+// CertFile is a node's certificate, KeyFile is its key, and RequestFile asks an authority that is kept elsewhere for it.
 const (
 	CertFile    = "cert.pem"
+	KeyFile     = "key.pem"
 	RequestFile = "request.csr"
 )
 
 const (
 	caKeyFile  = "ca-key.pem"
-	keyFile    = "key.pem"
 	configFile = "node.json"
 	dataFolder = "data"
 )
@@ -45,7 +45,7 @@ func WriteConfig(dir, node, listen, http string, view cluster.Cluster, access cl
 	http, https := strings.CutPrefix(http, "https://")
 	return writeJSON(ConfigPath(dir, node), cluster.Config{
 		Format: cluster.Format, Name: node, Listen: listen, HTTP: http, HTTPS: https, Cluster: view,
-		Data: dataFolder, CA: CAFile, Cert: CertFile, Key: keyFile, Auth: access,
+		Data: dataFolder, CA: CAFile, Cert: CertFile, Key: KeyFile, Auth: access,
 	})
 }
 

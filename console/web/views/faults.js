@@ -5,7 +5,7 @@ import { capital } from "../format.js";
 import { order } from "../watch.js";
 import { action, choice, icon } from "./parts.js";
 
-const CURES = { down: "start", paused: "resume" };
+const CURES = { down: "start", paused: "resume", slow: "resume" };
 
 const fault = (body) => order("fault", body);
 

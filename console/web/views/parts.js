@@ -6,7 +6,7 @@ const TOAST_MS = 8000;
 
 const TONES = {
   good: ["ok", "ready", "serving", "running", "awake"],
-  warn: ["degraded", "waiting", "warning", "draining", "silent", "paused", "starting"],
+  warn: ["degraded", "waiting", "warning", "draining", "silent", "paused", "slow", "starting"],
   bad: ["unreachable", "cut off", "leaderless", "lost", "down", "error", "state lost"],
 };
 

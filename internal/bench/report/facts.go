@@ -43,6 +43,12 @@ type Facts struct {
 	// Samples has each process's readings by its name. New moves them into the report's timeline.
 	Samples map[string]Series `json:"samples,omitempty"`
 
+	CatchUps []CatchUp `json:"catch_ups,omitempty"`
+
+	// Of a run on separate machines. ClockSkewMS is the difference between generators' clocks that the check allowed for.
+	Machines    []Machine `json:"machines,omitempty"`
+	ClockSkewMS float64   `json:"clock_skew_ms,omitempty"`
+
 	// WrongAnswers counts the replies that were damaged or meant for another call. Each is a violation.
 	WrongAnswers  int      `json:"wrong_answers"`
 	WrongExamples []string `json:"wrong_examples,omitempty"`
@@ -50,6 +56,30 @@ type Facts struct {
 	FaultErrors   int      `json:"fault_errors"`
 	// Notes say what makes the figures less than they seem.
 	Notes []string `json:"notes,omitempty"`
+}
+
+// Machine is one of the machines of a run.
+type Machine struct {
+	Address string `json:"address"`
+	// ClockUncertaintyMS is the most by which its idea of the run's time may have been wrong.
+	ClockUncertaintyMS float64 `json:"clock_uncertainty_ms"`
+	// What its network interface carried in the timed phases.
+	SentMBPerS     float64 `json:"sent_mb_per_s"`
+	ReceivedMBPerS float64 `json:"received_mb_per_s"`
+}
+
+// CatchUp is what a node took from its start after a fault until it was ready.
+type CatchUp struct {
+	Node            string  `json:"node"`
+	Fault           string  `json:"fault"`
+	AtS             float64 `json:"at_s"`
+	DurationS       float64 `json:"duration_s"`
+	CaughtUp        bool    `json:"caught_up"` // if not, the figures are up to the end of the last phase
+	DiskGrowthBytes int64   `json:"disk_growth_bytes"`
+	// ReceivedBytes is all that its machine received meanwhile. It is known only on separate machines.
+	ReceivedBytes         int64 `json:"received_bytes"`
+	Snapshots             int   `json:"snapshots"`
+	MostSnapshotsOfAShard int   `json:"most_snapshots_of_a_shard"`
 }
 
 // Setup counts what was made before time 0.
@@ -91,7 +121,7 @@ type Event struct {
 	What string  `json:"what"`
 }
 
-// Add takes in the facts of another generator of the same run.
+// Add takes in the facts of another machine of the same run.
 func (f *Facts) Add(other Facts) {
 	f.Generators += other.Generators
 	f.Setup.Bindings += other.Setup.Bindings
@@ -99,6 +129,10 @@ func (f *Facts) Add(other Facts) {
 	f.Setup.Awake += other.Setup.Awake
 	f.Setup.Retries += other.Setup.Retries
 	f.Setup.DurationS = max(f.Setup.DurationS, other.Setup.DurationS)
+	f.Setup.DigestionS = max(f.Setup.DigestionS, other.Setup.DigestionS)
+	f.CatchUps = slices.Concat(f.CatchUps, other.CatchUps)
+	f.Machines = slices.Concat(f.Machines, other.Machines)
+	slices.SortFunc(f.Machines, func(a, b Machine) int { return cmp.Compare(a.Address, b.Address) })
 	f.Usage = maps.Clone(f.Usage)
 	for role, usage := range other.Usage {
 		f.Usage[role] = f.Usage[role].Plus(usage)
@@ -112,6 +146,7 @@ func (f *Facts) Add(other Facts) {
 	f.WrongExamples = slices.Concat(f.WrongExamples, other.WrongExamples)
 	f.WrongExamples = f.WrongExamples[:min(len(f.WrongExamples), MaxExamples)]
 	f.Faults = slices.Concat(f.Faults, other.Faults)
+	slices.SortStableFunc(f.Faults, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	f.FaultErrors += other.FaultErrors
 	f.Notes = slices.Concat(f.Notes, other.Notes)
 }

@@ -28,7 +28,9 @@ func (r *Report) String() string {
 		storm.print(&b, fmt.Sprintf("at %v s", storm.AtS), storm.Keys.String())
 	}
 	printTurns(&b, r.Turns)
+	r.printCatchUps(&b)
 	r.printUsage(&b)
+	r.printMachines(&b)
 	fmt.Fprintf(&b, "The nodes' folders held at most %d MiB, for %d MiB of replicated bindings and state. The largest compaction debt was %d MiB.\n",
 		r.Space.PeakDiskBytes>>20, r.Space.LiveBytes>>20, r.Space.PeakDebtBytes>>20)
 	if late := r.ProxyLateness; late != nil {
@@ -93,6 +95,33 @@ func (r *Report) printUsage(b *strings.Builder) {
 				u.CPUS*1e6/float64(max(1, r.Timed.Ops-r.Timed.Failed)), u.PeakRSSBytes>>20)
 		}
 	}
+}
+
+func (r *Report) printCatchUps(b *strings.Builder) {
+	const layout = "%-20s %-8s %7.0f %11s %16d %13d %10d %17d\n"
+	if len(r.CatchUps) > 0 {
+		fmt.Fprintf(b, "\n%-20s %-8s %7s %11s %16s %13s %10s %17s\n",
+			"node", "after", "at, s", "ready in, s", "disk growth, MB", "received, MB", "snapshots", "most of one shard")
+	}
+	for _, c := range r.CatchUps {
+		took := fmt.Sprintf("%.1f", c.DurationS)
+		if !c.CaughtUp {
+			took = "over " + took
+		}
+		fmt.Fprintf(b, layout, c.Node, c.Fault, c.AtS, took, c.DiskGrowthBytes/1e6, c.ReceivedBytes/1e6, c.Snapshots, c.MostSnapshotsOfAShard)
+	}
+}
+
+func (r *Report) printMachines(b *strings.Builder) {
+	if len(r.Machines) == 0 {
+		return
+	}
+	var sent, received float64
+	for _, m := range r.Machines {
+		sent, received = max(sent, m.SentMBPerS), max(received, m.ReceivedMBPerS)
+	}
+	fmt.Fprintf(b, "Of %d machines, the busiest sent %.1f and received %.1f MB/s. The check allowed for clocks %.1f ms apart.\n",
+		len(r.Machines), sent, received, r.ClockSkewMS)
 }
 
 func figure(ms float64) string {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -39,6 +40,30 @@ func (m *machines) release(victims []dev.Process) {
 	for _, p := range victims {
 		m.taken = slices.DeleteFunc(m.taken, func(name string) bool { return name == p.Name })
 	}
+}
+
+// plannedVictims draws the victims of every fault from the workload alone, so that separate machines agree on them.
+func plannedVictims(processes []dev.Process, w *workload.Workload) [][]dev.Process {
+	order := make([]int, len(w.Faults))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(w.Faults[a].AtS, w.Faults[b].AtS) })
+	victims := make([][]dev.Process, len(w.Faults))
+	for turn, i := range order {
+		var m machines
+		for _, earlier := range order[:turn] {
+			if w.Faults[earlier].End() >= w.Faults[i].Start() {
+				for _, p := range victims[earlier] {
+					m.taken = append(m.taken, p.Name)
+				}
+			}
+		}
+		if !w.Faults[i].OnLinks() {
+			victims[i] = m.draw(processes, w.Faults[i], w.Seed, i)
+		}
+	}
+	return victims
 }
 
 func mayHit(f workload.Fault, p dev.Process) bool {
