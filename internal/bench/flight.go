@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/client"
@@ -26,6 +27,7 @@ type flight struct {
 	pin      string
 	request  client.Request
 	record   check.Op
+	lastNode atomic.Pointer[string] // the name of the node that its last failed attempt went to
 }
 
 // Deadline is all that callers need to give up in time. Done tells only of the end of the whole run.
@@ -91,7 +93,21 @@ func (f *flight) land(result client.Result, err error) {
 			f.g.seen.saw(workload.DC(r.Origin), f.g.plan.Index(workload.Key(r.Key)), result.ID)
 		}
 	}
+	if r.Code == check.Timeout && !r.Has(check.Sweep) {
+		f.g.timedOutAt(f.lastNode.Load())
+	}
 	f.g.history.Add(*r)
+}
+
+// timedOutAt tells the timeouts at a frozen node from those of requests that a running node admitted.
+func (g *generator) timedOutAt(node *string) {
+	name := "no node"
+	if node != nil {
+		name = *node
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.facts.TimeoutsByNode[name]++
 }
 
 // accept checks what can be checked of an answer on its own, and records the rest for the checkers.
@@ -162,6 +178,7 @@ func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, 
 	if !ok || a.Number == 1 && err == nil || a.Op != f.request.Op && !inquest {
 		return
 	}
+	f.lastNode.Store(f.g.cluster.nodeNames[a.Node])
 	code, flags := classify(err)
 	if inquest {
 		flags |= check.Inquest

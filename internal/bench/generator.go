@@ -137,7 +137,7 @@ func (g *generator) begin() {
 	g.facts = report.Facts{
 		Run: g.name, File: filepath.Base(g.File), Scale: g.Scale, Protocol: "the Go client",
 		Nodes: len(slices.Concat(g.cluster.nodes[:]...)), Hosts: len(g.cluster.hosts),
-		RoundTrips: g.cluster.roundTrips, Workload: g.w, Plan: g.plan,
+		RoundTrips: g.cluster.roundTrips, Workload: g.w, Plan: g.plan, TimeoutsByNode: map[string]int{},
 	}
 	if !g.Slice.empty() {
 		g.facts.Generators = 1

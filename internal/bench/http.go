@@ -68,13 +68,13 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 	var req wire.Request
 	for number := 1; ; number++ {
 		plan.Next(&req, clock.Now())
-		sent := time.Now()
-		reply, err := c.send(ctx, c.urls[(turn+uint64(number))%uint64(len(c.urls))], &req)
+		sent, node := time.Now(), c.urls[(turn+uint64(number))%uint64(len(c.urls))]
+		reply, err := c.send(ctx, node, &req)
 		if err != nil {
 			reply = &wire.Reply{Error: plan.Unanswered(wire.CodeUnavailable, err.Error())}
 		}
 		result, failure := outcome(reply)
-		recordAttempt(operation, client.Attempt{Number: number, Op: client.Op(req.Op), Sent: sent}, result, failure)
+		recordAttempt(operation, client.Attempt{Number: number, Node: node, Op: client.Op(req.Op), Sent: sent}, result, failure)
 		if err != nil && ctx.Err() != nil {
 			return plan.Abandon(wire.CodeTimeout, "no answer came in time")
 		}

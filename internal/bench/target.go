@@ -20,6 +20,7 @@ type target struct {
 	control    *dev.Control // of the processes on this machine; nil for a cluster that someone else runs
 	tokens     *bearer.Keeper
 	nodes      [workload.DCs][]dev.Process
+	nodeNames  map[string]*string // by address and by URL
 	hosts      map[string]uint16
 	roundTrips report.RoundTrips
 }
@@ -38,7 +39,7 @@ func readTarget(path string) (*target, error) {
 }
 
 func newTarget(m dev.Manifest) (*target, error) {
-	t := &target{Manifest: m, tokens: bearer.Keep(m.Tokens()), hosts: map[string]uint16{}}
+	t := &target{Manifest: m, tokens: bearer.Keep(m.Tokens()), hosts: map[string]uint16{}, nodeNames: map[string]*string{}}
 	if m.Control != "" {
 		t.control = dev.NewControl(m.Control)
 	}
@@ -49,6 +50,7 @@ func newTarget(m dev.Manifest) (*target, error) {
 			return nil, fmt.Errorf("%s is in %q, which is none of the workloads' datacenters", p.Name, p.DC)
 		case p.Role == provision.RoleNode:
 			t.nodes[dc] = append(t.nodes[dc], p)
+			t.nodeNames[p.Address], t.nodeNames[p.URL] = &p.Name, &p.Name
 		default:
 			t.hosts[p.Name] = uint16(len(t.hosts))
 		}

@@ -125,6 +125,32 @@ func TestProcessFaults(t *testing.T) {
 	wantError(t, control.Heal(ctx), ErrNotRunning.Error())
 }
 
+func TestASlowProcessIsFrozenOverAndOverUntilItIsResumed(t *testing.T) {
+	o, ctx := small(t), t.Context()
+	c, control := start(t, o)
+	const name = "us-west-node-1"
+	m, err := c.member(name)
+	check(t, err)
+	check(t, control.Slow(ctx, name, 10*time.Millisecond))
+	wantState(t, o.Dir, name, provision.StateSlow)
+	run := m.live()
+	run.mu.Lock()
+	for _, paused := range []bool{true, false, true} {
+		for run.paused != paused {
+			run.changed.Wait()
+		}
+	}
+	run.mu.Unlock()
+	check(t, control.Resume(ctx, name))
+	check(t, await(ctx, http.MethodGet, m.URL+"/healthz", m))
+
+	check(t, control.Slow(ctx, name, time.Hour))
+	check(t, control.Stop(ctx, name))
+	if log := read(t, c.folder.log(name)); log != "stopped cleanly\n" {
+		t.Errorf("its log is %q", log)
+	}
+}
+
 func TestDiskFaults(t *testing.T) {
 	o, ctx := small(t), t.Context()
 	_, control := start(t, o)

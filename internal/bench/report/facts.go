@@ -43,7 +43,9 @@ type Facts struct {
 	// Samples has each process's readings by its name. New moves them into the report's timeline.
 	Samples map[string]Series `json:"samples,omitempty"`
 
-	CatchUps []CatchUp `json:"catch_ups,omitempty"`
+	// TimeoutsByNode counts the operations of every phase that timed out, by where their last attempt went.
+	TimeoutsByNode map[string]int `json:"timeouts_by_node"`
+	CatchUps       []CatchUp      `json:"catch_ups,omitempty"`
 
 	// Of a run on separate machines. ClockSkewMS is the difference between generators' clocks that the check allowed for.
 	Machines    []Machine `json:"machines,omitempty"`
@@ -130,6 +132,10 @@ func (f *Facts) Add(other Facts) {
 	f.Setup.Retries += other.Setup.Retries
 	f.Setup.DurationS = max(f.Setup.DurationS, other.Setup.DurationS)
 	f.Setup.DigestionS = max(f.Setup.DigestionS, other.Setup.DigestionS)
+	f.TimeoutsByNode = maps.Clone(f.TimeoutsByNode)
+	for node, count := range other.TimeoutsByNode {
+		f.TimeoutsByNode[node] += count
+	}
 	f.CatchUps = slices.Concat(f.CatchUps, other.CatchUps)
 	f.Machines = slices.Concat(f.Machines, other.Machines)
 	slices.SortFunc(f.Machines, func(a, b Machine) int { return cmp.Compare(a.Address, b.Address) })

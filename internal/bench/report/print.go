@@ -28,6 +28,9 @@ func (r *Report) String() string {
 		storm.print(&b, fmt.Sprintf("at %v s", storm.AtS), storm.Keys.String())
 	}
 	printTurns(&b, r.Turns)
+	for _, node := range slices.Sorted(maps.Keys(r.TimeoutsByNode)) {
+		fmt.Fprintf(&b, "Timed out at %s: %d\n", node, r.TimeoutsByNode[node])
+	}
 	r.printCatchUps(&b)
 	r.printUsage(&b)
 	r.printMachines(&b)
