@@ -48,7 +48,7 @@ func newGenerator(o Options, slice Slice) (*generator, error) {
 		return nil, err
 	}
 	// A create takes up to 150 ms, so 512 from each origin make at most 17,000 a second, whatever the cluster could do.
-	o.Concurrency = cmp.Or(o.Concurrency, min(max(w.Population/2000, 512), 8192)/slice.Share.Of)
+	o.Concurrency = cmp.Or(o.Concurrency, min(max(w.Population/2000, 512), 8192/slice.Share.Of))
 	return &generator{Options: o, Slice: slice, name: newRunName(), w: w}, nil
 }
 

@@ -75,7 +75,7 @@ func wantState(t *testing.T, dir, name, state string) Process {
 	t.Helper()
 	processes := published(t, dir).Processes
 	p := processes[slices.IndexFunc(processes, func(p Process) bool { return p.Name == name })]
-	if p.State != state || exists(p.PID) != (state == provision.StateRunning || state == provision.StatePaused) {
+	if p.State != state || exists(p.PID) != (state != provision.StateDown && state != provision.StateLost) {
 		t.Fatalf("%+v, exists: %v; want it %s", p, exists(p.PID), state)
 	}
 	return p
