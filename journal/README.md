@@ -57,6 +57,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 **Speed**
 
 - [How `berth bench` measures](bench.md), and [the delay proxy](dev-proxy.md)
+- [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
 - [The baseline](baseline.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
 - [Writing less, and more evenly](disk-writes.md), and then [buffers in front of Pebble](state-engine.md)

@@ -57,15 +57,13 @@ more for each while the report is made. The schedule itself is never held.
 
 ## Several generators
 
-    berth bench peak.json --cluster cluster.json --run r1 --start-at 2027-01-04T12:00:00Z \
-        --origins us-east,us-west --share 1/2 --part p1      # and so on, until every share of every origin is taken
-    berth bench merge p1 p2 p3 --skew 5ms --json peak.json
+`berth bench machine` runs them: see [One command on every machine](separate-machines.md).
 
 Each draws the whole schedule and sends its own part. Shares go by key, so what an origin last saw of a key is known to one
 process. A generator sets up the keys homed in its origins, and looks up the other IDs that it will need. It does not hear
-of IDs that others see later, so it skips a few more operations by ID than a single generator would. The one with the
-first share of us-east applies the faults and reads the cluster's CPU: from `/proc` under `berth dev`, and else from `/metrics`.
-If the manifest has no controls, someone else must apply the faults at the workload's times.
+of IDs that others see later, so it skips a few more operations by ID than a single generator would.
+
+CPU is read from `/proc` for processes on the same machine, and else from `/metrics`. If a manifest given with `--cluster` has no controls, someone else must apply the faults at the workload's times.
 
 ## What the generator costs
 
@@ -109,8 +107,7 @@ Ten million creates took 337 s. Against the stand-in the generator makes 70,000 
 `ap-northeast`, at 150 ms each, hold the world to 17,000 a second, and 2,048 to 68,000 before any queueing. The default now follows the population, up to 8,192. Then the servers are the limit. The gain was not measured at that size.
 
 Before its last step, setup now waits until each node has been seen with no flush or compaction running, for a minute at most. The report says for how long.
-With `--start-at` it does not, since there is a wait already.
 
 ## Drift
 
-For each whole timed minute the report has the number, and the most that any process holds: memory, disk, and Pebble's estimate of its compaction debt. They come from `/metrics`.
+For each whole timed minute the report has the number, and the most that any process holds: memory, disk, and Pebble's estimate of its compaction debt. They are read every second.

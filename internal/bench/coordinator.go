@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// joinTimeout is how long the machines of a run may take to be started.
-	joinTimeout = 5 * time.Minute
+	// joinTimeout is how long the machines of a run may take to be started. In a series of runs,
+	// the others wait that long for the coordinator to finish checking the last one.
+	joinTimeout = 15 * time.Minute
 	// silenceTimeout is how long a machine may then be out of reach. It is longer than any cut in a workload.
 	silenceTimeout = 3 * time.Minute
 )
@@ -33,6 +34,7 @@ type coordinator struct {
 
 	mu        sync.Mutex
 	deadlines map[string]time.Time // by when each machine that has yet to finish must next be heard from
+	processes map[string]string    // the ID of each machine's process
 	barriers  map[string]*barrier
 	facts     []report.Facts
 	histories []*check.History
@@ -53,7 +55,10 @@ type release struct {
 }
 
 func newCoordinator(machines []string, fail context.CancelCauseFunc) *coordinator {
-	c := &coordinator{name: newRunName(), epoch: time.Now(), fail: fail, deadlines: map[string]time.Time{}, barriers: map[string]*barrier{}}
+	c := &coordinator{
+		name: newRunName(), epoch: time.Now(), fail: fail, deadlines: map[string]time.Time{},
+		processes: map[string]string{}, barriers: map[string]*barrier{},
+	}
 	for _, machine := range machines {
 		c.deadlines[machine] = c.epoch.Add(joinTimeout)
 	}
@@ -64,7 +69,11 @@ func newCoordinator(machines []string, fail context.CancelCauseFunc) *coordinato
 func (c *coordinator) routes(ctx context.Context) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(path string, do func(machine string, r *http.Request) (any, error)) {
-		mux.HandleFunc("POST /{machine}/"+path, func(w http.ResponseWriter, r *http.Request) {
+		mux.HandleFunc("POST /{machine}/{process}/"+path, func(w http.ResponseWriter, r *http.Request) {
+			if !c.admit(r.PathValue("machine"), r.PathValue("process")) {
+				http.Error(w, "the previous run has not ended", http.StatusServiceUnavailable)
+				return
+			}
 			answer, err := do(r.PathValue("machine"), r)
 			if err != nil {
 				c.fail(fmt.Errorf("%s: %w", r.PathValue("machine"), err))
@@ -101,6 +110,17 @@ func (c *coordinator) routes(ctx context.Context) http.Handler {
 		return nil, err
 	})
 	return mux
+}
+
+// admit accepts only the first process that it hears from on each machine. A machine that has handed in its part may
+// start the next run of a series while this one goes on, and would otherwise follow its clock and pass its open barriers.
+func (c *coordinator) admit(machine, process string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.processes[machine] == "" {
+		c.processes[machine] = process
+	}
+	return c.processes[machine] == process
 }
 
 func (c *coordinator) heardFrom(machine string) {

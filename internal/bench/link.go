@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,7 @@ var errRunFailed = errors.New("the run has failed")
 
 // link is one machine's connection to the coordinator.
 type link struct {
-	url   string // ends with this machine's address
+	url   string // ends with this machine's address and this process's ID
 	tls   *tls.Config
 	calls *http.Client
 	epoch time.Time // when this machine's clock read 0
@@ -51,7 +52,7 @@ func sharedTLS(certFile, keyFile string) (*tls.Config, error) {
 }
 
 func newLink(coordinator, self string, config *tls.Config, plannedTrip time.Duration) *link {
-	l := &link{url: "https://" + coordinator + "/" + url.PathEscape(self), tls: config, epoch: time.Now()}
+	l := &link{url: "https://" + coordinator + "/" + url.PathEscape(self) + "/" + rand.Text(), tls: config, epoch: time.Now()}
 	l.calls, l.clock.plannedTrip = l.newClient(), plannedTrip
 	return l
 }
@@ -74,8 +75,10 @@ func (l *link) post(ctx context.Context, client *http.Client, path string, body 
 	switch {
 	case err != nil:
 		return err
-	case resp.StatusCode != http.StatusOK:
+	case resp.StatusCode == http.StatusGone:
 		return fmt.Errorf("%w: %s", errRunFailed, bytes.TrimSpace(text))
+	case resp.StatusCode != http.StatusOK:
+		return errors.New(string(bytes.TrimSpace(text)))
 	}
 	return json.Unmarshal(text, answer)
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -107,6 +109,7 @@ func (m *machine) coordinate(ctx context.Context, fail context.CancelCauseFunc) 
 		return err
 	}
 	server := &http.Server{Handler: c.routes(ctx), ReadHeaderTimeout: report.Patience}
+	server.ErrorLog = log.New(io.Discard, "", 0) // a machine that is refused at the handshake says so itself
 	go func() { _ = server.Serve(listener) }()
 	defer func() {
 		time.Sleep(5 * pingEvery) // for every machine to hear how the run ended
@@ -245,7 +248,7 @@ func (m *machine) start(ctx context.Context, p dev.Process, disks string) error 
 }
 
 func awaitReady(ctx context.Context, p dev.Process) error {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	ctx, cancel := context.WithTimeout(ctx, setupPatience)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(metricsURL(p), "/metrics")+"/readyz", nil)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -87,5 +89,19 @@ func TestAFoldersSizeCountsBlocksOnce(t *testing.T) {
 	}
 	if got := allocatedBytes(dir) - empty; got < 1<<20 || got >= 2<<20 {
 		t.Errorf("a megabyte with a hole after it and two names takes %d bytes", got)
+	}
+}
+
+func TestTheNextRunOfASeriesCannotJoinThisOne(t *testing.T) {
+	routes := newCoordinator([]string{"a"}, func(error) {}).routes(t.Context())
+	for _, c := range []struct {
+		process string
+		status  int
+	}{{"first", http.StatusOK}, {"next", http.StatusServiceUnavailable}, {"first", http.StatusOK}} {
+		w := httptest.NewRecorder()
+		routes.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/a/"+c.process+"/clock", nil))
+		if w.Code != c.status {
+			t.Errorf("the %s process got status %d, want %d", c.process, w.Code, c.status)
+		}
 	}
 }

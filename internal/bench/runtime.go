@@ -13,7 +13,7 @@ import (
 
 const (
 	// What the generator spends on an operation by the Go client, and on each byte of a payload there and back.
-	costPerOp, costPerByte = 20 * time.Microsecond, 3 * time.Nanosecond
+	costPerOp, costPerByte = 20 * time.Microsecond, 6 * time.Nanosecond
 
 	garbagePerCollection = 256 << 20
 	// gcPercentAfterLoad keeps the heap from doubling, since the record of a long run can fill half of a machine.
