@@ -71,7 +71,8 @@ type Client struct {
 	requests atomic.Uint64 // how many were started
 	sockets  atomic.Uint32 // and how many were dialled
 	retries  budget
-	brakes   []brake // by shard
+	brakes   []brake   // by shard
+	tickets  []tickets // by shard
 	own      ownClock
 	stripes  [stripes]stripe
 	streams  streams
@@ -101,6 +102,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		shards:     int(first.welcome.Shards),
 		leaders:    make([]atomic.Int32, first.welcome.Shards),
 		brakes:     make([]brake, first.welcome.Shards),
+		tickets:    make([]tickets, first.welcome.Shards),
 		tls:        cfg.TLS,
 		tokens:     tokens,
 		trace:      cfg.Trace,

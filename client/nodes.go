@@ -188,6 +188,7 @@ func (c *Client) watch() {
 			c.brakes[i].adjust()
 		}
 		c.sweep(silent)
+		c.acknowledge()
 	}
 }
 

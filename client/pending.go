@@ -131,9 +131,13 @@ func (c *Client) receive(from *link, shard wire.Shard, reply *wire.Reply) {
 	r.answered(reply, now)
 	over := r.result != nil
 	s.mu.Unlock()
-	if over {
-		r.report()
+	if !over {
+		return
 	}
+	if reply.Ticket != 0 {
+		c.tickets[r.shard].add(reply.Ticket)
+	}
+	r.report()
 }
 
 // sweep ends the requests that are overdue. If a link is in trouble, it also fails over those that were sent on it.

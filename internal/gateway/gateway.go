@@ -69,6 +69,7 @@ type Gateway struct {
 	pending    map[uint64]*request
 	lastNumber uint64
 	lines      map[string]line // by key, for those with a call at a host
+	tickets    []uint64        // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
 	valves
@@ -160,6 +161,7 @@ func (g *Gateway) submit(now time.Duration, m *wire.Request, caller *Caller, don
 	}
 	if m.IdempotencyKey == "" && m.Op != wire.Op_GET_OR_CREATE {
 		m.IdempotencyKey = wire.NewID(g.Random)
+		done = g.acknowledging(done)
 	}
 	g.start(now, m, caller, done)
 }
@@ -245,6 +247,7 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.timers.Run(now)
 	g.routes.age(now)
 	g.review(now)
+	g.sendTickets()
 	g.sockets.Tick()
 }
 

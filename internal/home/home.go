@@ -9,7 +9,7 @@
 //
 //   - session.go keeps hosts' leases, and choose.go picks a host for an actor that wakes. generation.go bounds its generations.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
-//   - load.go sends an actor its state, and state.go takes its Saves.
+//   - load.go sends an actor its state, and state.go takes its Saves. receipt.go drops the replies that callers have received.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
@@ -44,6 +44,7 @@ type Home struct {
 	changes  map[string]*change
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
+	tickets  tickets
 	copier   copier
 	loader   loader
 	ringer   ringer
@@ -93,6 +94,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{},
+		tickets: tickets{byTicket: map[uint64]*ticketedSlot{}, bySlot: map[slotID]*ticketedSlot{}},
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
@@ -119,6 +121,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onSave(from, m)
 	case *wire.Recall:
 		h.onRecall(from, m)
+	case *wire.Acknowledge:
+		h.onAcknowledge(m)
 	case *wire.Nudge:
 		h.onNudge(from, m)
 	case *wire.Stopped:

@@ -52,6 +52,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	a.patient = m.Patient
 	// The first Save of a term may repeat the last of the term before, which changes nothing.
 	before := a.size
+	var tickets []uint64
 	if m.Seq > a.saved {
 		size, fits := h.sizeAfter(a, m)
 		if !fits {
@@ -60,6 +61,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		a.saved = m.Seq
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
+		tickets = h.issueTickets(a, m)
 		h.resize(a, size)
 		if m.Outbox != nil {
 			h.outboxes.Save(a.binding, m.Outbox)
@@ -78,7 +80,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	arrived := h.t.Now
 	h.t.Then(func() {
 		if saved.Replied {
-			h.sendRiders(m, a.session, wire.Microseconds(h.t.Now-arrived))
+			h.sendRiders(m, tickets, a.session, wire.Microseconds(h.t.Now-arrived))
 		}
 		f := h.t.Frame(host, saved)
 		f.Lazy = a.patient && saved.Replied
@@ -134,12 +136,16 @@ func (h *Home) ridersFit(m *wire.Save) bool {
 
 // sendRiders answers the calls whose writes have committed. They need no lease: the commit
 // shows that their generation was still current after they had run.
-func (h *Home) sendRiders(m *wire.Save, from *session, savingUs uint32) {
-	for _, r := range m.Riders {
-		h.t.SendNow(wire.Addr(r.Node), &wire.Reply{
+func (h *Home) sendRiders(m *wire.Save, tickets []uint64, from *session, savingUs uint32) {
+	for i, r := range m.Riders {
+		reply := &wire.Reply{
 			Seq: r.Seq, Id: m.Id, Generation: m.Generation, Host: from.name, HeldUs: r.HeldUs + savingUs, SavingUs: savingUs,
 			Body: m.Entries[r.Entry].Value[r.Offset:][:r.Length],
-		})
+		}
+		if tickets != nil {
+			reply.Ticket = tickets[i]
+		}
+		h.t.SendNow(wire.Addr(r.Node), reply)
 	}
 }
 

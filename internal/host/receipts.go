@@ -17,8 +17,8 @@ import (
 
 // The classes of receipt, and how long each lasts.
 const (
-	brief = iota
-	kept  // for a call with keep_receipt
+	brief = wire.BriefReceipts
+	kept  = brief + 1 // for a call with keep_receipt
 )
 
 var receiptLife = [...]time.Duration{brief: 30 * time.Second, kept: 10 * time.Minute}

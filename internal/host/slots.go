@@ -19,7 +19,7 @@ type slot struct {
 }
 
 func parseSlot(e *wire.Entry) (_ slot, ok bool) {
-	if len(e.GetKey()) != 9 || e.Key[0] != prefixReceipt || len(e.Value) <= slotHeader || e.Value[0] > kept {
+	if len(e.GetKey()) != wire.SlotKeyLength || e.Key[0] != prefixReceipt || len(e.Value) <= slotHeader || e.Value[0] > kept {
 		return slot{}, false
 	}
 	return slot{
@@ -146,5 +146,5 @@ func (a *actor) takeSlot() uint64 {
 }
 
 func slotKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefixReceipt), number)
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, wire.SlotKeyLength), prefixReceipt), number)
 }

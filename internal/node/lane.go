@@ -39,6 +39,12 @@ func (l *lane) receive(f wire.Frame) {
 	l.gateway.Receive(now, f)
 }
 
+func (l *lane) acknowledge(m *wire.Acknowledge) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.gateway.Acknowledge(m.Tickets...)
+}
+
 func (l *lane) tick() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

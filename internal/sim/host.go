@@ -122,7 +122,7 @@ func (h *host) Heartbeat() { h.after(wakeTime, func() { h.beat(false, false) }) 
 
 // Send implements host.Driver.
 func (h *host) Send(f wire.Frame) {
-	if reply, ok := f.Body.(*wire.Reply); !h.inspectAgent(f.Body) && ok && reply.Error == nil && (!h.w.plan.sockets || isResult(reply.Body)) {
+	if reply, ok := f.Body.(*wire.Reply); !h.inspectAgent(f.Body) && ok && reply.Error == nil && len(reply.Body) > 0 && (!h.w.plan.sockets || isResult(reply.Body)) {
 		h.released(reply)
 	}
 	h.send(h.w.node(f.To).process, f)
@@ -159,6 +159,9 @@ func (h *host) Run(c *hosting.Call) {
 	}
 	op.idempotencyKey = request.IdempotencyKey
 	reply, err := w.handle(c, op, len(w.executions))
+	if err == nil && w.plan.largeReplies {
+		reply = append(reply[:len(reply):len(reply)], make([]byte, 600)...) // enough to be sent with a ticket
+	}
 	if op.writes() {
 		w.useAlarms(shard, c)
 	}

@@ -66,7 +66,7 @@ func (w *world) inspectReceipts(key, value []byte) {
 			w.inspectAgentReceipt(id, reply)
 			return
 		}
-		if w.plan.sockets && !isResult(reply) {
+		if len(reply) == 0 || w.plan.sockets && !isResult(reply) { // an acknowledged reply was inspected when first saved
 			return
 		}
 		r := parseResult(reply)

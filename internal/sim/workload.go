@@ -205,6 +205,9 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 		}
 	}
 	if code == check.OK && op.Kind == check.Call {
+		if len(reply.Body) == 0 {
+			w.failf("operation %d got a reply that had been dropped as acknowledged", op.Number)
+		}
 		result := parseResult(reply.Body)
 		if ran := w.executions[result.execution].Op; ran != op.Number {
 			w.failf("crossed replies: operation %d got the result of %d", op.Number, ran)

@@ -81,6 +81,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
+	w.plan.largeReplies = seed%3 == 2
 	if seed&restoreSeeds != 0 {
 		w.hireOperator()
 	}

@@ -421,7 +421,9 @@ type Reply struct {
 	// Host to gateway: the part of that in which the result waited for a Save. At least 1 if it did.
 	SavingUs uint32 `protobuf:"varint,15,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
-	Opened        bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
+	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
+	// If not 0, the home keeps a copy of this reply for retries. A caller that will not retry may return it in an Acknowledge.
+	Ticket        uint64 `protobuf:"fixed64,16,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,59 @@ func (x *Reply) GetOpened() bool {
 	return false
 }
 
+func (x *Reply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+// Acknowledge goes from a client to a gateway, and from there to the homes that issued the tickets. It has no answer.
+// A repeat of an acknowledged call still does not run, but may get an empty reply.
+type Acknowledge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tickets       []uint64               `protobuf:"fixed64,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledge) Reset() {
+	*x = Acknowledge{}
+	mi := &file_berth_v1_call_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledge) ProtoMessage() {}
+
+func (x *Acknowledge) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledge.ProtoReflect.Descriptor instead.
+func (*Acknowledge) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Acknowledge) GetTickets() []uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of the codes in internal/wire/errors.go, which also says which are retryable.
@@ -566,7 +621,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_berth_v1_call_proto_msgTypes[3]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +633,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[3]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +646,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Error) GetCode() string {
@@ -667,7 +722,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +734,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +747,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -816,7 +871,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +883,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +896,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -951,7 +1006,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xe0\x02\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xf8\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -969,7 +1024,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
 	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x16\n" +
-	"\x06opened\x18( \x01(\bR\x06opened\"\x9b\x01\n" +
+	"\x06opened\x18( \x01(\bR\x06opened\x12\x16\n" +
+	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\"'\n" +
+	"\vAcknowledge\x12\x18\n" +
+	"\atickets\x18\x01 \x03(\x06R\atickets\"\x9b\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1036,26 +1094,27 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_berth_v1_call_proto_goTypes = []any{
-	(Op)(0),         // 0: berth.v1.Op
-	(*Request)(nil), // 1: berth.v1.Request
-	(*Trace)(nil),   // 2: berth.v1.Trace
-	(*Reply)(nil),   // 3: berth.v1.Reply
-	(*Error)(nil),   // 4: berth.v1.Error
-	(*Ask)(nil),     // 5: berth.v1.Ask
-	(*Answer)(nil),  // 6: berth.v1.Answer
-	(*Binding)(nil), // 7: berth.v1.Binding
+	(Op)(0),             // 0: berth.v1.Op
+	(*Request)(nil),     // 1: berth.v1.Request
+	(*Trace)(nil),       // 2: berth.v1.Trace
+	(*Reply)(nil),       // 3: berth.v1.Reply
+	(*Acknowledge)(nil), // 4: berth.v1.Acknowledge
+	(*Error)(nil),       // 5: berth.v1.Error
+	(*Ask)(nil),         // 6: berth.v1.Ask
+	(*Answer)(nil),      // 7: berth.v1.Answer
+	(*Binding)(nil),     // 8: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0, // 0: berth.v1.Request.op:type_name -> berth.v1.Op
 	2, // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	4, // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
-	7, // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	5, // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
+	8, // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
 	0, // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
-	7, // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	4, // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
-	7, // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	8, // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	5, // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
+	8, // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
 	3, // 8: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
@@ -1076,7 +1135,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
