@@ -36,7 +36,8 @@ const (
 	fullBatch     = 1 << 20
 	maxInFlight   = 16
 
-	usualBatch = 512 // bytes
+	// A batch starts with room for about as many bytes as recent ones have had, within these bounds.
+	minBatchRoom, maxBatchRoom = 512, 64 << 10
 )
 
 // Config is what a Term is given by the node, or by the simulator.
@@ -93,6 +94,7 @@ type Term struct {
 	lingering   timer.Timer
 	inFlight    []*batch
 	spare       *batch // the last to commit, for its slices
+	usualBatch  int    // a moving average of their bytes
 	dirty       map[string]write
 	scratch     []byte
 	sealed      struct{ beat, seal uint64 } // the last
@@ -261,7 +263,7 @@ func (t *Term) batch() *batch {
 		if t.open, t.spare = t.spare, nil; t.open == nil {
 			t.open = new(batch)
 		}
-		t.open.writes, t.open.opened = make(kv.Batch, 0, usualBatch), t.Now
+		t.open.writes, t.open.opened = make(kv.Batch, 0, min(minBatchRoom+t.usualBatch, maxBatchRoom)), t.Now
 	}
 	return t.open
 }
@@ -307,6 +309,7 @@ func (t *Term) propose() {
 	b := t.open
 	t.Timers.Stop(&t.lingering)
 	t.saveUsage(b)
+	t.usualBatch += (len(b.writes) - t.usualBatch) / 8
 	b.proposed, b.proposedAt = t.Now, t.Wall()
 	t.open, t.inFlight = nil, append(t.inFlight, b)
 	t.Propose(b.writes)

@@ -10,15 +10,28 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// As parts of BufferBytes: less than the least is not worth a flush's syncs, and more than the most is a burst.
+// As parts of FlushBytes: less than the least is not worth a flush's syncs, and more than the most is a burst.
 const (
 	leastFlush = 8
 	mostFlush  = 2
 )
 
+// The larger the buffers, the more writes are overwritten before they reach a table, and the less there is to compact.
+// But the log must keep about twice their size. So that the log stays small beside the data, buffers grow with the data.
+const (
+	minFlushBytes = 32 << 20
+	dataPerBuffer = 8
+)
+
+// FlushBytes is what all the buffers may hold before some are Crowded. It never waits.
+func (db *DB) FlushBytes() int64 {
+	return min(max(minFlushBytes, db.dataBytes.Load()/dataPerBuffer), db.bufferBytes)
+}
+
 // Crowded returns the shards that should be flushed now, to make room. They are those with the fullest buffers.
 func (db *DB) Crowded() []wire.Shard {
-	if db.buffered.Load() < db.bufferBytes/mostFlush {
+	target := db.FlushBytes()
+	if db.buffered.Load() < target/mostFlush {
 		return nil
 	}
 	var sizes [256]int64
@@ -27,11 +40,11 @@ func (db *DB) Crowded() []wire.Shard {
 		shards[i], sizes[i] = wire.Shard(i), db.shards[i].size()
 	}
 	slices.SortStableFunc(shards, func(a, b wire.Shard) int { return cmp.Compare(sizes[b], sizes[a]) })
-	if db.buffered.Load() < db.bufferBytes && sizes[shards[0]] < db.bufferBytes/mostFlush {
+	if db.buffered.Load() < target && sizes[shards[0]] < target/mostFlush {
 		return nil
 	}
 	count := 0
-	for room := int64(0); count < len(shards) && sizes[shards[count]] > 0 && room < db.bufferBytes/leastFlush; count++ {
+	for room := int64(0); count < len(shards) && sizes[shards[count]] > 0 && room < target/leastFlush; count++ {
 		room += sizes[shards[count]]
 	}
 	return shards[:count]
@@ -89,7 +102,14 @@ func (db *DB) flush(shards []wire.Shard) error {
 		case err = <-db.noRoom:
 		}
 	}
+	db.measure()
 	return err
+}
+
+// measure notes how large the data is.
+func (db *DB) measure() {
+	m := db.pebble.Metrics()
+	db.dataBytes.Store(int64(m.Table.Local.LiveSize + m.BlobFiles.LiveSize))
 }
 
 // seal sends later writes to a new buffer, and returns the size of the old one.

@@ -24,7 +24,7 @@ func (db *DB) tune(cfg Config) *pebble.Options {
 		MemTableSize: 1 << 20,
 		// Never. Flush waits for each batch anyway, and Pebble's own wait would outlast a stop on a full disk.
 		MemTableStopWritesThreshold: 1 << 20,
-		L0CompactionThreshold:       16, // eight flushes of a shard share each rewrite of the level below
+		L0CompactionThreshold:       8, // four flushes of a shard share each rewrite of the level below
 		L0StopWritesThreshold:       200,
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                2000,
@@ -40,13 +40,14 @@ func (db *DB) tune(cfg Config) *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	o.Levels[0].BlockSize = 8 << 10
 	o.TargetFileSizes[0] = 8 << 20
 	o.Experimental.SpanPolicyFunc = db.keepBulkApart
 	// Most bytes are actors' values, which compactions would otherwise copy again and again.
 	// They are copied only to win back space, or once a table points into too many blobs.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 256, RewriteMinimumAge: 5 * time.Second, TargetGarbageRatio: 0.5,
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 256, RewriteMinimumAge: 5 * time.Second, TargetGarbageRatio: 0.25,
 		}
 	}
 	// Otherwise an ingested snapshot would be durable only through the log that Pebble does not have.

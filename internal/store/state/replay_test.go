@@ -19,10 +19,10 @@ import (
 )
 
 var (
-	scale   = flag.Float64("scale", 0.05, "of the peak that BenchmarkPeak replays")
-	minutes = flag.Int("minutes", 5, "of the peak that BenchmarkPeak replays")
-	buffers = flag.Int64("buffers", 64, "MiB of buffers, in the benchmarks")
-	payload = flag.Float64("payload", 200, "the median bytes of a request and of a reply, in the benchmarks")
+	scale    = flag.Float64("scale", 0.05, "of the peak that BenchmarkPeak replays")
+	minutes  = flag.Int("minutes", 5, "of the peak that BenchmarkPeak replays")
+	buffers  = flag.Int64("buffers", 64, "MiB of buffers, in the benchmarks")
+	workload = flag.String("workload", "peak", "peak or agents, in the benchmarks")
 )
 
 const readsEachSecond = 40 // of each kind
@@ -31,20 +31,20 @@ const readsEachSecond = 40 // of each kind
 func BenchmarkPeak(b *testing.B) {
 	runtime.LockOSThread() // so that this thread's CPU is not counted as background work
 	defer runtime.UnlockOSThread()
-	r := newReplay(b, *scale, peakShards)
+	r := newReplay(b, *scale, profiles[*workload].shards)
 
 	fmt.Println("            apply   behind  slowest  written  tables  syncs    disk    debt  memory")
 	fmt.Println("            µs each µs each      µs    /given  /given  /GiB      MiB     MiB     MiB")
-	bindings := int(*scale * peakBindings)
+	bindings := int(*scale * float64(r.profile.bindings))
 	r.measure("bindings", bindings, func() { r.repeat(bindings, r.bind); r.drain() })
 	b.ReportMetric(float64(r.diskBytes())/float64(bindings), "B/binding")
-	actors := len(r.slots) + int(*scale*peakWakes*600) // after ten minutes the same ones wake again
+	actors := len(r.slots) + int(*scale*float64(r.wakes)*600) // after ten minutes the same ones wake again
 	r.measure("states", actors, func() { r.repeat(actors, r.seed) })
 
 	var all costs
 	for done := 0; done < *minutes; done += 5 {
 		seconds := 60 * min(5, *minutes-done)
-		all.add(r.measure(fmt.Sprint("minute ", done+seconds/60), seconds*int(*scale*peakSaves), func() {
+		all.add(r.measure(fmt.Sprint("minute ", done+seconds/60), seconds*int(*scale*float64(r.saves)), func() {
 			for range seconds {
 				r.run(r.apply)
 				r.read()
@@ -52,6 +52,7 @@ func BenchmarkPeak(b *testing.B) {
 		}))
 	}
 	b.ReportMetric(0, "ns/op")
+	b.Log(r.db.pebble.Metrics())
 	b.ReportMetric(all.each(all.applying), "apply-µs/save")
 	b.ReportMetric(all.each(all.behind), "behind-µs/save")
 	b.ReportMetric(float64(all.given)/float64(all.count), "given-B/save")
@@ -105,7 +106,7 @@ type replay struct {
 
 func newReplay(b *testing.B, scale float64, shards int) *replay {
 	fs := &countingFS{FS: vfs.Default}
-	r := &replay{b: b, fs: fs, db: openSized(b, fs, b.TempDir(), 256<<20, *buffers<<20), traffic: newTraffic(scale, *payload), shards: shards}
+	r := &replay{b: b, fs: fs, db: openSized(b, fs, b.TempDir(), 256<<20, *buffers<<20), traffic: newTraffic(profiles[*workload], scale), shards: shards}
 	r.db.Hurry()
 	return r
 }
@@ -149,7 +150,7 @@ func (r *replay) apply() {
 }
 
 func (r *replay) drain() {
-	for shard := range peakShards {
+	for shard := range r.shards {
 		r.flush(wire.Shard(shard))
 	}
 }
@@ -188,11 +189,11 @@ func (r *replay) diskBytes() uint64 {
 // read samples what leaders read: bindings that are there, bindings that are not, and the states of actors that wake.
 func (r *replay) read() {
 	for kind, read := range []func(n int){
-		func(n int) { r.db.Reader(shardOf(n)).Get(bindingKey(lead.Bindings, n)) },
-		func(n int) { r.db.Reader(shardOf(n)).Get(append(bindingKey(lead.Bindings, n), '?')) },
+		func(n int) { r.db.Reader(r.shardOf(n)).Get(bindingKey(lead.Bindings, n)) },
+		func(n int) { r.db.Reader(r.shardOf(n)).Get(append(bindingKey(lead.Bindings, n), '?')) },
 		func(n int) {
 			n %= len(r.actors)
-			r.db.Reader(shardOf(n)).Scan(statePrefix(n), kv.PrefixEnd(statePrefix(n)), func(_, _ []byte) bool { return true })
+			r.db.Reader(r.shardOf(n)).Scan(statePrefix(n), kv.PrefixEnd(statePrefix(n)), func(_, _ []byte) bool { return true })
 		},
 	} {
 		began := ownCPU()

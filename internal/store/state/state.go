@@ -58,7 +58,7 @@ func (m Mark) encode() []byte {
 type Config struct {
 	Shards     int
 	CacheBytes int64
-	// BufferBytes is what all the buffers hold before some are Crowded. At twice that, the DB is Full.
+	// BufferBytes is the most that all the buffers hold before some are Crowded. At twice that, the DB is Full.
 	BufferBytes int64
 	Log         *slog.Logger
 	// Fail is called, from any goroutine, if a read or background work fails.
@@ -76,6 +76,7 @@ type DB struct {
 	shards      []pending
 	bufferBytes int64
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
+	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush
 	broken      error        // why a flush failed, after which another would leave a hole
 
 	cursors sync.Map // those that are open, as keys
@@ -123,6 +124,7 @@ func Open(d *disk.Disk, cfg Config) (*DB, error) {
 	if db.pebble, err = pebble.Open(d.Path(disk.State), db.options); err != nil {
 		return nil, classify(err)
 	}
+	db.measure()
 	db.regulator.Go(func() { db.fs.regulate(db.pebble, db.closing) })
 	return db, nil
 }

@@ -11,31 +11,45 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// What workloads/peak.json asks at full size of one of a datacenter's four nodes. Rates are for one second.
-const (
-	peakShards   = 12
-	peakBindings = 30e6
-	peakSlots    = 300e3
-	peakSaves    = 18e3
-	peakWakes    = 480
-	peakCreates  = 375 // a fifth of them homed here
-	peakDestroys = 17
-	peakSkew     = 0.7
+// profile is what a workload asks of one node at full size. Rates are for one second.
+type profile struct {
+	shards, bindings, slots         int
+	saves, wakes, creates, destroys int // a fifth of the creates are homed here
+	skew                            float64
+	payload, state                  sizes
+}
 
+// sizes is a log-normal distribution.
+type sizes struct{ median, p99 float64 }
+
+var profiles = map[string]profile{
+	"peak": { // on one of four nodes
+		shards: 12, bindings: 30e6, slots: 300e3, saves: 18e3, wakes: 480, creates: 375, destroys: 17,
+		skew: 0.7, payload: sizes{200, 4096}, state: sizes{1024, 16384},
+	},
+	"agents": { // on one of three
+		shards: 16, bindings: 10e6, slots: 160e3, saves: 14e3, wakes: 460, creates: 3300, destroys: 300,
+		skew: 0.4, payload: sizes{1000, 32768}, state: sizes{4096, 32768},
+	},
+}
+
+const (
 	receiptSeconds = 30
 	awakeSeconds   = 90
 	chunkBytes     = 512
+	// A receipt with a reply as large as this is written again without it.
+	acknowledgedReply = 512
 )
 
 // traffic makes the writes of the directory, the home and the test actor.
 type traffic struct {
+	profile
 	scale   float64
-	payload float64 // the median
 	noise   *rand.ChaCha8
 	random  *rand.Rand
 	scratch []byte
 
-	batches  [peakShards]kv.Batch
+	batches  [16]kv.Batch
 	second   int
 	bindings int
 	actors   []actor
@@ -56,16 +70,16 @@ type lapse struct {
 	receipt uint32
 }
 
-func newTraffic(scale, payload float64) *traffic {
+func newTraffic(p profile, scale float64) *traffic {
 	noise := rand.NewChaCha8([32]byte{})
-	t := &traffic{scale: scale, payload: payload, noise: noise, random: rand.New(noise), scratch: make([]byte, 1<<20)}
-	for t.cold = range int(scale*peakSlots) + 1 {
+	t := &traffic{profile: p, scale: scale, noise: noise, random: rand.New(noise), scratch: make([]byte, 1<<20)}
+	for t.cold = range int(scale*float64(p.slots)) + 1 {
 		t.slots = append(t.slots, t.cold)
 	}
 	return t
 }
 
-func shardOf(n int) wire.Shard { return wire.Shard(n % peakShards) }
+func (t *traffic) shardOf(n int) wire.Shard { return wire.Shard(n % t.profile.shards) }
 
 func bindingKey(table lead.Table, n int) []byte {
 	return strconv.AppendUint([]byte(string(table)+"default/bench/"), uint64(uint32(n)*0x9e3779b1), 36)
@@ -75,28 +89,28 @@ func actorID(n int) string { return wire.NewID(rand.NewPCG(uint64(n), 1).Uint64)
 
 func statePrefix(n int) []byte { return []byte(string(lead.States) + actorID(n) + lead.Number(1)) }
 
-// logNormal draws a size whose p99 is about twenty times its median, as the workloads' are.
-func (t *traffic) logNormal(median float64) int {
-	return int(median * min(80, math.Exp(1.25*t.random.NormFloat64())))
+func (t *traffic) draw(s sizes) int {
+	sigma := math.Log(s.p99/s.median) / 2.326
+	return int(min(4*s.p99, s.median*math.Exp(sigma*t.random.NormFloat64())))
 }
 
 // put writes a value that cannot be compressed.
 func (t *traffic) put(n int, key []byte, size int) {
 	value := t.scratch[:min(size, len(t.scratch))]
 	_, _ = t.noise.Read(value)
-	t.batches[shardOf(n)].Add(kv.Put, key, value)
+	t.batches[t.shardOf(n)].Add(kv.Put, key, value)
 }
 
 func (t *traffic) bind() {
 	n := t.bindings
 	t.bindings++
 	record := &wire.Record{Binding: &wire.Binding{Version: 1, Id: actorID(n), Home: uint32(n % 5), Generation: 1}}
-	t.batches[shardOf(n)].Add(kv.Put, bindingKey(lead.Bindings, n), wire.Marshal(record))
+	t.batches[t.shardOf(n)].Add(kv.Put, bindingKey(lead.Bindings, n), wire.Marshal(record))
 }
 
 func (t *traffic) seed() {
 	n := len(t.actors)
-	t.actors = append(t.actors, actor{bytes: 1 + t.logNormal(max(1024, t.payload))})
+	t.actors = append(t.actors, actor{bytes: 1 + t.draw(t.state)})
 	t.putChunks(n, statePrefix(n), 0, t.actors[n].bytes)
 	t.put(n, bindingKey(lead.Placements, n), 8)
 }
@@ -113,9 +127,9 @@ func receiptKey(prefix []byte, receipt uint32) []byte {
 }
 
 func (t *traffic) save() {
-	n := t.slots[int(float64(len(t.slots))*math.Pow(t.random.Float64(), 1/(1-peakSkew)))]
+	n := t.slots[int(float64(len(t.slots))*math.Pow(t.random.Float64(), 1/(1-t.skew)))]
 	a, prefix := &t.actors[n], statePrefix(n)
-	size := min(1+t.logNormal(t.payload), a.bytes)
+	size := min(1+t.draw(t.payload), a.bytes)
 	t.putChunks(n, prefix, t.random.IntN((a.bytes-size)/chunkBytes+1), size)
 	receipt := a.receipts
 	if len(a.spent) > 0 {
@@ -123,14 +137,18 @@ func (t *traffic) save() {
 	} else {
 		a.receipts++
 	}
-	t.put(n, receiptKey(prefix, receipt), 30+t.logNormal(t.payload))
+	reply := t.draw(t.payload)
+	t.put(n, receiptKey(prefix, receipt), 45+reply)
+	if reply >= acknowledgedReply {
+		t.put(n, receiptKey(prefix, receipt), 45)
+	}
 	t.expiring[t.second%receiptSeconds] = append(t.expiring[t.second%receiptSeconds], lapse{n, receipt})
 	t.dropReceipts(n, 8)
 }
 
 func (t *traffic) dropReceipts(n, spare int) {
 	for a := &t.actors[n]; len(a.spent) > spare; a.spent = a.spent[1:] {
-		t.batches[shardOf(n)].Add(kv.Delete, receiptKey(statePrefix(n), a.spent[0]), nil)
+		t.batches[t.shardOf(n)].Add(kv.Delete, receiptKey(statePrefix(n), a.spent[0]), nil)
 	}
 }
 
@@ -146,7 +164,7 @@ func (t *traffic) wake() (displaced int) {
 func (t *traffic) create() {
 	vote := bindingKey(lead.Votes, t.bindings)
 	t.put(t.bindings, vote, 70)
-	t.batches[shardOf(t.bindings)].Add(kv.Delete, vote, nil)
+	t.batches[t.shardOf(t.bindings)].Add(kv.Delete, vote, nil)
 	t.bind()
 }
 
@@ -162,16 +180,16 @@ func (t *traffic) run(cut func()) {
 		t.put(n, bindingKey(lead.Placements, n), 4)
 	}
 	*lapses, *sleepers = nil, nil
-	for i := range int(t.scale * peakSaves) {
+	for i := range int(t.scale * float64(t.saves)) {
 		t.save()
-		switch draw := t.random.IntN(peakSaves); {
-		case draw < peakWakes:
+		switch draw := t.random.IntN(t.saves); {
+		case draw < t.wakes:
 			*sleepers = append(*sleepers, t.wake())
-		case draw < peakWakes+peakCreates:
+		case draw < t.wakes+t.creates:
 			t.create()
-		case draw < peakWakes+peakCreates+peakDestroys:
+		case draw < t.wakes+t.creates+t.destroys:
 			n := t.wake()
-			t.batches[shardOf(n)].Add(kv.DeleteRange, statePrefix(n), kv.PrefixEnd(statePrefix(n)))
+			t.batches[t.shardOf(n)].Add(kv.DeleteRange, statePrefix(n), kv.PrefixEnd(statePrefix(n)))
 		}
 		if i%32 == 0 {
 			cut()
