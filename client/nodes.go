@@ -74,6 +74,13 @@ func (l *link) leadsAny() bool {
 	return slices.ContainsFunc(l.leads.Load().GetLeads(), func(term uint64) bool { return term != 0 })
 }
 
+// avoided reports whether the node is slow, and would only pass a shard's requests on to its leader.
+func (l *link) avoided(shard wire.Shard) bool {
+	status := l.leads.Load()
+	leads := int(shard) < len(status.GetLeads()) && status.Leads[shard] != 0
+	return status.GetHealth().GetSlow() && !leads
+}
+
 // awaitLoss returns once a link is lost, or ctx has ended.
 func (c *Client) awaitLoss(ctx context.Context, l *link) {
 	for ticks := time.Tick(watchInterval); ctx.Err() == nil && !l.lost(c.anyHealthy()); {
@@ -146,13 +153,13 @@ func (c *Client) followLeaders() {
 	}
 }
 
-// send tries the healthy nodes in turn, from the given one on, and returns the link that took the frame.
+// send tries the healthy nodes in turn, from the given one on, and returns the link that took the frame. Slow nodes come last.
 // It stops at a node that is behind: the others would only pass the work to it.
 func (c *Client) send(f wire.Frame, from int, now time.Duration, must bool) (_ *link, number int64, behind bool) {
 	nodes := c.nodes()
-	for i := range nodes {
-		l := nodes[(from+i)%len(nodes)].link.Load()
-		if !l.healthy() {
+	for i := range 2 * len(nodes) {
+		l, secondPass := nodes[(from+i)%len(nodes)].link.Load(), i >= len(nodes)
+		if !l.healthy() || l.avoided(f.Shard) != secondPass {
 			continue
 		}
 		if number = l.enter(now, must); number == 0 {

@@ -40,6 +40,7 @@ type history struct {
 // detector notices stalls as gaps between its ticks. One goroutine calls tick, and any may call earliest.
 type detector struct {
 	lastTick atomic.Int64
+	stalled  atomic.Int64 // see Stalled
 	history  atomic.Pointer[history]
 }
 
@@ -53,6 +54,9 @@ func newDetector(now time.Duration) *detector {
 // tick records that the process is running, and reports whether a stall has just ended.
 func (d *detector) tick(now time.Duration) bool {
 	last := time.Duration(d.lastTick.Load())
+	if late := now - last - tickEvery; late >= tickEvery { // less is the usual jitter of a busy machine
+		d.stalled.Add(int64(late))
+	}
 	stalled := now-last >= MinStall
 	if stalled {
 		next := *d.history.Load()
@@ -86,6 +90,9 @@ func (d *detector) earliest(emptyAt, now time.Duration) time.Duration {
 	}
 	return max(start, emptyAt)
 }
+
+// Stalled returns how long the process has been kept from running, in all. It misses pauses of under 20 ms, and up to as much of any other.
+func Stalled() time.Duration { return time.Duration(process().stalled.Load()) }
 
 // process returns the detector of this process, and starts it on first use.
 var process = sync.OnceValue(func() *detector {

@@ -147,6 +147,8 @@ func hosts(s *status.Status) table {
 			state = "silent"
 		} else if h.Draining {
 			state = "draining"
+		} else if h.Slow {
+			state = status.Slow
 		}
 		t.add(h.Name, h.DC, h.Version, state, h.Awake, strings.Join(h.Kinds, ","))
 	}

@@ -3,7 +3,9 @@ package home
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -36,6 +38,35 @@ func (all hosts) with(s *session) hosts {
 
 // fit reports whether a host may be given more actors.
 func (h *Home) fit(s *session) bool { return !s.draining && h.t.Now-s.heardAt < doubtAfter }
+
+// slowLimits caches health.HostLimit by kind, since that sorts all of the kind's hosts.
+type slowLimits struct {
+	byKind  map[string]time.Duration
+	expires time.Duration
+}
+
+// slowLimitsLast is the time between a host's heartbeats, which bring the figures.
+const slowLimitsLast = 500 * time.Millisecond
+
+// slow reports whether a host answers much more slowly than the others of a kind.
+func (h *Home) slow(s *session, kind string) bool {
+	if s.roundTrip.Sustained <= health.MinHostRoundTrip {
+		return false
+	}
+	if h.t.Now >= h.slowLimits.expires {
+		h.slowLimits = slowLimits{byKind: map[string]time.Duration{}, expires: h.t.Now + slowLimitsLast}
+	}
+	limit, cached := h.slowLimits.byKind[kind]
+	if !cached {
+		var peaks []time.Duration
+		for _, other := range h.byKind[kind] {
+			peaks = append(peaks, other.roundTrip.Peak)
+		}
+		limit = health.HostLimit(peaks)
+		h.slowLimits.byKind[kind] = limit
+	}
+	return s.roundTrip.Sustained > limit
+}
 
 // newest returns the highest version among a kind's hosts that are fit.
 func (h *Home) newest(kind string) uint64 {
@@ -91,12 +122,12 @@ func (h *Home) place(key string, last past, avoid *session) (*session, *wire.Err
 	kind, here := wire.KindOf(key), h.t.Cluster.Datacenters[h.t.DC()].Name
 	all := h.byKind[kind]
 	if last.handedTo > last.hostVersion {
-		if s := h.choose(all.from(last.handedTo), avoid); s != nil {
+		if s := h.choose(kind, all.from(last.handedTo), avoid); s != nil {
 			h.t.Note("handed an actor to a newer host")
 			return s, nil
 		}
 	}
-	if s := h.choose(all.from(last.hostVersion), avoid); s != nil {
+	if s := h.choose(kind, all.from(last.hostVersion), avoid); s != nil {
 		return s, nil
 	}
 	if len(all) > 0 && all[0].version < last.hostVersion {
@@ -108,25 +139,30 @@ func (h *Home) place(key string, last past, avoid *session) (*session, *wire.Err
 
 // choose picks the less loaded of two hosts drawn at random. Every shard chooses at once from
 // the same stale figures, so always taking the least loaded would send them all to one host.
-func (h *Home) choose(among hosts, avoid *session) *session {
-	first := h.draw(among, avoid, nil)
+func (h *Home) choose(kind string, among hosts, avoid *session) *session {
+	first := h.draw(kind, among, avoid, nil)
 	if first == nil {
-		return h.draw(among, nil, nil)
+		return h.draw(kind, among, nil, nil)
 	}
-	if second := h.draw(among, avoid, first); second != nil && second.load < first.load {
+	if second := h.draw(kind, among, avoid, first); second != nil && second.load < first.load && !h.slow(second, kind) {
 		first = second
 	}
 	first.load += uint64(h.t.Cluster.Shards) // the other shards are doing the same
 	return first
 }
 
-// draw returns a host that is fit, other than two, or nil.
-func (h *Home) draw(among hosts, not, nor *session) *session {
+// draw returns a host that is fit, other than two, or nil. It is a slow one only if there is no other.
+func (h *Home) draw(kind string, among hosts, not, nor *session) (lastResort *session) {
 	start := int(h.t.Random() >> 33)
 	for i := range among {
-		if s := among[(start+i)%len(among)]; s != not && s != nor && h.fit(s) {
+		s := among[(start+i)%len(among)]
+		if s == not || s == nor || !h.fit(s) {
+			continue
+		}
+		if !h.slow(s, kind) {
 			return s
 		}
+		lastResort = cmp.Or(lastResort, s)
 	}
-	return nil
+	return lastResort
 }

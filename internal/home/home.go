@@ -35,10 +35,11 @@ type Home struct {
 	dir   *directory.Directory
 	alone bool // the shard has one replica
 
-	sessions map[uint64]*session
-	byHost   map[wire.Addr]*session
-	byKind   map[string]hosts
-	budgets  map[string]*budgets // by namespace
+	sessions   map[uint64]*session
+	byHost     map[wire.Addr]*session
+	byKind     map[string]hosts
+	slowLimits slowLimits
+	budgets    map[string]*budgets // by namespace
 
 	awake    map[string]*actor // filled from the store as actors are asked for
 	changes  map[string]*change

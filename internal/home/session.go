@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
@@ -20,19 +21,20 @@ const (
 // session is one host's standing with this shard. Placements name a session, so
 // ending it puts all of the host's actors to sleep with a single write.
 type session struct {
-	number   uint64
-	host     wire.Addr
-	name     string
-	version  uint64
-	kinds    []string
-	hooked   []string // the kinds that have a hook for being destroyed
-	heardAt  time.Duration
-	draining bool
-	load     uint64
-	expiry   timer.Timer
-	actors   []*actor // those of Home.awake that are placed on it, in no order
-	used     bool     // an actor may have been placed on it, in this term or an earlier one
-	trial    trial
+	number    uint64
+	host      wire.Addr
+	name      string
+	version   uint64
+	kinds     []string
+	hooked    []string // the kinds that have a hook for being destroyed
+	heardAt   time.Duration
+	draining  bool
+	load      uint64
+	roundTrip health.Level
+	expiry    timer.Timer
+	actors    []*actor // those of Home.awake that are placed on it, in no order
+	used      bool     // an actor may have been placed on it, in this term or an earlier one
+	trial     trial
 }
 
 func (h *Home) loadSessions() {
@@ -106,6 +108,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.noteDraining(s)
 	}
 	s.load = m.Load
+	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	h.heard(s)
 	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}
 	if !h.dir.Serving() {

@@ -40,6 +40,7 @@ func (b *hostileBackend) Namespaces() *namespace.Set { return b.namespaces }
 func (b *hostileBackend) Neighbours() []cluster.Node {
 	return []cluster.Node{{URL: "http://localhost"}}
 }
+func (b *hostileBackend) Slow() bool     { return false }
 func (b *hostileBackend) Advice() string { return "" }
 func (b *hostileBackend) Vouch(context.Context, string) ([]string, *wire.Error) {
 	return nil, b.refuse(operated)

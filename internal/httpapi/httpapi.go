@@ -31,6 +31,8 @@ type Backend interface {
 	Stream(req *wire.Request, done func(reply *wire.Reply, flow func(*wire.Flow)), receive func(*wire.Part))
 	// Ready says why the node should get no traffic, if it should not.
 	Ready() error
+	// Slow reports whether callers would do better at another node of the datacenter.
+	Slow() bool
 	// Advice says what an operator can do while the node is not Ready.
 	Advice() string
 	// Vouch gives an operator's word for the disks of a datacenter, which must be the node's own, to each of that datacenter's
@@ -108,6 +110,9 @@ func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, o
 		return
 	}
 	t.pass.Confine(req)
+	if h.backend.Slow() {
+		setHeader(w, "Berth-Node-Slow", "true")
+	}
 	if op == wire.Op_CALL && wantsStream(r.Header) {
 		h.serveStream(w, r, req, t.pass)
 		return

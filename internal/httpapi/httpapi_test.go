@@ -51,6 +51,8 @@ func (*backend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error)
 
 func (b *backend) Ready() error { return b.notReady }
 
+func (b *backend) Slow() bool { return false }
+
 func (b *backend) Advice() string { return "Wait." }
 
 func (b *backend) Vouch(context.Context, string) ([]string, *wire.Error) { return nil, nil }

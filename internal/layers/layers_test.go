@@ -21,7 +21,7 @@ const (
 
 // pure lists the packages under internal/ that the simulator runs.
 var pure = []string{
-	"attempt", "backup", "balance", "consensus", "directory", "gateway", "home", "host", "kv", "lead", "mesh", "outbox", "shard", "sockets", "stream", "timer", "valve",
+	"attempt", "backup", "balance", "consensus", "directory", "gateway", "health", "home", "host", "kv", "lead", "mesh", "outbox", "shard", "sockets", "stream", "timer", "valve",
 }
 
 // vocabulary lists the others that they may import. Each is inert but for what impureNames lists.

@@ -1,5 +1,6 @@
 // Package mesh works out, for one node, who leads each shard in each datacenter and
 // which way a frame should go: directly, or through another node when a link is down.
+// It also knows which nodes are slow, and avoids them wherever it has a choice.
 // It is pure. Nothing that it says is relied on for safety: a wrong guess loses a frame.
 package mesh
 
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -31,6 +33,7 @@ type Mesh struct {
 	guesses [][][]wire.Addr    // by datacenter and shard: all its nodes, those on which the shard started out first
 	links   map[wire.Addr]link // to the nodes that have been heard of late
 	leads   []uint64
+	health  *health.Monitor
 	reached []time.Duration // when each datacenter last had a way to it
 	// leaderlessSince has the shards that are known to have no leader, and when this node first saw that.
 	leaderlessSince map[group]time.Duration
@@ -57,7 +60,7 @@ type link struct {
 // New returns a Mesh that has heard nobody yet.
 func New(c *cluster.Cluster, self wire.Addr, now time.Duration) *Mesh {
 	m := &Mesh{
-		self: self, links: map[wire.Addr]link{}, leaderlessSince: map[group]time.Duration{},
+		self: self, health: health.NewMonitor(self), links: map[wire.Addr]link{}, leaderlessSince: map[group]time.Duration{},
 		leads: make([]uint64, c.Shards), reached: slices.Repeat([]time.Duration{now}, len(c.Datacenters)),
 	}
 	m.Regroup(c)
@@ -100,6 +103,28 @@ func (m *Mesh) Lead(shard wire.Shard, term uint64) {
 	m.stale = true
 }
 
+// Measure takes this node's totals several times a second, and decides whether the node is slow.
+func (m *Mesh) Measure(now time.Duration, totals health.Totals) {
+	nodes := m.cluster.NodesOf(m.self.DC())
+	var peers []health.Peer
+	for _, node := range nodes {
+		if l, heard := m.links[node]; heard {
+			peers = append(peers, health.Peer{Addr: node, Health: l.status.Health})
+		}
+	}
+	m.health.Sample(now, totals)
+	m.health.Judge(now, len(nodes), peers)
+	m.stale = m.stale || m.health.Reason() != m.view.slowReason
+}
+
+// slow reports whether a node says that it is slow.
+func (m *Mesh) slow(node wire.Addr) bool {
+	if node == m.self {
+		return m.health.Reason() != ""
+	}
+	return m.links[node].status.GetHealth().GetSlow()
+}
+
 // View returns the latest view. It never changes, so any goroutine may read it.
 func (m *Mesh) View() *View { return m.view }
 
@@ -121,7 +146,7 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 	if view := m.survey(now); !view.equal(m.view) {
 		m.view, changed = view, true
 	}
-	status := &wire.Status{Leads: slices.Clone(m.leads)}
+	status := &wire.Status{Leads: slices.Clone(m.leads), Health: m.health.Health()}
 	for _, node := range m.nodes {
 		if _, heard := m.links[node]; heard {
 			status.Hears = append(status.Hears, uint32(node))
@@ -134,7 +159,7 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 }
 
 func sameStatus(a, b *wire.Status) bool {
-	return a != nil && slices.Equal(a.Hears, b.Hears) && slices.Equal(a.Leads, b.Leads)
+	return a != nil && slices.Equal(a.Hears, b.Hears) && slices.Equal(a.Leads, b.Leads) && a.Health.GetSlow() == b.Health.GetSlow()
 }
 
 func (m *Mesh) hears(listener, speaker wire.Addr) bool {
@@ -144,12 +169,16 @@ func (m *Mesh) hears(listener, speaker wire.Addr) bool {
 // survey works out a View from the Statuses that have been heard.
 func (m *Mesh) survey(now time.Duration) *View {
 	v := &View{self: m.self, cluster: m.cluster, datacenters: make([]datacenter, len(m.cluster.Datacenters))}
+	v.slowReason = m.health.Reason()
 	for dc, d := range m.cluster.Datacenters {
 		v.datacenters[dc].via = make([]wire.Addr, len(d.Nodes))
 	}
 	for _, node := range m.nodes {
 		if via := m.way(node); via != 0 {
 			v.datacenters[node.DC()].via[node.Index()], m.reached[node.DC()] = via, now
+		}
+		if node.DC() == m.self.DC() && m.slow(node) {
+			v.slowNeighbours = append(v.slowNeighbours, node)
 		}
 	}
 	for dc := range v.datacenters {
@@ -178,10 +207,13 @@ func (m *Mesh) way(to wire.Addr) wire.Addr {
 		if _, heard := m.links[to]; heard && !m.hears(to, relay) {
 			continue
 		}
-		// No detour if possible, else the most central one; then spread the work over its nodes.
-		score := 2 * m.cluster.Datacenters[relay.DC()].Rank
+		// No detour if possible, else the most central one; then spread the work over those of its nodes that are not slow.
+		score := 4 * m.cluster.Datacenters[relay.DC()].Rank
 		if relay.DC() == m.self.DC() || relay.DC() == to.DC() {
-			score = 2 * len(m.cluster.Datacenters)
+			score = 4 * len(m.cluster.Datacenters)
+		}
+		if !m.slow(relay) {
+			score += 2
 		}
 		if relay.Index() == m.self.Index() {
 			score++
@@ -207,9 +239,8 @@ func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard) wire.Addr {
 			leader, newest = node, leads[shard]
 		}
 		// A node abroad, or one that is heard only through others, may know better and pass frames on.
-		// Abroad any will do, so one that is heard directly comes first: the other may just have died.
 		abroad := dc != m.self.DC()
-		if reachable == 0 && (leads == nil || abroad) || abroad && v.Via(node) == node && v.Via(reachable) != reachable {
+		if reachable == 0 && (leads == nil || abroad) || abroad && m.betterGuess(v, node, reachable) {
 			reachable = node
 		}
 	}
@@ -217,6 +248,12 @@ func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard) wire.Addr {
 		return reachable
 	}
 	return leader
+}
+
+// betterGuess reports whether to prefer one node abroad to another, if neither is known to lead. One that is heard directly
+// comes first, since the other may just have died. Then comes one that is not slow.
+func (m *Mesh) betterGuess(v *View, node, than wire.Addr) bool {
+	return v.Via(node) == node && (v.Via(than) != than || m.slow(than) && !m.slow(node))
 }
 
 // leadsOf returns the term in which a node leads each shard, or nil if that node is not heard directly.

@@ -12,6 +12,9 @@ type View struct {
 	self        wire.Addr
 	cluster     *cluster.Cluster
 	datacenters []datacenter
+
+	slowNeighbours []wire.Addr
+	slowReason     string
 }
 
 type datacenter struct {
@@ -43,6 +46,12 @@ func (v *View) Leader(dc wire.DC, shard wire.Shard) wire.Addr {
 	}
 	return v.datacenters[dc].leaders[shard]
 }
+
+// SlowNeighbours lists the slow nodes of this datacenter, which may include this one. The list must not be changed.
+func (v *View) SlowNeighbours() []wire.Addr { return v.slowNeighbours }
+
+// SlowReason says why this node is slow. It is empty if the node is not.
+func (v *View) SlowReason() string { return v.slowReason }
 
 // CutOff reports whether there has been no way to a datacenter for some seconds.
 func (v *View) CutOff(dc wire.DC) bool { return v.datacenters[dc].cutOff }
@@ -79,6 +88,9 @@ func (v *View) Next(f wire.Frame) wire.Addr {
 }
 
 func (v *View) equal(other *View) bool {
+	if v.slowReason != other.slowReason || !slices.Equal(v.slowNeighbours, other.slowNeighbours) {
+		return false
+	}
 	return v.cluster == other.cluster && slices.EqualFunc(v.datacenters, other.datacenters, func(a, b datacenter) bool {
 		return a.cutOff == b.cutOff && slices.Equal(a.via, b.via) && slices.Equal(a.leaders, b.leaders) && slices.Equal(a.leaderless, b.leaderless)
 	})

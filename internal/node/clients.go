@@ -8,7 +8,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// clients keeps a node's clients told of which shards it leads, since they send each shard's requests to its leader.
+// clients keeps a node's clients told of which shards it leads, since they send each shard's requests to its leader,
+// and of whether it is slow.
 type clients struct {
 	mu     sync.Mutex
 	conns  map[*transport.Conn]struct{}
@@ -39,13 +40,13 @@ func (c *clients) send(f wire.Frame) {
 	}
 }
 
-func (c *clients) tell(leads []uint64) {
+func (c *clients) tell(leads []uint64, slow bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if slices.Equal(leads, c.status.Leads) {
+	if slices.Equal(leads, c.status.Leads) && slow == c.status.Health.GetSlow() {
 		return
 	}
-	c.status.Leads = leads
+	c.status.Leads, c.status.Health = leads, &wire.Health{Slow: slow}
 	for conn := range c.conns {
 		conn.Send(wire.Frame{Body: &c.status})
 	}

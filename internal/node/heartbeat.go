@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -19,6 +20,8 @@ type hostHeartbeats struct {
 	from    *sender
 	limiter *rate.Limiter
 	last    lastHeartbeat
+	// roundTrips is kept here and not by each leader, so that one which has just been elected knows a slow host at once.
+	roundTrips health.Window
 	// These are set by the first heartbeat.
 	size       uint32
 	namespaces []string // of its methods: only a host with no token can have several
@@ -49,6 +52,8 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 		h.guest.Dismiss(err)
 		return
 	}
+	level := h.roundTrips.Add(h.guest.TakeWorstRoundTrip())
+	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
 	for _, l := range n.leaders {

@@ -125,7 +125,7 @@ func (n *node) tellMesh(update func(*mesh.Mesh)) {
 		for _, l := range n.links() {
 			l.send(wire.Frame{Body: status})
 		}
-		n.clients.tell(status.Leads)
+		n.clients.tell(status.Leads, status.Health.GetSlow())
 	}
 	n.meshMu.Unlock()
 	if changed {

@@ -10,7 +10,7 @@
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
-//   - The other nodes: dial.go, roster.go, reach.go, balance.go. clients.go tells clients who leads.
+//   - The other nodes: dial.go, roster.go, reach.go, balance.go, health.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and vitals.go for /metrics; report.go and omens.go for the status;
 //     traffic.go for who is busiest; chronicle.go for the log. operator.go has the advice of /readyz, and takes an operator's vouch.
 package node
@@ -51,6 +51,7 @@ type node struct {
 	log     *slog.Logger
 	metrics *metrics
 	omens   omens
+	syncs   syncTotals
 	traffic atomic.Pointer[[]*wire.NamespaceTraffic] // the last sample
 	tracer  *telemetry.Tracer
 	store   *store.Store
@@ -148,5 +149,5 @@ func (n *node) Ready() error {
 	if !n.store.Settled() {
 		return errors.New("the node has yet to be handed back its shards")
 	}
-	return nil
+	return n.slowness()
 }

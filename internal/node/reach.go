@@ -108,7 +108,7 @@ func (n *node) introduced() error {
 	return fmt.Errorf("the node is new, and takes no replica until it is known in %s", *unaware)
 }
 
-func (n *node) fit() bool { return n.store.Willing() && n.introduced() == nil }
+func (n *node) fit() bool { return n.store.Willing() && n.introduced() == nil && !n.Slow() }
 
 // probe tells the store whenever another node of this datacenter has no link and its machine refuses connections.
 func (n *node) probe(ctx context.Context, other wire.Addr, l *link) {

@@ -36,6 +36,7 @@ func (n *node) report() *wire.Report {
 	}
 	if err := n.Ready(); err != nil {
 		r.Waiting, r.StoreWaits, r.DiskFull = err.Error(), n.store.Ready() != nil && !n.stopping.Load(), errors.Is(err, store.ErrFull)
+		r.Slow = errors.Is(err, errSlow)
 	}
 	for other := range n.links() {
 		if up, roundTrip := n.linked(other); up {
@@ -67,6 +68,7 @@ func (n *node) report() *wire.Report {
 }
 
 func (n *node) reportHosts() (hosts []*wire.HostReport) {
+	var beats []*wire.Heartbeat
 	for addr, conn := range n.hosts.Range {
 		last, ok := n.heartbeats.Load(conn)
 		if !ok {
@@ -85,7 +87,8 @@ func (n *node) reportHosts() (hosts []*wire.HostReport) {
 		}
 		slices.Sort(h.Kinds)
 		h.Kinds = slices.Compact(h.Kinds)
-		hosts = append(hosts, h)
+		hosts, beats = append(hosts, h), append(beats, beat)
 	}
+	markSlowHosts(hosts, beats)
 	return hosts
 }

@@ -104,7 +104,7 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	}
 	storage := storeConfig(cfg, log)
 	storage.Send, storage.Name = n.replicate, n.name
-	storage.Synced = func(took time.Duration) { n.metrics.syncs.Observe(took.Seconds()) }
+	storage.Synced = n.noteSync
 	storage.Notify = func(e store.Event) { n.leaders[e.Shard].notify(e) }
 	if n.store, err = store.Open(storage); err != nil {
 		return err
@@ -140,6 +140,7 @@ func (n *node) listenAndRun(ctx context.Context, cfg *cluster.Config) error {
 	var keeping sync.WaitGroup
 	keeping.Go(func() { n.keepRoster(ctx, cfg.Data, quit) })
 	keeping.Go(func() { n.watchReach(ctx) })
+	keeping.Go(func() { n.watchHealth(ctx) })
 	keeping.Go(func() { n.balance(ctx, quit) })
 	keeping.Go(func() { n.keepOrigins(ctx, cfg.Data, quit) })
 	keeping.Go(func() { n.keepBlocks(ctx, cfg.Data) })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"berth.dev/berth/internal/arrival"
 	"berth.dev/berth/internal/balance"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/store"
@@ -165,13 +166,15 @@ func (s scraper) actors(p page) {
 			hosts["silent"]++
 		case h.Draining:
 			hosts["draining"]++
+		case h.Slow:
+			hosts["slow"]++
 		default:
 			hosts["serving"]++
 		}
 		awake += float64(h.Awake)
 	}
 	connected := p.metric("berth_hosts", "Hosts connected to this node. Each connects to every node of its datacenter.", "state")
-	for _, state := range []string{"serving", "draining", "silent"} {
+	for _, state := range []string{"serving", "draining", "slow", "silent"} {
 		connected(hosts[state], state)
 	}
 	p.metric("berth_awake_actors", "Actors that those hosts say are awake.")(awake)
@@ -209,6 +212,8 @@ func (s scraper) machine(p page) {
 		1, s.cluster.Node(s.self).Name, s.cluster.Datacenters[s.self.DC()].Name, version())
 	p.metric("berth_certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires.")(float64(s.credentials.Expires().Unix()))
 	p.metric("berth_ready", "Whether /readyz succeeds.")(one(s.Ready() == nil))
+	p.metric("berth_slow", "Whether this node is avoided for being much slower than the others of its datacenter.")(one(s.Slow()))
+	p.metric("berth_stalled_seconds_total", "Time for which this process was kept from running.")(arrival.Stalled().Seconds())
 	p.metric("berth_disk_full", "Whether this node refuses writes for lack of room.")(one(errors.Is(s.store.Ready(), store.ErrFull)))
 	p.metric("berth_disk_bytes", "The size of this node's files.")(float64(s.store.DiskBytes()))
 	if free, known := s.store.FreeBytes(); known {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/wire"
 )
@@ -19,6 +20,9 @@ type node struct {
 	leaders  []*leader
 	joined   bool // its replicas have heard from both of their peers since it started
 
+	totals   health.Totals
+	tickedAt time.Duration
+
 	store *nodeStore // nil unless the seed has storeSeeds
 }
 
@@ -31,7 +35,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 	addr := wire.NodeAddr(dc.index, index)
 	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil}
 	n.receive, n.hangUp, n.restart = n.onFrame, n.closeLinks, func() { w.startNode(dc, index) }
-	n.mesh = mesh.New(w.cluster, n.addr, n.clock())
+	n.mesh, n.tickedAt = mesh.New(w.cluster, n.addr, n.clock()), n.clock()
 	for shard := range wire.Shard(w.cluster.Shards) {
 		n.leaders = append(n.leaders, newLeader(n, shard))
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{
@@ -65,9 +69,20 @@ func (w *world) eachNode(visit func(*node)) {
 
 func (n *node) tick() {
 	n.joined = n.joined || !slices.ContainsFunc(n.dc.nodes, func(peer *node) bool { return !n.reaches(peer.process) })
+	n.measureHealth()
 	n.settleMesh()
 	for _, g := range n.gateways {
 		g.Tick(n.clock())
+	}
+}
+
+// measureHealth counts a late tick as a stall. The model of the store has no way to hand a shard over, so it is not told.
+func (n *node) measureHealth() {
+	n.totals.Stalled += max(0, n.clock()-n.tickedAt-nodeTick)
+	n.tickedAt = n.clock()
+	n.mesh.Measure(n.clock(), n.totals)
+	if n.store != nil {
+		n.store.SetSlow(n.mesh.View().SlowNeighbours())
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 type machine struct {
 	fs        *vfs.MemFS
 	slow      int           // faults that stall its disk
+	throttle  time.Duration // added to each piece of disk work
 	damagedAt time.Duration // when its disk was replaced by an old or empty one; 0 once its node has caught up
 }
 
@@ -127,13 +128,17 @@ func (w *world) closeStores() {
 // schedule gives disk work its duration.
 func (s *nodeStore) schedule(bulk bool, finish func()) {
 	w := s.w
-	takes := w.upTo(w.plan.commitTime)
+	takes := w.upTo(w.plan.commitTime) + s.machine.throttle
 	if s.machine.slow > 0 {
 		takes += w.spread(3 * time.Second)
 	}
 	s.busyUntil[bulk] = max(s.busyUntil[bulk], w.now) + takes
 	w.after(s.busyUntil[bulk]-w.now, func() {
 		s.do(func() {
+			if !bulk {
+				s.totals.Syncs++
+				s.totals.Syncing += takes
+			}
 			finish()
 			s.settleSoon()
 		})
@@ -263,7 +268,7 @@ func (s *nodeStore) balance() {
 		switch {
 		case s.silences[i] >= s.w.plan.rebuildAfter:
 			health = balance.Dead
-		case view.Via(peer.addr) == peer.addr && peer.state != dead && peer.store.Willing():
+		case view.Via(peer.addr) == peer.addr && peer.state != dead && peer.store.Willing() && !slices.Contains(view.SlowNeighbours(), peer.addr):
 			health = balance.Fit
 		}
 		nodes = append(nodes, balance.Node{Addr: peer.addr, Health: health})

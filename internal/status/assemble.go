@@ -106,7 +106,10 @@ func (a *assembly) node(addr wire.Addr) Node {
 	if n.Standing, n.Replicas = cmp.Or(string(a.cluster.Node(addr).Standing), "active"), a.holds(addr); report == nil {
 		return n
 	}
-	if n.State, n.Waiting = Ready, report.Waiting; n.Waiting != "" {
+	n.State, n.Waiting = Ready, report.Waiting
+	if report.Slow {
+		n.State = Slow
+	} else if n.Waiting != "" {
 		n.State = Waiting
 	}
 	n.Version, n.Started, n.DiskBytes = report.Version, time.UnixMilli(report.StartedUnixMs).UTC(), report.DiskBytes
@@ -156,11 +159,13 @@ func (a *assembly) hosts(dc wire.DC) (hosts []Host) {
 	index := map[uint64]int{}
 	for _, node := range a.cluster.NodesOf(dc) {
 		for _, h := range a.reports[node].GetHosts() {
-			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Draining: h.Draining, Silent: h.Silent}
+			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Draining: h.Draining, Silent: h.Silent, Slow: h.Slow}
 			if i, met := index[h.Host]; !met {
 				index[h.Host], hosts = len(hosts), append(hosts, host)
 			} else if hosts[i].Silent {
 				hosts[i] = host
+			} else if !h.Silent {
+				hosts[i].Slow = hosts[i].Slow && h.Slow // a node that is slow itself measures long round trips to some hosts
 			}
 		}
 	}

@@ -46,6 +46,10 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 		} else if !h.Draining {
 			fit++
 		}
+		if h.Slow && !h.Silent {
+			a.report(Warning, name, h.Name+" answers much more slowly than the other hosts of its kind. It keeps its actors, and gets no new ones.",
+				"See whether it is starved of CPU or memory. Restart it to move its actors.")
+		}
 	}
 	if hosts := slices.Sorted(maps.Keys(vanished)); len(hosts) > 0 {
 		a.report(Warning, name, fmt.Sprintf("%s went without draining in the last five minutes: a crash, a freeze or a cut.", list(hosts)),

@@ -254,6 +254,9 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 			continue
 		case report.DiskFull:
 			a.report(Error, a.dcName(dc), notReady, "Make room on its disk, but delete none of its own files. It then carries on by itself.")
+		case report.Slow:
+			a.report(Warning, a.dcName(dc), notReady,
+				"See what else uses its machine's CPU, memory or disk. The other nodes lead its shards until it has been well for a while.")
 		case a.blamed[name]:
 		case report.StoreWaits && !a.anyLeaderless(dc):
 			a.report(Warning, a.dcName(dc), notReady, passes)

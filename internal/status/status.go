@@ -45,6 +45,7 @@ const (
 	Unknown     = "unknown"
 	Ready       = "ready"
 	Waiting     = "waiting"
+	Slow        = "slow"
 	Serving     = "serving"
 	Leaderless  = "leaderless"
 )
@@ -65,7 +66,7 @@ type Link struct {
 	RoundTripMS float64 `json:"round_trip_ms,omitempty"`
 }
 
-// Node is Ready, Waiting or Unreachable. Its counts run from Started.
+// Node is Ready, Waiting, Slow or Unreachable. Its counts run from Started.
 type Node struct {
 	Name       string               `json:"name"`
 	DC         string               `json:"dc"`
@@ -119,4 +120,5 @@ type Host struct {
 	Awake    uint64   `json:"awake"`
 	Draining bool     `json:"draining"`
 	Silent   bool     `json:"silent"`
+	Slow     bool     `json:"slow"`
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -124,7 +126,7 @@ func (r *replica) tickLeader() {
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		r.everywhere = min(r.everywhere, pr.Match)
-		if p := r.peer(wire.Addr(id)); p != nil && p.rank == 0 && !pr.IsLearner && p.fit(pr) && pr.Match >= r.lastCommit {
+		if p := r.peer(wire.Addr(id)); p != nil && p.rank == 0 && !pr.IsLearner && p.fit(pr) && pr.Match >= r.lastCommit && !r.node.slow(p.addr) {
 			preferred = p
 		}
 	})
@@ -147,6 +149,8 @@ func (r *replica) tickLeader() {
 		// Unless both peers have synced what this node has not, nothing says that they would do better.
 	case !r.node.willing():
 		r.abdicate()
+	case r.hasFasterSuccessor():
+		r.handOver(r.successor())
 	case r.steady >= steadyTicks:
 		r.handOver(preferred)
 	default:
@@ -167,12 +171,32 @@ func (r *replica) abdicate() {
 	}
 }
 
-// successor returns the fit voter that has most of the log, if there is one.
+// slow reports whether a node is much slower than the others. It may still be elected, since a slow leader is better than none.
+func (n *node) slow(addr wire.Addr) bool { return slices.Contains(n.slowNodes, addr) }
+
+// hasFasterSuccessor reports whether this node is slow, and could hand the shard to one that is not.
+func (r *replica) hasFasterSuccessor() bool {
+	if !r.node.slow(r.node.Self) {
+		return false
+	}
+	to := r.successor()
+	return to != nil && !r.node.slow(to.addr)
+}
+
+// successor returns the fit voter that has most of the log, if there is one. It is a slow node only if there is no other.
 func (r *replica) successor() (successor *peer) {
 	var most uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		p := r.peer(wire.Addr(id))
+		if p == nil || pr.IsLearner || !p.fit(pr) {
+			return
+		}
 		// Ties are the rule. Breaking them by shard spreads the load.
-		if p := r.peer(wire.Addr(id)); p != nil && !pr.IsLearner && p.fit(pr) && (pr.Match > most || pr.Match == most && r.shard%2 == 0) {
+		better := pr.Match > most || pr.Match == most && r.shard%2 == 0
+		if successor != nil && r.node.slow(successor.addr) != r.node.slow(p.addr) {
+			better = r.node.slow(successor.addr)
+		}
+		if better {
 			successor, most = p, pr.Match
 		}
 	})

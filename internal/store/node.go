@@ -87,6 +87,7 @@ type node struct {
 	askedAt      map[wire.Addr]time.Duration // when each other node's last question came
 	inReach      bool                        // see Store.SetInReach
 	vouched      int                         // ticks left of an operator's word
+	slowNodes    []wire.Addr                 // see Store.SetSlow
 }
 
 // check stops the node if err is not nil.

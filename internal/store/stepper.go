@@ -179,6 +179,9 @@ func (s *Stepper) Refused(peer wire.Addr, dialledAt time.Duration) { s.node.refu
 // SetInReach is Store.SetInReach.
 func (s *Stepper) SetInReach(inReach bool) { s.node.inReach = inReach }
 
+// SetSlow is Store.SetSlow.
+func (s *Stepper) SetSlow(nodes []wire.Addr) { s.node.slowNodes = nodes }
+
 // Vouch is Store.Vouch.
 func (s *Stepper) Vouch() { s.node.vouch() }
 

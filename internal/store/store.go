@@ -240,6 +240,9 @@ func (s *Store) SetRecovering(shard wire.Shard, recovering bool) {
 	s.post(input{call: func() { s.node.replicas[shard].recovering = recovering }})
 }
 
+// SetSlow says which of the datacenter's nodes are slow, and keeps the list. They lead only the shards that no other node can.
+func (s *Store) SetSlow(nodes []wire.Addr) { s.post(input{call: func() { s.node.slowNodes = nodes }}) }
+
 // Willing reports whether the disk has room and keeps up, and the store is not stopping.
 func (s *Store) Willing() bool { return s.willing.Load() }
 

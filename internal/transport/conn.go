@@ -65,7 +65,7 @@ type Conn struct {
 	pinged atomic.Int64 // the peer's, to be echoed; 0 if there is none
 	ahead  atomic.Int64 // the peer's less ours, when that ping was read
 
-	roundTrip atomic.Int64
+	roundTrip, worstRoundTrip atomic.Int64
 
 	closed  atomic.Bool   // written under mu
 	written chan struct{} // closed by the driver when it will write no more
@@ -244,6 +244,7 @@ func (c *Conn) notePing(ping *wire.Ping) {
 	if ping.Echo {
 		c.echoed.Store(min(ping.SentAt, c.heard.Load())) // no echo comes from the future
 		c.roundTrip.Store(c.heard.Load() - ping.SentAt - ping.Held)
+		c.worstRoundTrip.Store(max(c.worstRoundTrip.Load(), c.roundTrip.Load()))
 	} else {
 		c.ahead.Store(ping.SentAt - c.heard.Load())
 		c.pinged.Store(ping.SentAt)
@@ -283,6 +284,10 @@ func (c *Conn) Silence() time.Duration {
 
 // RoundTrip is that of the last ping to be echoed, or 0. It is only for show.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(max(0, c.roundTrip.Load())) }
+
+// TakeWorstRoundTrip returns the longest round trip since it was last called, or 0 if there was none. That includes the time for
+// which the ping waited to be read, so it shows a peer that is paused or starved. Call it from Run's receive.
+func (c *Conn) TakeWorstRoundTrip() time.Duration { return time.Duration(c.worstRoundTrip.Swap(0)) }
 
 // Close stops sending and delivering, and does not block. Frames already sent
 // get a moment to leave, and Run returns after that.

@@ -532,8 +532,10 @@ type Report struct {
 	// Why it is not ready, if it is not.
 	Waiting string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The reason lies with its own replicas or disk, and not with a shard's leader.
-	StoreWaits    bool            `protobuf:"varint,5,opt,name=store_waits,json=storeWaits,proto3" json:"store_waits,omitempty"`
-	DiskFull      bool            `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	StoreWaits bool `protobuf:"varint,5,opt,name=store_waits,json=storeWaits,proto3" json:"store_waits,omitempty"`
+	DiskFull   bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The reason is that it is much slower than the other nodes of its datacenter.
+	Slow          bool            `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
 	DiskBytes     uint64          `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	Links         []*LinkReport   `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
 	Leaders       []*LeaderReport `protobuf:"bytes,9,rep,name=leaders,proto3" json:"leaders,omitempty"`
@@ -618,6 +620,13 @@ func (x *Report) GetStoreWaits() bool {
 func (x *Report) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Report) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -972,11 +981,13 @@ type HostReport struct {
 	Host  uint64                 `protobuf:"fixed64,1,opt,name=host,proto3" json:"host,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// "namespace/name".
-	Kinds         []string `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	Awake         uint64   `protobuf:"varint,4,opt,name=awake,proto3" json:"awake,omitempty"`
-	Draining      bool     `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	Silent        bool     `protobuf:"varint,6,opt,name=silent,proto3" json:"silent,omitempty"`
-	HostVersion   uint64   `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Kinds    []string `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	Awake    uint64   `protobuf:"varint,4,opt,name=awake,proto3" json:"awake,omitempty"`
+	Draining bool     `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Silent   bool     `protobuf:"varint,6,opt,name=silent,proto3" json:"silent,omitempty"`
+	// It is much slower than the other hosts of one of its kinds.
+	Slow          bool   `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
+	HostVersion   uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1060,13 @@ func (x *HostReport) GetDraining() bool {
 func (x *HostReport) GetSilent() bool {
 	if x != nil {
 		return x.Silent
+	}
+	return false
+}
+
+func (x *HostReport) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -1262,7 +1280,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
 	"\x05Vouch\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xe0\x04\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xf4\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1270,7 +1288,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x1f\n" +
 	"\vstore_waits\x18\x05 \x01(\bR\n" +
 	"storeWaits\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1d\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x12\n" +
+	"\x04slow\x182 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12*\n" +
 	"\x05links\x18\b \x03(\v2\x14.berth.v1.LinkReportR\x05links\x120\n" +
@@ -1302,7 +1321,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
 	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x18\n" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
-	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xb7\x01\n" +
+	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xcb\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1310,7 +1329,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05kinds\x18\x03 \x03(\tR\x05kinds\x12\x14\n" +
 	"\x05awake\x18\x04 \x01(\x04R\x05awake\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
-	"\x06silent\x18\x06 \x01(\bR\x06silent\x12!\n" +
+	"\x06silent\x18\x06 \x01(\bR\x06silent\x12\x12\n" +
+	"\x04slow\x182 \x01(\bR\x04slow\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\"s\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +

@@ -201,6 +201,7 @@ func (m *Report) CloneVT() *Report {
 	r.Waiting = m.Waiting
 	r.StoreWaits = m.StoreWaits
 	r.DiskFull = m.DiskFull
+	r.Slow = m.Slow
 	r.DiskBytes = m.DiskBytes
 	r.FastDecisions = m.FastDecisions
 	r.SlowDecisions = m.SlowDecisions
@@ -365,6 +366,7 @@ func (m *HostReport) CloneVT() *HostReport {
 	r.Awake = m.Awake
 	r.Draining = m.Draining
 	r.Silent = m.Silent
+	r.Slow = m.Slow
 	r.HostVersion = m.HostVersion
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -944,6 +946,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SlowDecisions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowDecisions))
 		i--
@@ -1347,6 +1361,18 @@ func (m *HostReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Silent {
 		i--
@@ -1776,6 +1802,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.SlowDecisions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowDecisions))
 	}
+	if m.Slow {
+		n += 3
+	}
 	if len(m.Traffic) > 0 {
 		for _, e := range m.Traffic {
 			l = e.SizeVT()
@@ -1920,6 +1949,9 @@ func (m *HostReport) SizeVT() (n int) {
 	}
 	if m.Silent {
 		n += 2
+	}
+	if m.Slow {
+		n += 3
 	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
@@ -3504,6 +3536,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Traffic", wireType)
@@ -4355,6 +4407,26 @@ func (m *HostReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Silent = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostVersion", wireType)

@@ -95,9 +95,12 @@ type Heartbeat struct {
 	// Every lease has plenty left, so the renewals may wait for company.
 	Patient bool `protobuf:"varint,7,opt,name=patient,proto3" json:"patient,omitempty"`
 	// Of the host's program, and only in a connection's first heartbeat. An actor is never placed on a lower one than it has been.
-	HostVersion   uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// Set by the node for its leaders, whatever the host sent: how long the host has been taking to echo pings, in nanoseconds.
+	SustainedRoundTrip int64 `protobuf:"varint,50,opt,name=sustained_round_trip,json=sustainedRoundTrip,proto3" json:"sustained_round_trip,omitempty"`
+	PeakRoundTrip      int64 `protobuf:"varint,51,opt,name=peak_round_trip,json=peakRoundTrip,proto3" json:"peak_round_trip,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -182,6 +185,20 @@ func (x *Heartbeat) GetPatient() bool {
 func (x *Heartbeat) GetHostVersion() uint64 {
 	if x != nil {
 		return x.HostVersion
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSustainedRoundTrip() int64 {
+	if x != nil {
+		return x.SustainedRoundTrip
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetPeakRoundTrip() int64 {
+	if x != nil {
+		return x.PeakRoundTrip
 	}
 	return 0
 }
@@ -1458,7 +1475,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xd5\x01\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xaf\x02\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1467,7 +1484,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x18\n" +
 	"\apatient\x18\a \x01(\bR\apatient\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersion\"\xbd\x01\n" +
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\x120\n" +
+	"\x14sustained_round_trip\x182 \x01(\x03R\x12sustainedRoundTrip\x12&\n" +
+	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\"\xbd\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +

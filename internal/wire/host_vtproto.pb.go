@@ -32,6 +32,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Gone = m.Gone
 	r.Patient = m.Patient
 	r.HostVersion = m.HostVersion
+	r.SustainedRoundTrip = m.SustainedRoundTrip
+	r.PeakRoundTrip = m.PeakRoundTrip
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -457,6 +459,20 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.PeakRoundTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakRoundTrip))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.SustainedRoundTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SustainedRoundTrip))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Patient {
 		i--
@@ -1643,6 +1659,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Patient {
 		n += 2
 	}
+	if m.SustainedRoundTrip != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SustainedRoundTrip))
+	}
+	if m.PeakRoundTrip != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakRoundTrip))
+	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
@@ -2287,6 +2309,44 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Patient = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SustainedRoundTrip", wireType)
+			}
+			m.SustainedRoundTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SustainedRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakRoundTrip", wireType)
+			}
+			m.PeakRoundTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostVersion", wireType)

@@ -472,7 +472,7 @@ func (x *Ping) GetHeld() int64 {
 }
 
 // Status is what each node tells every other, a few times a second and when it changes.
-// A client gets one, with only the leads, when it connects and when they change.
+// A client gets one, with only the leads and Health.slow, when it connects and when those change.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that the sender has heard directly of late.
@@ -486,7 +486,9 @@ type Status struct {
 	// A checksum of its Roster. Whoever has another sends that.
 	Roster uint32 `protobuf:"fixed32,92,opt,name=roster,proto3" json:"roster,omitempty"`
 	// If it leads the first shard: a bit for each datacenter that has been declared lost.
-	Lost          uint32 `protobuf:"varint,93,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost uint32 `protobuf:"varint,93,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Absent until it has caught up after starting.
+	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,76 @@ func (x *Status) GetLost() uint32 {
 	return 0
 }
 
+func (x *Status) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// Health is how well a node has been running in the last few seconds. See internal/health.
+type Health struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is much worse than the other nodes of its datacenter, and should be avoided.
+	Slow bool `protobuf:"varint,1,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Peaks, in nanoseconds: how much of each second its process was paused, and how long a write of its log took.
+	Stalled       int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Sync          int64 `protobuf:"varint,3,opt,name=sync,proto3" json:"sync,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Health) Reset() {
+	*x = Health{}
+	mi := &file_berth_v1_link_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Health) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Health) ProtoMessage() {}
+
+func (x *Health) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Health.ProtoReflect.Descriptor instead.
+func (*Health) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Health) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+func (x *Health) GetStalled() int64 {
+	if x != nil {
+		return x.Stalled
+	}
+	return 0
+}
+
+func (x *Health) GetSync() int64 {
+	if x != nil {
+		return x.Sync
+	}
+	return 0
+}
+
 // Sealed is a frame on its way through a datacenter that is neither its sender's nor its receiver's.
 type Sealed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +652,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_berth_v1_link_proto_msgTypes[6]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +664,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[6]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +677,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sealed) GetFrame() []byte {
@@ -654,7 +726,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_berth_v1_link_proto_msgTypes[7]
+	mi := &file_berth_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +738,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[7]
+	mi := &file_berth_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +751,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Replication) GetData() []byte {
@@ -741,14 +813,19 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\x88\x01\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xb2\x01\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12\x14\n" +
 	"\x05leads\x18\x02 \x03(\x04R\x05leads\x12\x14\n" +
 	"\x05holds\x18Z \x01(\fR\x05holds\x12\x10\n" +
 	"\x03fit\x18[ \x01(\bR\x03fit\x12\x16\n" +
 	"\x06roster\x18\\ \x01(\aR\x06roster\x12\x12\n" +
-	"\x04lost\x18] \x01(\rR\x04lost\"\x82\x01\n" +
+	"\x04lost\x18] \x01(\rR\x04lost\x12(\n" +
+	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\"J\n" +
+	"\x06Health\x12\x12\n" +
+	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
+	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
+	"\x04sync\x18\x03 \x01(\x03R\x04sync\"\x82\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +
@@ -772,7 +849,7 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
@@ -781,22 +858,24 @@ var file_berth_v1_link_proto_goTypes = []any{
 	(*Origin)(nil),      // 4: berth.v1.Origin
 	(*Ping)(nil),        // 5: berth.v1.Ping
 	(*Status)(nil),      // 6: berth.v1.Status
-	(*Sealed)(nil),      // 7: berth.v1.Sealed
-	(*Replication)(nil), // 8: berth.v1.Replication
-	nil,                 // 9: berth.v1.Origins.ShardsEntry
-	(*Roster)(nil),      // 10: berth.v1.Roster
+	(*Health)(nil),      // 7: berth.v1.Health
+	(*Sealed)(nil),      // 8: berth.v1.Sealed
+	(*Replication)(nil), // 9: berth.v1.Replication
+	nil,                 // 10: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 11: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	10, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
-	10, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
-	9,  // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
-	4,  // 4: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	11, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	10, // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	7,  // 4: berth.v1.Status.health:type_name -> berth.v1.Health
+	4,  // 5: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
@@ -811,7 +890,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

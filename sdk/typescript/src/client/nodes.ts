@@ -33,7 +33,7 @@ export interface Attempt {
   readonly streams?: boolean;
 }
 
-/** The nodes that a client knows. It stays with one until that fails. */
+/** The nodes that a client knows. It stays with one until that fails, or says that it is slow. */
 export class Nodes {
   readonly tokens: Tokens | undefined;
   #urls: readonly string[];
@@ -168,6 +168,7 @@ export class Nodes {
       });
       flight.hangUp = hangUp;
       const response = await answer;
+      if (response.headers.get("Berth-Node-Slow")) this.leave(url);
       if (response.ok) {
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await read(response);

@@ -51,6 +51,8 @@ export class Connection {
   #lastPing = now();
   /** The node's last ping, if that is yet to be echoed. */
   #pinged: bigint | undefined;
+  /** When that was read. */
+  #pingedAt = 0;
 
   constructor(address: string, secureContext: SecureContext, addr: bigint, token: string, listener: Listener) {
     this.#listener = listener;
@@ -108,7 +110,8 @@ export class Connection {
     const time = now();
     if (time - this.#lastPing >= PING_EVERY) {
       // An echo vouches for what follows it, so it goes behind all that is already queued.
-      if (this.#pinged) this.#encoder.add(0, create(PingSchema, { sentAt: this.#pinged, echo: true }));
+      const held = toNanoseconds(time - this.#pingedAt);
+      if (this.#pinged) this.#encoder.add(0, create(PingSchema, { sentAt: this.#pinged, echo: true, held }));
       this.#encoder.add(0, create(PingSchema, { sentAt: toNanoseconds(time) }));
       [this.#pinged, this.#lastPing] = [undefined, time];
     }
@@ -157,7 +160,7 @@ export class Connection {
     if (ping.echo) {
       this.#echoed = Math.min(toMilliseconds(ping.sentAt), now());
     } else {
-      this.#pinged = ping.sentAt;
+      [this.#pinged, this.#pingedAt] = [ping.sentAt, now()];
       this.#nodeClock.observe(ping.sentAt, now());
     }
   }
