@@ -355,3 +355,27 @@ func BenchmarkStart(b *testing.B) {
 		window <- struct{}{}
 	}
 }
+
+func TestASlowNodeIsAskedOnlyForTheShardsThatItLeads(t *testing.T) {
+	d := newDatacenter(t, 3, nil)
+	c := d.dial(t)
+	// nodeOf has the node that gets a call send a status before its answer.
+	nodeOf := func(status *wire.Status) int {
+		wait := begin(t.Context(), counter(c), add)
+		a := d.expect(t, wire.Op_CALL, "")
+		a.conn.Send(wire.Frame{Body: status})
+		a.answer(&wire.Reply{Id: "A"})
+		if _, err := wait(); err != nil {
+			t.Fatal(err)
+		}
+		return a.node
+	}
+	slow := &wire.Health{Slow: true}
+	first := nodeOf(&wire.Status{Health: slow, Leads: slices.Repeat([]uint64{1}, shards)})
+	if nodeOf(&wire.Status{Health: slow}) != first {
+		t.Error("a call passed over its shard's leader")
+	}
+	if nodeOf(new(wire.Status)) == first {
+		t.Error("a call went to a slow node that leads nothing")
+	}
+}

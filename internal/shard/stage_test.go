@@ -47,6 +47,7 @@ type host struct {
 	frozen, draining bool
 	deaf             bool // it renews its lease, and ignores orders
 	version          uint64
+	roundTrip        time.Duration // as its node would report it
 	term, session    uint64
 	woken            *wire.State
 	saves            uint64
@@ -150,7 +151,10 @@ func (s *stage) say(h *host, m wire.Message) {
 
 func (s *stage) heartbeat(h *host) {
 	if !h.frozen {
-		s.say(h, &wire.Heartbeat{Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining})
+		s.say(h, &wire.Heartbeat{
+			Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining,
+			SustainedRoundTrip: int64(h.roundTrip), PeakRoundTrip: int64(h.roundTrip),
+		})
 	}
 	s.after(500*time.Millisecond, func() { s.heartbeat(h) })
 }

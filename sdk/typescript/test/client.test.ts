@@ -233,3 +233,17 @@ test("a client in use takes up new nodes, and leaves one that is no longer liste
   await handle.call.add();
   deepEqual(asked, ["old Bearer t", "old Bearer t", "new Bearer t"]);
 });
+
+test("a client leaves a node that says that it is slow", async () => {
+  const asked: string[] = [];
+  const fetch: typeof globalThis.fetch = async (url) => {
+    asked.push(new URL(String(url)).host);
+    const headers: Record<string, string> = asked.at(-1) === asked[0] ? { "Berth-Node-Slow": "true" } : {};
+    return Response.json({ id: "a", home: "dc" }, { headers });
+  };
+  const handle = new Client({ url: ["http://one", "http://two"], fetch }).actor<typeof probe>("probe", "k");
+  await handle.call.add();
+  await handle.call.add();
+  equal(asked.length, 3);
+  equal(asked.lastIndexOf(asked[0] as string), 0);
+});
