@@ -154,6 +154,7 @@ paths:
             Berth-Generation: {$ref: "#/components/headers/Berth-Generation"}
             Berth-Home: {$ref: "#/components/headers/Berth-Home"}
             Berth-Host: {$ref: "#/components/headers/Berth-Host"}
+            Berth-Node-Slow: {$ref: "#/components/headers/Berth-Node-Slow"}
             X-Accel-Buffering: {description: "With server-sent events, so that a proxy passes each on at once.", schema: {type: string, const: "no"}}
           content:
             application/json: {}
@@ -541,7 +542,7 @@ paths:
     get:
       operationId: ready
       summary: Has the node caught up, and is it serving?
-      description: "While all the nodes of a datacenter are ready, any one of them may be stopped. It goes off first when a node is told to stop."
+      description: "While all the nodes of a datacenter are ready, any one of them may be stopped. It goes off first when a node is told to stop, and while the node is much slower than the others of its datacenter."
       security: []
       responses:
         "200": {description: It is.}
@@ -632,6 +633,9 @@ components:
     Berth-Home:
       description: The actor's datacenter.
       schema: {type: string}
+    Berth-Node-Slow:
+      description: Present on any answer about an actor while this node is much slower than the others of its datacenter. Send further requests to another.
+      schema: {type: boolean}
     Berth-Host:
       description: The name of the process that ran the call. Empty if the actor was destroyed before its saved reply got out.
       schema: {type: string}
@@ -866,7 +870,7 @@ components:
           type: array
           items:
             type: object
-            required: [name, dc, version, kinds, awake, draining, silent]
+            required: [name, dc, version, kinds, awake, draining, silent, slow]
             properties:
               name: {type: string}
               dc: {type: string}
@@ -875,6 +879,7 @@ components:
               awake: {type: integer, description: How many actors it has awake.}
               draining: {type: boolean}
               silent: {type: boolean, description: "It has missed its heartbeats, and is about to lose its actors."}
+              slow: {type: boolean, description: "It answers much more slowly than the other hosts of one of its kinds, and gets no new actors."}
         traffic:
           description: The 32 busiest namespaces of the last few seconds, busiest first, summed over the nodes that answered. Absent if there was none.
           type: array
@@ -908,7 +913,7 @@ components:
       properties:
         name: {type: string}
         dc: {type: string}
-        state: {type: string, enum: [ready, waiting, unreachable]}
+        state: {type: string, enum: [ready, waiting, slow, unreachable]}
         standing: {type: string, enum: [active, leaving]}
         replicas: {type: integer, description: How many shards it holds.}
         waiting: {type: string, description: Why it is not ready.}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,21 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/dev"
-	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/status"
 )
-
-func (w *world) statusAt(node dev.Process) (s status.Status) {
-	_ = json.Unmarshal([]byte(fetch("GET", node.URL+httpapi.StatusPath, "").Body), &s) // an empty status fails the caller's wait
-	return s
-}
 
 // How soon all this happens is for the simulator and workloads/slow-node.json to judge.
 func TestSlowNodesAndHostsAreAvoided(t *testing.T) {
 	w := start(t, 3)
 	nodes, host := w.processes("node", usEast), w.processes("host", usEast)[0]
-	victim, witness := nodes[0], nodes[1]
+	victim := nodes[1]
 	w.ready(nodes...)
 	counters := w.counters(usEast)
 	leads := func(s status.Status) bool {
@@ -32,7 +24,7 @@ func TestSlowNodesAndHostsAreAvoided(t *testing.T) {
 
 	w.must(w.Slow(w.ctx, victim.Name, 200*time.Millisecond))
 	w.until("the slow node leads nothing, and says why", func() bool {
-		s := w.statusAt(witness)
+		s := w.status(usEast)
 		return !leads(s) && slices.ContainsFunc(s.Nodes, func(n status.Node) bool { return n.Name == victim.Name && n.State == status.Slow })
 	})
 	w.until("it sends callers elsewhere, and still serves them", func() bool {
@@ -46,7 +38,7 @@ func TestSlowNodesAndHostsAreAvoided(t *testing.T) {
 
 	w.must(w.Slow(w.ctx, host.Name, 200*time.Millisecond))
 	w.until("the status shows the slow host", func() bool {
-		return slices.ContainsFunc(w.statusAt(witness).Hosts, func(h status.Host) bool { return h.Name == host.Name && h.Slow })
+		return slices.ContainsFunc(w.status(usEast).Hosts, func(h status.Host) bool { return h.Name == host.Name && h.Slow })
 	})
 	keys := 0
 	w.until("20 new actors in a row avoid it", func() bool {
@@ -60,6 +52,6 @@ func TestSlowNodesAndHostsAreAvoided(t *testing.T) {
 	})
 	w.each(w.Resume, host)
 
-	w.until("the node has its shards back", func() bool { return leads(w.statusAt(witness)) })
+	w.until("the node has its shards back", func() bool { return leads(w.status(usEast)) })
 	counters.add(usEast)
 }

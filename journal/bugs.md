@@ -523,3 +523,6 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **After a power cut, 600 hosts with 100 methods each took 29 s to get sessions,** since the budget for new sessions took them for an attack. Sessions are now free for 5 s after a rejoin. Found by review.
 
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
+
+**A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
+It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).

@@ -38,6 +38,8 @@ func TestASlowNodeLosesItsShardsAndGetsThemBack(t *testing.T) {
 	}
 }
 
+// freezeInTurn does not keep an exact period. A simulated node misses the statuses that come while it is paused, where a real one
+// reads them late, and so could miss them all.
 func freezeInTurn(length time.Duration) func(*world, *node) func() {
 	return func(w *world, n *node) func() {
 		over := false
@@ -46,7 +48,7 @@ func freezeInTurn(length time.Duration) func(*world, *node) func() {
 			if !over {
 				n.pause()
 				w.after(length, n.resume)
-				w.after(2*length, freeze)
+				w.after(2*length+w.upTo(length/5), freeze)
 			}
 		}
 		freeze()
