@@ -21,6 +21,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ import (
 const (
 	// A ping rides along with other frames if it can, and goes alone only after a connection's longest quiet.
 	pingEvery = 200 * time.Millisecond
+	// It goes up to this much sooner, or else it could always miss the pauses of a peer that is throttled with a period of 100 ms.
+	pingJitter = 100 * time.Millisecond
 	// A client judges nodes by their Silence. The others hear heartbeats or statuses sooner than this.
 	clientQuiet, otherQuiet = 250 * time.Millisecond, 700 * time.Millisecond
 	// linger is how long a closed connection has to get its last frames across.
@@ -79,6 +82,7 @@ type Conn struct {
 	woken     bool   // the driver has been asked to
 	lazySince uint64 // the sweep before the first of them, if that was lazy
 	lastPing  time.Duration
+	pingEarly time.Duration // see pingJitter
 	pinger    *time.Timer
 	cause     error // why it closed
 }
@@ -141,7 +145,8 @@ func (c *Conn) Send(f wire.Frame) bool {
 // seal appends to buf all that is queued, encrypted, and reports whether nothing will follow it.
 func (c *Conn) seal(buf []byte, now time.Duration) (sealed []byte, last bool, err error) {
 	c.mu.Lock()
-	if last = c.closed.Load(); !last && now-c.lastPing >= pingEvery {
+	if last = c.closed.Load(); !last && now-c.lastPing >= pingEvery-c.pingEarly {
+		c.pingEarly = rand.N(pingJitter)
 		if theirs := c.pinged.Swap(0); theirs != 0 {
 			c.queue = wire.Frame{Body: &wire.Ping{SentAt: theirs, Echo: true, Held: int64(now) + c.ahead.Load() - theirs}}.Append(c.queue)
 		}
