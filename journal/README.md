@@ -63,6 +63,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Fewer round trips to a host](host-round-trips.md)
 - [What a create costs](create-cost.md), and [why it waits for three commits](three-commits.md)
 - [Losing a node quickly](failover.md)
+- [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
 - [Overload, and a hot actor's neighbours](overload.md)
 - [What a cut costs those who are not cut off](cut.md)
