@@ -195,6 +195,7 @@ func (c *Client) watch() {
 			c.brakes[i].adjust()
 		}
 		c.sweep(silent)
+		c.acknowledge()
 	}
 }
 
