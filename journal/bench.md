@@ -53,7 +53,8 @@ more for each while the report is made. The schedule itself is never held.
 - The copy for a `rollback` freezes its node for a moment. The checkers are told of that as a pause.
 - A fault that could not be applied fails the run.
 - `--http` retries by the Go client's plan. HTTP does not say how long a key has had its actor, so an unpinned call
-  whose connection broke cannot safely be repeated, and fails.
+  whose connection broke cannot safely be repeated, and fails. The record shows that as `stale_actor`, though no node said so and the actor may be alive.
+- `--http` chooses nodes as a load balancer would: it leaves one that fails two checks of `/readyz`, a second apart.
 
 ## Several generators
 

@@ -527,3 +527,13 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
 **A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
 It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).
+
+**A host could make its shard's leader panic with acknowledgements** (found by review). It saved many large slots, and had all of their tickets returned together, so that one batch rewrote more than the store can take.
+The slots that wait for tickets are now bounded to 4 MiB for each shard: `TestAttacks`. One Save with many slots and many riders also cost a leader a third of a second, since each slot searched all the riders.
+
+**To avoid a slow node, a shard was handed to a follower that was behind** (found by review), and stopped until that had caught up. A leader that was shutting down did the same, and left its shard to an election.
+A node that is not slow is now preferred only if it keeps up: `TestAFollowerThatIsBehindIsNoFasterSuccessor`.
+
+**A loaded node took itself for slow when its peers had just started** (found by review), since a node with no samples reported perfect health. It now reports none for its first 2 s: `TestPeersThatHaveJustStartedAreNoStandard`.
+
+**The bench's space amplification could be too low** (found by review). It counted an actor as live if its destroy went unanswered, a large state as whole after its first write, and a folder that it never read as empty, with no warning.

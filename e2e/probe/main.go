@@ -36,6 +36,7 @@ func main() {
 			"add":  actor.JSON(func(c *actor.Context, s *state, _ none) (int, error) { return s.add(c), nil }),
 			"get":  actor.JSON(func(_ *actor.Context, s *state, _ none) (*state, error) { return s, nil }),
 			"who":  actor.JSON(func(c *actor.Context, _ *state, _ none) (string, error) { return c.Subject(), nil }),
+			"pad":  actor.JSON(func(c *actor.Context, s *state, n int) (string, error) { s.add(c); return strings.Repeat("x", n), nil }),
 			"hold": actor.JSON(addAndHold), "block": actor.JSON(block), "fail": actor.JSON(fail),
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
 			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),

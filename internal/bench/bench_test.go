@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"berth.dev/berth/internal/bench/report"
 	"berth.dev/berth/internal/bench/workload"
+	"berth.dev/berth/internal/check"
 	"berth.dev/berth/internal/dev"
 )
 
@@ -28,17 +30,51 @@ func TestAnOriginPinsWhatItLastSaw(t *testing.T) {
 }
 
 func TestEachOperationHasOneGenerator(t *testing.T) {
-	l := Layout{Nodes: []string{"node"}, Generators: strings.Fields("a b c d e f g h i j")}
-	for i := range 1000 {
-		origin, key, takers := workload.DC(i%3*2), workload.Key(i), 0
-		for _, machine := range l.machines() {
-			if l.slice(machine).has(origin, key) {
-				takers++
+	five := strings.Fields("v w x y z")
+	for _, generators := range []string{"a b c d e", "a b c d e f g h i j", "a b c d e f g h i j v w x y z"} {
+		l := Layout{Nodes: five, Hosts: five, Generators: strings.Fields(generators), HostsPerProcess: 1}
+		if err := l.validate(); err != nil {
+			t.Fatal(err)
+		}
+		for i := range 5000 {
+			origin, key, takers := workload.DC(i%workload.DCs), workload.Key(i/workload.DCs), 0
+			for _, machine := range l.machines() {
+				if l.slice(machine).has(origin, key) {
+					takers++
+				}
+			}
+			if takers != 1 {
+				t.Fatalf("%d of the generators %q take key %d from %s", takers, generators, key, origin)
 			}
 		}
-		if takers != 1 {
-			t.Fatalf("%d generators take key %d from %s", takers, key, origin)
+	}
+	// With a slice missing or sent twice, the others' counters would seem to jump.
+	for _, generators := range []string{"", "a b c d", "a b c d e f", "a b c d a"} {
+		l := Layout{Nodes: five, Hosts: five, Generators: strings.Fields(generators), HostsPerProcess: 1}
+		if l.validate() == nil {
+			t.Errorf("took the generators %q", generators)
 		}
+	}
+}
+
+func TestUncertainClocksDoNotPassUnnoticed(t *testing.T) {
+	merge := func(uncertaintyMS float64) (report.Facts, error) {
+		c := newCoordinator(nil, func(error) {})
+		for range 2 {
+			c.facts = append(c.facts, report.Facts{Generators: 1, Machines: []report.Machine{{ClockUncertaintyMS: uncertaintyMS}}})
+			c.histories = append(c.histories, check.NewHistory(check.Run{}))
+		}
+		facts, _, err := c.merge()
+		return facts, err
+	}
+	if facts, err := merge(5); err != nil || facts.ClockSkewMS != 10 || len(facts.Notes) > 0 {
+		t.Errorf("good clocks gave a skew of %v ms, %q and %v", facts.ClockSkewMS, facts.Notes, err)
+	}
+	if facts, err := merge(200); err != nil || len(facts.Notes) != 1 {
+		t.Errorf("poor clocks gave %q and %v", facts.Notes, err)
+	}
+	if _, err := merge(15_000); err == nil {
+		t.Error("a run was checked with a skew that reaches from its last write to its sweep")
 	}
 }
 

@@ -215,7 +215,27 @@ func (c *coordinator) merge() (report.Facts, *check.History, error) {
 	slices.Sort(uncertainties)
 	history.Run.Skew = uncertainties[len(uncertainties)-1] + uncertainties[len(uncertainties)-2]
 	facts.ClockSkewMS = milliseconds(history.Run.Skew)
-	return facts, history, nil
+	err := judgeSkew(&facts, history.Run.Skew)
+	return facts, history, err
+}
+
+const (
+	// usualSkew is far more than clocks on a working network need.
+	usualSkew = 50 * time.Millisecond
+	// maxSkew is well under the time between the last answer and the sweep.
+	maxSkew = (settle - report.Patience) / 4
+)
+
+// judgeSkew keeps bad clocks from making the check lenient unnoticed. The check cannot order operations that are closer than
+// the skew, so a large one hides stale reads. One that reached from the last write to the sweep would hide a lost edit.
+func judgeSkew(facts *report.Facts, skew time.Duration) error {
+	if skew > maxSkew {
+		return fmt.Errorf("the generators' clocks may have been %v apart, so the record cannot be checked", skew)
+	}
+	if skew > usualSkew {
+		facts.Notes = append(facts.Notes, fmt.Sprintf("the generators' clocks may have been %v apart, so the check would miss a read that was stale by less", skew))
+	}
+	return nil
 }
 
 func newRunName() string { return strconv.FormatInt(time.Now().UnixMilli(), 36) }

@@ -27,9 +27,10 @@ import (
 // maxConnections bounds the connections to each node. HTTP/1.1 needs one for each request under way.
 const maxConnections = 4096
 
-// httpCaller is a careful user of net/http. It retries by the Go client's own plan.
+// httpCaller is a careful user of net/http, behind a load balancer. It retries by the Go client's own plan.
 type httpCaller struct {
-	urls      []string
+	nodes     *balancer
+	stop      context.CancelFunc // ends the health checks
 	client    http.Client
 	tokens    *bearer.Keeper
 	keyPrefix string
@@ -37,13 +38,18 @@ type httpCaller struct {
 }
 
 func newHTTPCaller(urls []string, tokens *bearer.Keeper) *httpCaller {
-	return &httpCaller{urls: urls, tokens: tokens, keyPrefix: rand.Text()[:12], client: http.Client{Transport: &http.Transport{
+	checking, stop := context.WithCancel(context.Background())
+	nodes := newBalancer(checking, urls, checkEvery)
+	return &httpCaller{nodes: nodes, stop: stop, tokens: tokens, keyPrefix: rand.Text()[:12], client: http.Client{Transport: &http.Transport{
 		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true,
 		TLSClientConfig: http.DefaultTransport.(*http.Transport).TLSClientConfig,
 	}}}
 }
 
-func (c *httpCaller) close() { c.client.CloseIdleConnections() }
+func (c *httpCaller) close() {
+	c.stop()
+	c.client.CloseIdleConnections()
+}
 
 func (c *httpCaller) start(ctx context.Context, key, pin string, req client.Request, done func(client.Result, error)) {
 	number := c.requests.Add(1)
@@ -68,7 +74,7 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 	var req wire.Request
 	for number := 1; ; number++ {
 		plan.Next(&req, clock.Now())
-		sent, node := time.Now(), c.urls[(turn+uint64(number))%uint64(len(c.urls))]
+		sent, node := time.Now(), c.nodes.choose(turn+uint64(number))
 		reply, err := c.send(ctx, node, &req)
 		if err != nil {
 			reply = &wire.Reply{Error: plan.Unanswered(wire.CodeUnavailable, err.Error())}
@@ -100,6 +106,8 @@ func neverLeft(err error) bool {
 
 func (c *httpCaller) send(ctx context.Context, node string, req *wire.Request) (*wire.Reply, error) {
 	if req.Op == wire.Op_INQUEST {
+		// Every unpinned call that gets no answer ends here, even if its actor is alive: HTTP does not say for how long
+		// a key has had its actor. The record then shows a stale_actor that no node has sent.
 		return &wire.Reply{Error: wire.Errorf(wire.CodeStaleActor, "HTTP has no way to ask for an inquest")}, nil
 	}
 	method, path, body := route(req)

@@ -54,6 +54,7 @@ type Monitor struct {
 	stalls, sync measure
 
 	sampled   bool
+	samples   int
 	sampledAt time.Duration
 	totals    Totals
 
@@ -89,6 +90,7 @@ func (m *Monitor) Sample(now time.Duration, totals Totals) {
 		m.stalls.level = m.stalls.window.Add(time.Duration(share * float64(time.Second)))
 		syncs := max(1, totals.Syncs-m.totals.Syncs)
 		m.sync.level = m.sync.window.Add((totals.Syncing - m.totals.Syncing) / time.Duration(syncs))
+		m.samples++
 	}
 	m.sampled, m.sampledAt, m.totals = true, now, totals
 }
@@ -167,9 +169,10 @@ func (m *measure) countBetter(peers []*wire.Health, strictness time.Duration) (b
 // Reason says why the node is slow. It is empty if the node is not.
 func (m *Monitor) Reason() string { return m.reason }
 
-// Health returns what to tell the other nodes. It is nil before the first call of Sample.
+// Health returns what to tell the other nodes. It is nil for the first few samples, since an empty window looks perfect:
+// a node that is as loaded as its peers would take itself for slow if they had just started.
 func (m *Monitor) Health() *wire.Health {
-	if !m.sampled {
+	if m.samples < sustainedRank {
 		return nil
 	}
 	return &wire.Health{Slow: m.reason != "", Stalled: int64(m.stalls.level.Peak), Sync: int64(m.sync.level.Peak)}

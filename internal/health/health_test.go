@@ -208,3 +208,37 @@ func TestProbationGrowsWithEachRelapse(t *testing.T) {
 		t.Fatalf("the probations were %d s; want %d", took, want)
 	}
 }
+
+func TestPeersThatHaveJustStartedAreNoStandard(t *testing.T) {
+	d := newDatacenter(3)
+	for _, m := range d.machines {
+		m.paused = 0.3
+	}
+	d.run(15 * time.Second)
+	for _, m := range d.machines[1:] {
+		m.Monitor = NewMonitor(m.self)
+	}
+	d.run(15 * time.Second)
+	if d.changes > 0 {
+		t.Fatal("a node took itself for slow, under a load that all share, because its peers had no samples")
+	}
+}
+
+// Which of the two is slow depends on which crosses its limit first. It must be only one, and stay that one.
+func TestTwoNodesThatGoBadInDifferentWaysDoNotTakeTurns(t *testing.T) {
+	for _, paused := range []float64{0.2, 0.5, 0.9} {
+		for _, sync := range []time.Duration{12 * ms, 25 * ms, 90 * ms} {
+			for delay := time.Duration(0); delay < time.Second; delay += step {
+				d := newDatacenter(3)
+				d.run(delay)
+				d.machines[1].paused, d.machines[2].sync = paused, sync
+				d.run(5 * time.Second)
+				slow, changes := d.slow(), d.changes
+				d.run(2 * time.Minute)
+				if len(slow) != 1 || d.changes != changes {
+					t.Fatalf("paused %v, sync %v: the slow nodes were %v, and then changed %d times", paused, sync, slow, d.changes-changes)
+				}
+			}
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/kv"
@@ -22,6 +21,12 @@ const (
 	minTicketedReply = 512
 	// ticketLife allows for a round trip to the farthest caller, and for acknowledgements being sent lazily.
 	ticketLife = 2 * time.Second
+
+	// maxTicketedBytes bounds the memory of the slots that wait for acknowledgements. It also bounds what one Acknowledge
+	// writes. Without it, a host could have so many large slots rewritten at once that the store could not take the batch.
+	maxTicketedBytes = 4 << 20
+	// These are roughly what a slot and a ticket cost, apart from the slot's value.
+	slotOverhead, ticketOverhead = 192, 32
 )
 
 // slotID names one entry of receipts, for one generation of an actor.
@@ -39,18 +44,27 @@ type ticketedSlot struct {
 	expires time.Duration
 }
 
+func (s *ticketedSlot) size() int {
+	return cap(s.trimmed) + slotOverhead + ticketOverhead*len(s.tickets)
+}
+
 // tickets tracks the replies that are waiting to be acknowledged.
 type tickets struct {
 	byTicket map[uint64]*ticketedSlot
 	bySlot   map[slotID]*ticketedSlot
 	queue    []*ticketedSlot // oldest first
+	bytes    int             // of the queue
 }
 
 // issueTickets returns a ticket, or 0, for each rider of a Save that has just been written. It returns nil if none has one.
 func (h *Home) issueTickets(a *actor, m *wire.Save) []uint64 {
-	h.expireTickets()
 	var issued []uint64
+	next := 0 // hosts list riders in the order of their entries, so one pass over them is enough
 	for index, entry := range m.Entries {
+		first := next
+		for next < len(m.Riders) && int(m.Riders[next].Entry) == index {
+			next++
+		}
 		if len(entry.Key) != wire.SlotKeyLength || entry.Key[0] != wire.ReceiptPrefix {
 			continue
 		}
@@ -59,7 +73,7 @@ func (h *Home) issueTickets(a *actor, m *wire.Save) []uint64 {
 		id := slotID{a, [wire.SlotKeyLength]byte(entry.Key)}
 		delete(h.tickets.bySlot, id)
 
-		trimmed, riders := trimSlot(m, index)
+		trimmed, riders := trimSlot(entry, m.Riders[first:next])
 		if len(riders) == 0 {
 			continue
 		}
@@ -68,30 +82,31 @@ func (h *Home) issueTickets(a *actor, m *wire.Save) []uint64 {
 		}
 		slot := &ticketedSlot{slotID: id, trimmed: trimmed, unacked: len(riders), expires: h.t.Now + ticketLife}
 		for _, rider := range riders {
-			issued[rider] = wire.NewTicket(h.t.DC(), h.t.Random())
-			slot.tickets = append(slot.tickets, issued[rider])
-			h.tickets.byTicket[issued[rider]] = slot
+			ticket := wire.NewTicket(h.t.DC(), h.t.Random())
+			issued[first+rider] = ticket
+			slot.tickets = append(slot.tickets, ticket)
+			h.tickets.byTicket[ticket] = slot
 		}
 		h.tickets.bySlot[id] = slot
 		h.tickets.queue = append(h.tickets.queue, slot)
+		h.tickets.bytes += slot.size()
 	}
+	h.expireTickets()
 	return issued
 }
 
-// trimSlot returns one of a Save's entries without the large replies that ride with the Save, and the indexes of those
-// riders. It returns no riders if the entry is not worth writing again.
-func trimSlot(m *wire.Save, index int) (trimmed []byte, riders []int) {
-	entry := m.Entries[index]
+// trimSlot returns one of a Save's entries without the large replies among its riders, and the indexes of those
+// riders. It returns none if the entry is not worth writing again.
+func trimSlot(entry *wire.Entry, riding []*wire.Rider) (trimmed []byte, riders []int) {
 	// A caller who chose the idempotency key may ask for the reply again at any time.
-	if entry.Deleted || len(entry.Value) < minTicketedReply || entry.Value[0] != wire.BriefReceipts || len(m.Riders) == 0 {
+	if entry.Deleted || len(entry.Value) < minTicketedReply || entry.Value[0] != wire.BriefReceipts || len(riding) == 0 {
 		return nil, nil
 	}
 	slot := kv.Batch(append(make([]byte, 0, 64), entry.Value[:wire.ReceiptHeader]...))
-	next := slices.IndexFunc(m.Riders, func(r *wire.Rider) bool { return int(r.Entry) == index })
+	next := 0
 	err := wire.EachReceipt(entry.Value, func(key, reply []byte) {
 		offset := cap(entry.Value) - cap(reply)
-		rides := next >= 0 && next < len(m.Riders) &&
-			int(m.Riders[next].Entry) == index && int(m.Riders[next].Offset) == offset
+		rides := next < len(riding) && int(riding[next].Offset) == offset
 		if rides && len(reply) >= minTicketedReply {
 			riders = append(riders, next)
 			reply = nil
@@ -129,11 +144,13 @@ func (h *Home) onAcknowledge(m *wire.Acknowledge) {
 	}
 }
 
+// expireTickets forgets the slots that have waited too long, and the oldest of the rest while they take too much memory.
 func (h *Home) expireTickets() {
 	t := &h.tickets
-	for len(t.queue) > 0 && t.queue[0].expires <= h.t.Now {
+	for len(t.queue) > 0 && (t.queue[0].expires <= h.t.Now || t.bytes > maxTicketedBytes) {
 		slot := t.queue[0]
 		t.queue[0], t.queue = nil, t.queue[1:]
+		t.bytes -= slot.size()
 		if slot.unacked == 0 {
 			continue
 		}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -32,6 +34,30 @@ func TestAttacks(t *testing.T) {
 			w.evil.say(w.evil.save(&wire.Entry{Key: []byte(strings.Repeat("u", 4<<20))}))
 		},
 		"riders that bring nothing": func(w *tenants) { riding(w, 1<<20) },
+		"acknowledgements that rewrite many large slots at once": func(w *tenants) {
+			w.evil.mute = true
+			for i := range uint64(14) {
+				w.ask(w.home, &wire.Request{Op: wire.Op_CALL, Key: evilKey, Method: "m"})
+				w.settle()
+				slot := make(kv.Batch, wire.ReceiptHeader)
+				slot.Add(kv.Put, []byte("kept"), make([]byte, wire.MaxBody-100))
+				slot.Add(kv.Put, []byte("dropped"), make([]byte, wire.MaxBody))
+				m := w.evil.save(&wire.Entry{Key: []byte("r" + lead.Number(i)), Value: slot})
+				m.Riders = []*wire.Rider{{
+					Node: uint32(w.home.self), Seq: w.evil.call.Seq, Offset: uint32(len(slot) - wire.MaxBody), Length: wire.MaxBody,
+				}}
+				w.evil.say(m)
+				w.settle()
+			}
+		},
+		"many slots, and many riders that are in none of them": func(w *tenants) {
+			m := w.evil.save(&wire.Entry{Key: []byte("u")})
+			for i := range uint64(12_000) {
+				m.Entries = append(m.Entries, &wire.Entry{Key: []byte("r" + lead.Number(i)), Value: make([]byte, 512)})
+			}
+			m.Riders = slices.Repeat([]*wire.Rider{{Node: uint32(w.home.self)}}, 32<<10)
+			w.evil.say(m)
+		},
 		"a name that each rider repeats": func(w *tenants) {
 			w.evil.say(&wire.Heartbeat{Gone: true})
 			w.evil.heartbeat.Name = strings.Repeat("x", 200<<10)

@@ -126,7 +126,12 @@ func (r *replica) tickLeader() {
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		r.everywhere = min(r.everywhere, pr.Match)
-		if p := r.peer(wire.Addr(id)); p != nil && p.rank == 0 && !pr.IsLearner && p.fit(pr) && pr.Match >= r.lastCommit && !r.node.slow(p.addr) {
+		p := r.peer(wire.Addr(id))
+		if p == nil {
+			return
+		}
+		p.keepsUp = pr.Match >= r.lastCommit
+		if p.rank == 0 && !pr.IsLearner && p.fit(pr) && r.fast(p) {
 			preferred = p
 		}
 	})
@@ -174,16 +179,20 @@ func (r *replica) abdicate() {
 // slow reports whether a node is much slower than the others. It may still be elected, since a slow leader is better than none.
 func (n *node) slow(addr wire.Addr) bool { return slices.Contains(n.slowNodes, addr) }
 
-// hasFasterSuccessor reports whether this node is slow, and could hand the shard to one that is not.
+// fast reports whether a peer is neither slow nor behind. A handover stops the shard until the successor has the whole log,
+// so a slow node that has it is better than one that is still catching up.
+func (r *replica) fast(p *peer) bool { return p.keepsUp && !r.node.slow(p.addr) }
+
+// hasFasterSuccessor reports whether this node is slow, and could hand the shard to one that is fast.
 func (r *replica) hasFasterSuccessor() bool {
 	if !r.node.slow(r.node.Self) {
 		return false
 	}
 	to := r.successor()
-	return to != nil && !r.node.slow(to.addr)
+	return to != nil && r.fast(to)
 }
 
-// successor returns the fit voter that has most of the log, if there is one. It is a slow node only if there is no other.
+// successor returns the fit voter that has most of the log, if there is one. A fast one comes before any other.
 func (r *replica) successor() (successor *peer) {
 	var most uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
@@ -193,8 +202,8 @@ func (r *replica) successor() (successor *peer) {
 		}
 		// Ties are the rule. Breaking them by shard spreads the load.
 		better := pr.Match > most || pr.Match == most && r.shard%2 == 0
-		if successor != nil && r.node.slow(successor.addr) != r.node.slow(p.addr) {
-			better = r.node.slow(successor.addr)
+		if successor != nil && r.fast(successor) != r.fast(p) {
+			better = r.fast(p)
 		}
 		if better {
 			successor, most = p, pr.Match

@@ -61,6 +61,7 @@ type peer struct {
 	quiet   int  // ticks since it sent anything to Raft
 	silent  int  // ticks since it answered a question
 	willing bool // to lead
+	keepsUp bool // at the leader's last tick, it had all that was committed a tick earlier
 	probe   bool // it has just answered a heartbeat
 	export  *export
 }

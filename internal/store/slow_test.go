@@ -76,3 +76,35 @@ func TestCommitsDoNotWaitForAFollowerWithASlowDisk(t *testing.T) {
 		t.Fatal("commits waited for the third disk")
 	}
 }
+
+// A handover stops the shard until the successor has the whole log, so a slow node that has it is better than a fast one that lacks it.
+func TestAFollowerThatIsBehindIsNoFasterSuccessor(t *testing.T) {
+	behind := func(t *testing.T) (*sim, *ledger) {
+		s, l := settled(t)
+		s.machines[c].stall[logLane] = s.now + 4*handoverTicks*stepsPerTick
+		l.write(3)
+		s.run(2)
+		return s, l
+	}
+	t.Run("a slow leader stays", func(t *testing.T) {
+		s, l := behind(t)
+		term := l.latest
+		s.setSlow(a, b)
+		for range handoverTicks {
+			s.run(1)
+			if l.leader() != a || l.latest != term {
+				t.Fatal("the shard stopped for a follower that is behind")
+			}
+		}
+		s.until("c has caught up, and leads", func() bool { return l.leader() == c })
+	})
+	t.Run("a leader that stops chooses the slow one", func(t *testing.T) {
+		s, l := behind(t)
+		s.setSlow(b)
+		s.machines[a].node.stop()
+		ticks := s.until("another leads", func() bool { return l.leader() > a })
+		if ticks >= handoverTicks-1 {
+			t.Fatalf("the shard stopped for a follower that is behind, for %d ticks", ticks)
+		}
+	})
+}

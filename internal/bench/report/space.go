@@ -1,6 +1,9 @@
 package report
 
 import (
+	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -78,6 +81,7 @@ func (r *Report) measureSpace(history *check.History) {
 			r.Space.PeakDebtBytes = max(r.Space.PeakDebtBytes, sample.DebtBytes)
 		}
 	}
+	r.noteUnmeasuredFolders(history.Run.NodesPerDC * workload.DCs)
 	r.Samples = nil
 	r.SpaceAmplification = float64(r.Space.PeakDiskBytes) / float64(max(1, r.Space.LiveBytes))
 	timed := r.Timeline[r.Workload.PhaseStart(1)/time.Second:]
@@ -85,6 +89,19 @@ func (r *Report) measureSpace(history *check.History) {
 		for _, second := range timed[60*i:][:60] {
 			r.Minutes[i].add(second)
 		}
+	}
+}
+
+// noteUnmeasuredFolders warns of nodes that were never read, since they count as empty.
+func (r *Report) noteUnmeasuredFolders(nodes int) {
+	measured := 0
+	for _, series := range r.Samples {
+		if series.Role == RoleNode && slices.ContainsFunc(series.Samples, func(s Sample) bool { return s.DiskBytes > 0 }) {
+			measured++
+		}
+	}
+	if measured < nodes {
+		r.Notes = append(r.Notes, fmt.Sprintf("only %d of %d nodes' folders were measured, so the space amplification is too low", measured, nodes))
 	}
 }
 
@@ -117,6 +134,8 @@ type liveChange struct{ bindings, stateBytes int64 }
 type lifetime struct {
 	id                          check.ID
 	created, written, destroyed time.Duration
+	// mostBytes is what its state can have grown to. Setup gives an actor all of it, and a write only so much more.
+	mostBytes int
 }
 
 // liveChanges has an entry for each second of the timeline. The first includes what setup made.
@@ -132,10 +151,14 @@ func (r *Report) liveChanges(history *check.History) []liveChange {
 		if index < r.Plan.Touched && len(actors) > 0 {
 			untouched--
 		}
-		for _, actor := range actors {
+		slices.SortFunc(actors, func(a, b lifetime) int { return cmp.Compare(a.created, b.created) })
+		for i, actor := range actors {
+			if i+1 < len(actors) { // its destroy may have gone unanswered
+				actor.destroyed = min(actor.destroyed, actors[i+1].created)
+			}
 			size := 0
 			if actor.written != check.Forever {
-				size = r.Workload.StateSize(r.Plan.Key(index))
+				size = min(actor.mostBytes, r.Workload.StateSize(r.Plan.Key(index)))
 			}
 			note(actor.created, 1, 0)
 			note(actor.written, 0, size)
@@ -155,13 +178,13 @@ func (r *Report) lifetimes(history *check.History) [][]lifetime {
 		actors := &keys[r.Plan.Index(workload.Key(key))]
 		i := slices.IndexFunc(*actors, func(l lifetime) bool { return l.id == id })
 		if i < 0 {
-			i, *actors = len(*actors), append(*actors, lifetime{id, check.Forever, check.Forever, check.Forever})
+			i, *actors = len(*actors), append(*actors, lifetime{id: id, created: check.Forever, written: check.Forever, destroyed: check.Forever})
 		}
 		return &(*actors)[i]
 	}
 	for actor := range history.Actors() {
 		l := find(actor.Key, actor.ID)
-		l.created, l.written = 0, 0
+		l.created, l.written, l.mostBytes = 0, 0, math.MaxInt
 	}
 	for op := range history.Ops() {
 		if op.Code != check.OK {
@@ -171,6 +194,7 @@ func (r *Report) lifetimes(history *check.History) [][]lifetime {
 		l.created = min(l.created, op.Answered)
 		if op.Count > 0 {
 			l.written = min(l.written, op.Answered)
+			l.mostBytes = max(l.mostBytes, int(op.Count)*testactor.SeedBytes)
 		}
 		if op.Kind == check.Destroy {
 			l.destroyed = min(l.destroyed, op.Answered)

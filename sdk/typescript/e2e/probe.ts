@@ -53,6 +53,10 @@ const probe = actor({
     add,
     get: (c) => c.state,
     who: (c) => c.subject,
+    pad(c, length: number) {
+      add(c);
+      return "x".repeat(length);
+    },
     async hold(c, host: string) {
       const count = add(c);
       await hold(c, host);
