@@ -25,10 +25,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/clock"
@@ -173,6 +175,10 @@ func dialAny(ctx context.Context, addresses []string, config *tls.Config, tokens
 	for i, address := range addresses {
 		dialing.Go(func() {
 			conn, welcome, err := transport.DialAs(ctx, address, config, hello, tokens)
+			// A node with a crowd of newcomers closes those that have waited longest, and lets the newest in first.
+			for tries := 1; tries < maxGreetings && hungUp(err); tries++ {
+				conn, welcome, err = transport.DialAs(ctx, address, config, hello, tokens)
+			}
 			if err != nil {
 				errs[i] = err
 				return
@@ -192,4 +198,11 @@ func dialAny(ctx context.Context, addresses []string, config *tls.Config, tokens
 		return *c, nil
 	}
 	return contact{}, errors.Join(errs...)
+}
+
+// maxGreetings is how often Dial tries a node that accepts its connection and then closes it without a word.
+const maxGreetings = 4
+
+func hungUp(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }

@@ -39,6 +39,9 @@ func (a *Admin) Define(ctx context.Context, record *wire.Namespace) (unconfirmed
 	case record.SizeVT() > wire.MaxNamespaceBytes:
 		return nil, wire.Errorf(wire.CodeTooLarge, "a namespace's record, with its origins and revoked subjects, is at most %d bytes",
 			wire.MaxNamespaceBytes)
+	case !a.roomFor(record):
+		return nil, wire.Errorf(wire.CodeTooLarge, "the namespaces' records of over %d bytes have at most %d together: reinstate subjects "+
+			"whose tokens have expired", wire.SmallNamespaceBytes, wire.MaxLargeNamespaceBytes)
 	case a.cfg.Namespaces.Get(record.Name) == nil && len(a.cfg.Namespaces.All()) >= wire.MaxNamespaces:
 		return nil, wire.Errorf(wire.CodeTooLarge, "a cluster has at most %d namespaces", wire.MaxNamespaces)
 	}
@@ -61,6 +64,20 @@ func (a *Admin) Define(ctx context.Context, record *wire.Namespace) (unconfirmed
 		return nil, err
 	}
 	return a.spread(ctx, record), nil
+}
+
+// roomFor reports whether a record fits beside the other namespaces'. One that shrinks always does.
+func (a *Admin) roomFor(record *wire.Namespace) bool {
+	total := record.SizeVT()
+	if total <= max(wire.SmallNamespaceBytes, a.cfg.Namespaces.Get(record.Name).SizeVT()) {
+		return true
+	}
+	for _, other := range a.cfg.Namespaces.All() {
+		if size := other.SizeVT(); size > wire.SmallNamespaceBytes && other.Name != record.Name {
+			total += size
+		}
+	}
+	return total <= wire.MaxLargeNamespaceBytes
 }
 
 func (a *Admin) define(ctx context.Context, dc wire.DC, record *wire.Namespace, decided bool) *wire.Defined {

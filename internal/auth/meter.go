@@ -31,6 +31,11 @@ func chargedTo(subject string, scope *Scope) limit.Subject {
 	return limit.Subject{Name: subject, Narrowed: narrowed}
 }
 
+// Caller is whose connections the Pass's count with. Tokens that are not narrowed and have no `sub` count together.
+func (p *Pass) Caller(host bool) limit.Caller {
+	return limit.Caller{Party: limit.Party{Namespace: p.namespace, Hosts: host}, Subject: p.chargedTo}
+}
+
 // rate returns the rate of a Pass's subject, and the name of that limit. A rate of 0 is no limit.
 func (p *Pass) rate(limits *wire.Limits) (uint32, string) {
 	if p.chargedTo.Narrowed {

@@ -15,6 +15,9 @@ const (
 	// Starting a session costs the bytes of its methods, and these overheads. A typical host costs under 1 KiB.
 	sessionCost, methodCost              = 256, 32
 	sessionCostPerSecond, sessionReserve = 64 << 10, 2 << 20
+	// A fleet that restarts needs all its sessions at once, so ordinary ones have a larger reserve. Each takes a TLS
+	// handshake, which spreads them over time. As many bytes in a few huge sessions would stall the leader.
+	maxOrdinarySession, ordinarySessionReserve = 32 << 10, 16 << 20
 	// A new method has the whole catalog sorted and sent to the other datacenters. The charge for that is capped, since
 	// most of a large catalog is other namespaces'.
 	maxCatalogCost = sessionReserve / 4
@@ -77,8 +80,10 @@ func (h *Home) budgetsOfHost(m *wire.Heartbeat) *budgets {
 }
 
 // overdrawn reports whether to drop a frame that would be charged to a budget.
-func (h *Home) overdrawn(b *budget) bool {
-	if b.fullAt-h.t.Now <= b.duration(b.reserve) {
+func (h *Home) overdrawn(b *budget) bool { return h.overdrawnBy(b, b.reserve) }
+
+func (h *Home) overdrawnBy(b *budget, reserve int64) bool {
+	if b.fullAt-h.t.Now <= b.duration(reserve) {
 		return false
 	}
 	h.t.Note("dropped a host's frame that was over its namespace's budget")
@@ -90,10 +95,14 @@ func (h *Home) overdrawn(b *budget) bool {
 
 // announce adds a host's methods to the catalog and charges for them, or reports that the budget is overdrawn.
 func (h *Home) announce(b *budget, m *wire.Heartbeat) bool {
-	if h.overdrawn(b) {
+	cost, reserve := sessionCost+methodCost*len(m.Methods), b.reserve
+	if cost <= maxOrdinarySession && cost+m.SizeVT() <= maxOrdinarySession { // the first test keeps a refusal cheap
+		reserve = ordinarySessionReserve
+	}
+	if h.overdrawnBy(b, reserve) {
 		return false
 	}
-	cost := sessionCost + m.SizeVT() + methodCost*len(m.Methods)
+	cost += m.SizeVT()
 	cost += min(h.dir.Announce(m.Methods), maxCatalogCost)
 	if h.t.Now >= h.freeSessionsUntil {
 		b.charge(h.t.Now, cost)

@@ -21,14 +21,14 @@ import (
 // Nothing is written until a host has died. Trials are kept only in the leader's memory, so an election in the middle of one
 // costs another host, and blames nobody. journal/poison.md has the options that lost.
 const (
-	// A host that is killed from outside during a trial looks just like one that the actor killed. So the first quarantine
-	// must leave an innocent actor with no more than a retryable outage. It is only long enough to outlast every retry
-	// of a call (10 s) or of a socket's message (20 s), which began two leases earlier.
-	firstQuarantine = 18 * time.Second
-	// An alarm never stops being retried, and nobody waits for it, so one that was on trial is put off for longer.
-	firstAlarmQuarantine = 40 * time.Second
-	// A third death is no coincidence. Each further quarantine lasts four times as long as the one before.
-	secondQuarantine, longestQuarantine = 10 * time.Minute, 24 * time.Hour
+	// Work that has killed two hosts is given up for this long. Each further quarantine lasts four times as long.
+	longQuarantine, longestQuarantine = time.Hour, 24 * time.Hour
+	// A first quarantine is short if chance could well explain the death: see quarantine and noteReturn. It is then only long
+	// enough to outlast every retry of a call (10 s) or of a socket's message (20 s), which began two leases earlier.
+	// Nobody waits for an alarm, so one that was on trial is put off for longer.
+	shortQuarantine, shortAlarmQuarantine = 18 * time.Second, 40 * time.Second
+	// A host that dies this soon after a trial began is unlikely to have died of anything else.
+	promptDeath = time.Second
 
 	alarmMethod = "$alarm"
 
@@ -48,7 +48,8 @@ const (
 // suspects is a copy of the table of that name.
 type suspects struct {
 	byKey    map[string]*wire.Suspect
-	reported *[]*wire.Suspect // replaced and never changed, since other threads read it
+	missing  map[wire.Addr]*wire.Suspect // by their MissingHost
+	reported *[]*wire.Suspect            // replaced and never changed, since other threads read it
 	timer    timer.Timer
 	sweepAt  time.Duration // the shard's age for which the timer is set, or 0
 }
@@ -58,16 +59,21 @@ type trial struct {
 	number  uint64
 	actor   *actor // nil once it has ended
 	method  string
+	beganAt time.Duration
 	heardAt time.Duration
 	ended   bool
 }
 
 func (h *Home) loadSuspects() {
 	h.suspects.byKey, h.suspects.timer.Fire = map[string]*wire.Suspect{}, h.sweepSuspects
+	h.suspects.missing = map[wire.Addr]*wire.Suspect{}
 	h.t.Scan(lead.Suspects, "", nil, func(_, value []byte) bool {
 		record := new(wire.Suspect)
 		lead.Decode(value, record)
 		h.suspects.byKey[record.Key] = record
+		if record.MissingHost != 0 {
+			h.suspects.missing[wire.Addr(record.MissingHost)] = record
+		}
 		return true
 	})
 	if len(h.suspects.byKey) > 0 {
@@ -97,10 +103,18 @@ func (h *Home) NoteUnanswered(b *wire.Binding, generation uint64) {
 
 func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 	s := h.byHost[host]
+	if s != nil && m.Dismissed {
+		s.dismissedAt = h.t.Now
+		return
+	}
 	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
 		return
 	}
-	s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
+	beganAt := h.t.Now
+	if m.Number == s.trial.number {
+		beganAt = s.trial.beganAt
+	}
+	s.trial = trial{number: m.Number, beganAt: beganAt, heardAt: h.t.Now, ended: m.Ended}
 	record := h.suspects.byKey[m.Key]
 	if record != nil {
 		// The host may be a tenant's, so it is believed only about a suspect that it runs.
@@ -120,8 +134,11 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 // findSuspects is called when a host is declared dead, before its session ends.
 func (h *Home) findSuspects(s *session) {
 	since := s.heardAt - evidenceLife
+	if s.dismissedAt != 0 && s.dismissedAt >= since {
+		return
+	}
 	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.trial.heardAt >= since {
-		h.quarantine(a, s.trial.method)
+		h.quarantine(a, s.trial)
 	}
 	var keys []string
 	for _, a := range s.actors {
@@ -164,33 +181,62 @@ func (h *Home) crashesBefore(a *actor) uint32 {
 	return max(1, record.Crashes)
 }
 
-func (h *Home) quarantine(a *actor, method string) {
+func (h *Home) quarantine(a *actor, t trial) {
 	record := h.addSuspect(a.binding.Key, a.generation, 2*maxSuspects)
 	if record == nil {
 		return
 	}
 	h.t.Note("quarantined an actor")
-	calls, alarms := quarantineLengths(record.Quarantines, method)
-	now := h.t.Age()
-	record.Quarantines++
-	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = int64(now+calls), int64(now+alarms), int64(now+alarms+suspectLife)
-	record.QuarantinedUntilUnixMs = wire.Millis(h.t.Wall().Add(alarms))
 	// A version that is already running is no news of a fix, and must not end the quarantine at once.
 	record.HostVersion = max(a.session.version, h.newest(wire.KindOf(record.Key)))
-	record.Host, record.Method = a.session.name, method
-	h.t.Put(lead.Suspects, record.Key, record)
-	h.sweepSuspectsBy(h.t.Age())
+	record.Host, record.Method = a.session.name, t.method
+	record.Quarantines++
+	h.stopAwaitingHost(record)
+
+	long := min(longQuarantine<<(2*min(record.Quarantines-1, 8)), longestQuarantine)
+	calls, alarms := long, long
+	switch {
+	case record.Quarantines > 1: // a third death is no coincidence
+	case t.method != alarmMethod && t.heardAt-t.beganAt > promptDeath:
+		// A slow handler is likely to be running whenever its host is killed, for whatever reason.
+		calls, alarms = shortQuarantine, shortQuarantine
+	default:
+		record.MissingHost, h.suspects.missing[a.session.host] = uint64(a.session.host), record
+		if t.method == alarmMethod { // nothing speaks against its calls
+			calls = shortQuarantine
+		}
+	}
+	h.setQuarantine(record, calls, alarms)
 }
 
-func quarantineLengths(earlier uint32, method string) (calls, alarms time.Duration) {
-	switch {
-	case earlier > 0:
-		length := min(secondQuarantine<<(2*min(earlier-1, 8)), longestQuarantine)
-		return length, length
-	case method == alarmMethod:
-		return firstQuarantine, firstAlarmQuarantine
+// setQuarantine saves how much longer an actor's calls and alarms must wait.
+func (h *Home) setQuarantine(record *wire.Suspect, calls, alarms time.Duration) {
+	now := h.t.Age()
+	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = int64(now+calls), int64(now+alarms), int64(now+alarms+suspectLife)
+	record.QuarantinedUntilUnixMs = wire.Millis(h.t.Wall().Add(alarms))
+	h.t.Put(lead.Suspects, record.Key, record)
+	h.sweepSuspectsBy(now)
+}
+
+// noteReturn is called when a host gets a session. If it was taken for dead during a trial, it was only cut off or paused.
+// A fault in the network must not lock an actor out for long, so that quarantine becomes a short one.
+func (h *Home) noteReturn(host wire.Addr) {
+	record := h.suspects.missing[host]
+	if record == nil {
+		return
 	}
-	return firstQuarantine, firstQuarantine
+	h.stopAwaitingHost(record)
+	served := h.t.Age() - (time.Duration(record.AlarmsWaitUntil) - longQuarantine)
+	alarms := shortQuarantine
+	if record.Method == alarmMethod {
+		alarms = shortAlarmQuarantine
+	}
+	h.setQuarantine(record, max(0, shortQuarantine-served), max(0, alarms-served))
+}
+
+func (h *Home) stopAwaitingHost(record *wire.Suspect) {
+	delete(h.suspects.missing, wire.Addr(record.MissingHost))
+	record.MissingHost = 0
 }
 
 // lastQuarantine returns an actor's record if it has been quarantined, unless an operator or a deploy has ended that.
@@ -211,7 +257,8 @@ func (h *Home) alarmsWait(key string) bool {
 // skipsDestroyHook reports whether a destroy goes on without the actor's hook: that hook was on trial, or the wait would be long.
 func (h *Home) skipsDestroyHook(key string) bool {
 	record := h.lastQuarantine(key)
-	return h.t.Age() < time.Duration(record.GetQuarantinedUntil()) && (record.Method == wire.MethodDestroy || record.Quarantines > 1)
+	left := time.Duration(record.GetQuarantinedUntil()) - h.t.Age()
+	return left > shortQuarantine || left > 0 && record.Method == wire.MethodDestroy
 }
 
 // checkQuarantine returns an error if an actor may not wake. If a deploy has ended its quarantine, it is sent to the new version.
@@ -231,7 +278,7 @@ func (h *Home) checkQuarantine(key string, last *past) *wire.Error {
 	}
 	err := wire.Errorf(wire.CodeQuarantined, "the actor is quarantined for another %v: %s; "+
 		"to end that sooner, deploy a fix under a higher host version, or reschedule the actor", left.Round(time.Second), record.Reason())
-	if record.Quarantines == 1 {
+	if record.Quarantines == 1 { // the actor may yet be innocent, and a call to such a one fails only as retryable
 		err.Code, err.Quarantined = wire.CodeUnavailable, true
 	}
 	return err
@@ -243,6 +290,7 @@ func (h *Home) endQuarantine(key string) {
 	if record.GetQuarantinedUntil() == 0 {
 		return
 	}
+	h.stopAwaitingHost(record)
 	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = 0, 0, int64(h.t.Age()+suspectLife)
 	h.t.Put(lead.Suspects, key, record)
 	h.sweepSuspectsBy(h.t.Age())
@@ -253,6 +301,7 @@ func (h *Home) forgetSuspect(key string) {
 	if record == nil {
 		return
 	}
+	h.stopAwaitingHost(record)
 	delete(h.suspects.byKey, key)
 	h.t.Delete(lead.Suspects, key)
 	if record.QuarantinedUntil != 0 {

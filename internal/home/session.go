@@ -33,6 +33,8 @@ type session struct {
 	actors   []*actor // those of Home.awake that are placed on it, in no order
 	used     bool     // an actor may have been placed on it, in this term or an earlier one
 	trial    trial
+
+	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 }
 
 func (h *Home) loadSessions() {
@@ -101,6 +103,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion}
 		s = h.addSession(uint64(h.t.Life(h.t.DC()))<<32|uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
+		h.noteReturn(host)
 	}
 	if m.Draining && !s.draining {
 		h.noteDraining(s)

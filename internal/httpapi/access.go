@@ -23,7 +23,7 @@ const (
 func (h *handler) admit(w http.ResponseWriter, r *http.Request, route *route, t target) *auth.Pass {
 	pass, err := h.check(r, route, t)
 	if err == nil {
-		err = charge(w, r, limit.Party{Namespace: pass.Namespace()})
+		err = charge(w, r, pass.Caller(false))
 	}
 	switch {
 	case err == nil:

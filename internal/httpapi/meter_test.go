@@ -206,8 +206,8 @@ func TestAnHonestMessageIsNotChargedAsWaste(t *testing.T) {
 			m := tenantsMeter(8 * wire.MaxMessage)
 			m.Conn, m.closed = far, func() {}
 			c := &conn{Conn: m, meter: m, tenants: limit.NewTenants(8, func(string) *wire.Limits { return nil })}
-			c.party.Store(new(limit.Party))
-			_ = c.tenants.Connect(limit.Party{}) // there is room
+			c.caller.Store(new(limit.Caller))
+			_ = c.tenants.Connect(limit.Caller{}, nil) // there is room
 
 			done, listener := make(chan struct{}), make(onePipe, 1)
 			server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -69,7 +69,7 @@ func notHeardYet() *wire.Error {
 
 func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t target) {
 	var want Namespace
-	if err := readOptions(w, r, &want); err != nil {
+	if err := readObject(w, r, &want, 2*wire.MaxNamespaceBytes); err != nil {
 		refuse(w, err)
 		return
 	}

@@ -135,7 +135,11 @@ func parseBody(w http.ResponseWriter, r *http.Request, req *wire.Request) (err *
 
 // readOptions decodes a body that is either empty or one JSON object with only known fields.
 func readOptions(w http.ResponseWriter, r *http.Request, options any) *wire.Error {
-	body, failure := readBody(w, r, maxOptions)
+	return readObject(w, r, options, maxOptions)
+}
+
+func readObject(w http.ResponseWriter, r *http.Request, options any, maxBytes int64) *wire.Error {
+	body, failure := readBody(w, r, maxBytes)
 	if body = bytes.TrimSpace(body); failure != nil || len(body) == 0 {
 		return failure
 	}

@@ -87,8 +87,8 @@ type conn struct {
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
 
 	mu      sync.Mutex
-	party   atomic.Pointer[limit.Party] // written under mu
-	headers headers                     // of the current request
+	caller  atomic.Pointer[limit.Caller] // written under mu
+	headers headers                      // of the current request
 	closed  bool
 }
 
@@ -136,39 +136,41 @@ func abandoned(r *http.Request) bool {
 	return arrived != 0 && clock.Now()-arrived >= wire.MaxTimeout
 }
 
-// charge counts a request's connection as a party's, or else refuses the request.
-func charge(w http.ResponseWriter, r *http.Request, party limit.Party) *wire.Error {
+// charge counts a request's connection as a caller's, or else refuses the request.
+func charge(w http.ResponseWriter, r *http.Request, caller limit.Caller) *wire.Error {
 	c := connOf(r)
 	if c == nil { // the handler is not under NewServer
 		return nil
 	}
-	if last := c.party.Load(); last != nil && *last == party {
+	if last := c.caller.Load(); last != nil && *last == caller {
 		return nil
 	}
-	err := c.pass(party)
+	err := c.pass(caller)
 	if err != nil {
 		setHeader(w, "Connection", "close")
 	}
 	return err
 }
 
-func (c *conn) pass(to limit.Party) *wire.Error {
+func (c *conn) pass(to limit.Caller) *wire.Error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return wire.Errorf(wire.CodeUnavailable, "the connection has closed")
 	}
-	if err := c.tenants.Connect(to); err != nil {
+	if err := c.tenants.Connect(to, c.caller.Load()); err != nil {
 		return err
 	}
-	c.release()
-	c.party.Store(&to)
-	c.meter.tenant.Store(limit.AccountOf(to))
+	last := c.caller.Swap(&to)
+	if last == nil {
+		c.meter.stranger.Leave()
+	}
+	c.meter.tenant.Store(limit.AccountOf(to.Party))
 	return nil
 }
 
 func (c *conn) release() {
-	if last := c.party.Swap(nil); last != nil {
+	if last := c.caller.Swap(nil); last != nil {
 		c.tenants.Disconnect(*last)
 	} else {
 		c.meter.stranger.Leave()

@@ -49,6 +49,15 @@ type Budget struct {
 	updated time.Time
 	payers  map[any]*payer // those that are waiting
 	turns   list.List      // of the same, next first
+	// Preferred payers have a list of their own, which gets every other turn however long the first is.
+	preferred     list.List
+	preferredNext bool
+}
+
+// queueing says where a payment waits.
+type queueing struct {
+	mayOvertake bool // its payer's earlier payments, if those alone would keep it waiting for long
+	preferred   bool
 }
 
 type payer struct {
@@ -69,7 +78,7 @@ func (b *Budget) TryPay(price time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.accrue()
-	if b.turns.Len() > 0 || b.balance < price {
+	if len(b.payers) > 0 || b.balance < price {
 		return false
 	}
 	b.balance -= price
@@ -78,27 +87,30 @@ func (b *Budget) TryPay(price time.Duration) bool {
 
 // Pay waits until a price has been paid, or ctx ends. Payments with equal keys are one payer's.
 func (b *Budget) Pay(ctx context.Context, key any, price time.Duration) error {
-	return b.pay(ctx, key, price, false)
+	return b.pay(ctx, key, price, queueing{})
 }
 
-// pay lets a payment that mayOvertake go ahead of its payer's earlier ones, if those alone would keep it waiting for long.
-func (b *Budget) pay(ctx context.Context, key any, price time.Duration, mayOvertake bool) error {
+func (b *Budget) pay(ctx context.Context, key any, price time.Duration, q queueing) error {
 	if b.TryPay(price) {
 		return nil
 	}
 	m := &payment{left: price, paid: make(chan struct{})}
 	b.mu.Lock()
-	if b.turns.Len() == 0 {
+	if len(b.payers) == 0 {
 		b.scheduleTurns()
 	}
 	p := b.payers[key]
 	if p == nil {
 		p = &payer{key: key}
 		b.payers[key] = p
-		b.turns.PushBack(p)
+		turns := &b.turns
+		if q.preferred {
+			turns = &b.preferred
+		}
+		turns.PushBack(p)
 	}
 	place := p.payments.PushBack(m)
-	if mayOvertake && float64(p.payments.Len())*float64(price) > b.cores*float64(longQueue) {
+	if q.mayOvertake && float64(p.payments.Len())*float64(price) > b.cores*float64(longQueue) {
 		p.payments.MoveToFront(place)
 	}
 	b.mu.Unlock()
@@ -127,7 +139,7 @@ func (b *Budget) accrue() {
 	b.balance, b.updated = min(b.balance+time.Duration(earned), time.Duration(b.cores*float64(maxSaving))), now
 }
 
-// scheduleTurns is called when the list of turns stops being empty, and by takeTurns while it stays so.
+// scheduleTurns is called when the first payer starts to wait, and by takeTurns while any does.
 func (b *Budget) scheduleTurns() {
 	time.AfterFunc(max(time.Millisecond, time.Duration(float64(-b.balance)/b.cores)), b.takeTurns)
 }
@@ -135,8 +147,13 @@ func (b *Budget) scheduleTurns() {
 func (b *Budget) takeTurns() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.accrue(); b.balance > 0 && b.turns.Len() > 0; {
-		turn := b.turns.Front()
+	for b.accrue(); b.balance > 0 && len(b.payers) > 0; {
+		turns := &b.turns
+		if b.preferred.Len() > 0 && (b.preferredNext || turns.Len() == 0) {
+			turns = &b.preferred
+		}
+		b.preferredNext = turns == &b.turns
+		turn := turns.Front()
 		p := turn.Value.(*payer)
 		if first := p.payments.Front(); first != nil { // all may have been cancelled
 			m := first.Value.(*payment)
@@ -148,13 +165,13 @@ func (b *Budget) takeTurns() {
 			}
 		}
 		if p.payments.Len() > 0 {
-			b.turns.MoveToBack(turn)
+			turns.MoveToBack(turn)
 		} else {
-			b.turns.Remove(turn)
+			turns.Remove(turn)
 			delete(b.payers, p.key)
 		}
 	}
-	if b.turns.Len() > 0 {
+	if len(b.payers) > 0 {
 		b.scheduleTurns()
 	}
 }

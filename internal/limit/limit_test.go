@@ -39,14 +39,38 @@ func TestNoPartyTakesAllConnections(t *testing.T) {
 	var got []int
 	for _, p := range []Party{{Namespace: "small"}, {Namespace: "first"}, {Namespace: "second"}, {Namespace: "small", Hosts: true}, {}} {
 		n := 0
-		for ; tenants.Connect(p) == nil; n++ {
+		for ; tenants.Connect(Caller{Party: p}, nil) == nil; n++ {
 		}
 		got = append(got, n)
 	}
 	if want := []int{3, 800, 160, 3, 30}; !slices.Equal(got, want) {
 		t.Errorf("they got %v; want %v", got, want)
 	}
-	if tenants.Disconnect(Party{Namespace: "small"}); tenants.Connect(Party{Namespace: "small"}) != nil {
+	small := Caller{Party: Party{Namespace: "small"}}
+	if tenants.Disconnect(small); tenants.Connect(small, nil) != nil {
 		t.Error("a connection that had ended still counted")
+	}
+}
+
+func TestNoSubjectTakesAllConnections(t *testing.T) {
+	tenants := limiting(maxConnections, &wire.Limits{Connections: 5, SubjectConnections: 3})
+	caller := func(namespace, subject string) Caller {
+		return Caller{Party{Namespace: namespace}, Subject{Name: subject}}
+	}
+	var got []int
+	for _, c := range []Caller{caller("large", "mallory"), caller("large", "ada"), caller("small", "mallory"), caller("small", "ada")} {
+		n := 0
+		for tenants.Connect(c, nil) == nil {
+			n++
+		}
+		got = append(got, n)
+	}
+	if want := []int{2000, 2000, 3, 2}; !slices.Equal(got, want) {
+		t.Errorf("they got %v; want %v", got, want)
+	}
+	// A proxy uses one connection for many subjects, also while its namespace has no room for another.
+	ada := caller("small", "ada")
+	if tenants.Connect(caller("small", "mallory"), &ada) == nil || tenants.Connect(caller("small", "bob"), &ada) != nil || tenants.byCaller[ada] != 1 {
+		t.Error("a connection that changed hands was counted wrongly")
 	}
 }

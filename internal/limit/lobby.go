@@ -25,6 +25,8 @@ const (
 	laterCredit = 2 * RefusalPrice
 	// maxStrangersReserved bounds the memory of all strangers' large headers together.
 	maxStrangersReserved = 32 << 20
+	// peersPlaces is how many connections from a peer's address do not count when the lobby picks one to close.
+	peersPlaces = 64
 )
 
 // Strangers returns the lobby that all listeners of this process share.
@@ -38,6 +40,7 @@ func newLobby(size func() int, budget *Budget) *Lobby {
 		accepts: rate.NewLimiter(rate.Limit(acceptsPerCore*runtime.GOMAXPROCS(0)), acceptBurst),
 		account: NewAccount(NewPool(maxStrangersReserved), budget),
 		sources: map[netip.Prefix]*source{},
+		peers:   map[netip.Prefix]bool{},
 	}
 }
 
@@ -55,6 +58,15 @@ type Lobby struct {
 	count   int
 	sources map[netip.Prefix]*source
 	largest sourceHeap
+	peers   map[netip.Prefix]bool // only the holder of a node's certificate can add to it
+}
+
+// NotePeer says that another node of the cluster has proved itself at an address. From then on connections from there do
+// not queue with strangers', or a flood from a few hundred addresses could keep the node's own links from coming back.
+func (l *Lobby) NotePeer(remote net.Addr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.peers[prefixOf(remote)] = true
 }
 
 // source is an IPv4 address, or an IPv6 network, since whoever has one address of that has them all.
@@ -62,6 +74,15 @@ type source struct {
 	prefix    netip.Prefix
 	strangers list.List // the one that has made no progress for longest is first
 	index     int       // in the heap
+	peer      bool
+}
+
+// weight says which source loses a connection first.
+func (s *source) weight() int {
+	if s.peer {
+		return s.strangers.Len() - peersPlaces
+	}
+	return s.strangers.Len()
 }
 
 func prefixOf(remote net.Addr) netip.Prefix {
@@ -116,7 +137,7 @@ func (l *Lobby) add(s *Stranger, prefix netip.Prefix) (evicted *Stranger) {
 		l.remove(evicted)
 	}
 	if s.source = l.sources[prefix]; s.source == nil {
-		s.source = &source{prefix: prefix}
+		s.source = &source{prefix: prefix, peer: l.peers[prefix]}
 		l.sources[prefix] = s.source
 		heap.Push(&l.largest, s.source)
 	}
@@ -176,7 +197,8 @@ func (s *Stranger) Pay(price time.Duration) error {
 		// If thousands have just connected from one address, the next need not wait for them all. Those who have
 		// waited longest are also the likeliest to have given up. So in a long queue the newest newcomer goes first.
 		newcomer := entry > 0
-		if err := l.account.budget.pay(ctx, payerKey{s.source.prefix, newcomer}, due, newcomer); err != nil {
+		q := queueing{mayOvertake: newcomer, preferred: s.source.peer}
+		if err := l.account.budget.pay(ctx, payerKey{s.source.prefix, newcomer}, due, q); err != nil {
 			return err
 		}
 	}
@@ -193,7 +215,7 @@ func (s *Stranger) Pay(price time.Duration) error {
 type sourceHeap []*source
 
 func (h sourceHeap) Len() int           { return len(h) }
-func (h sourceHeap) Less(i, j int) bool { return h[i].strangers.Len() > h[j].strangers.Len() }
+func (h sourceHeap) Less(i, j int) bool { return h[i].weight() > h[j].weight() }
 
 func (h sourceHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

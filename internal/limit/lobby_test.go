@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -83,4 +84,36 @@ func TestANewcomerGetsThroughAFloodOfStrangers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPeerDoesNotQueueWithStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const addresses = 2000
+		l, closed := newLobby(func() int { return addresses }, NewBudget(0.5)), make(chan string, addresses)
+		enter := func(address string) *Stranger {
+			return l.Enter(visitor{address: address, closed: closed}, HandshakePrice, time.Hour)
+		}
+		l.NotePeer(visitor{address: "192.0.2.1"}.RemoteAddr())
+		links := []*Stranger{enter("192.0.2.1"), enter("192.0.2.1")}
+		for i := range addresses {
+			s := enter(fmt.Sprintf("10.0.%d.%d", i>>8, i&255))
+			defer s.Leave()
+			go func() {
+				for s.Pay(CertificatePrice) == nil && s.present.Err() == nil {
+				}
+			}()
+		}
+		synctest.Wait()
+		began := time.Now()
+		for _, link := range links {
+			for _, price := range []time.Duration{0, 4 * CertificatePrice, TokenPrice} {
+				if err := link.Pay(price); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if waited := time.Since(began); waited > 200*time.Millisecond {
+			t.Errorf("its links waited %v", waited)
+		}
+	})
 }

@@ -3,6 +3,7 @@
 package limit
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	burst = time.Second
 
 	maxConnections = 200_000
+	// A connection can make a node hold about 300 KiB, counting garbage. So this keeps one subject well under 1 GiB.
+	defaultSubjectConnections = 2000
 )
 
 // Party is whose connections count together. A namespace's hosts count apart, so that its clients cannot lock them out.
@@ -23,15 +26,22 @@ type Party struct {
 	Hosts     bool
 }
 
+// Caller is a subject within a Party. Callers with no token have no namespace, and are not told apart.
+type Caller struct {
+	Party
+	Subject Subject
+}
+
 // Tenants applies each namespace's limits. It is safe for concurrent use.
 type Tenants struct {
 	limits func(namespace string) *wire.Limits
 	// paid has, for each namespace with a rate, the time up to which its requests have used that.
 	paid sync.Map // string → *atomic.Int64
 
-	mu   sync.Mutex
-	free int
-	held map[Party]int
+	mu       sync.Mutex
+	free     int
+	held     map[Party]int
+	byCaller map[Caller]int
 }
 
 // NewTenants shares out so many connections; or, given 0, half of the files that the process may open.
@@ -39,7 +49,7 @@ func NewTenants(connections int, limits func(namespace string) *wire.Limits) *Te
 	if connections <= 0 {
 		connections = min(maxConnections, openFiles()/2)
 	}
-	return &Tenants{limits: limits, free: connections, held: map[Party]int{}}
+	return &Tenants{limits: limits, free: connections, held: map[Party]int{}, byCaller: map[Caller]int{}}
 }
 
 // Allow counts a request against its namespace's rate, or refuses it. It takes no lock.
@@ -64,41 +74,59 @@ func (t *Tenants) Allow(now time.Duration, namespace string) *wire.Error {
 	}
 }
 
-// Room says why a party could not connect just now, if it could not.
-func (t *Tenants) Room(p Party) *wire.Error {
+// Room says why a caller could not connect just now, if it could not.
+func (t *Tenants) Room(c Caller) *wire.Error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.room(p)
+	return t.room(c)
 }
 
-func (t *Tenants) room(p Party) *wire.Error {
-	switch held, limit := t.held[p], int(t.limits(p.Namespace).GetConnections()); {
-	case limit != 0 && held >= limit:
-		return wire.Errorf(wire.CodeOverloaded, "the namespace has all its %d connections to this node", limit)
+func (t *Tenants) room(c Caller) *wire.Error {
+	limits, held := t.limits(c.Namespace), t.held[c.Party]
+	forNamespace, forSubject := int(limits.GetConnections()), int(cmp.Or(limits.GetSubjectConnections(), defaultSubjectConnections))
+	switch {
+	case forNamespace != 0 && held >= forNamespace:
+		return wire.Errorf(wire.CodeOverloaded, "the namespace has all its %d connections to this node", forNamespace)
+	case c.Namespace != "" && t.byCaller[c] >= forSubject:
+		return wire.Errorf(wire.CodeOverloaded, "the token's subject has reached subject_connections, which is %d at each node", forSubject)
 	case !fair(int64(held+1), int64(t.free)):
 		return wire.Errorf(wire.CodeOverloaded, "the node is short of connections, and the namespace has its share of them")
 	}
 	return nil
 }
 
-// Connect counts a connection until Disconnect, or refuses it.
-func (t *Tenants) Connect(p Party) *wire.Error {
+// Connect counts a connection until Disconnect, or refuses it. If it has been another caller's, that one is given as
+// last, and keeps it after a refusal.
+func (t *Tenants) Connect(c Caller, last *Caller) *wire.Error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	err := t.room(p)
+	if last != nil {
+		t.count(*last, -1)
+	}
+	err := t.room(c)
 	if err == nil {
-		t.held[p]++
-		t.free--
+		t.count(c, 1)
+	} else if last != nil {
+		t.count(*last, 1)
 	}
 	return err
 }
 
 // Disconnect undoes a Connect.
-func (t *Tenants) Disconnect(p Party) {
+func (t *Tenants) Disconnect(c Caller) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.free++
-	if t.held[p]--; t.held[p] == 0 {
-		delete(t.held, p)
+	t.count(c, -1)
+}
+
+func (t *Tenants) count(c Caller, connections int) {
+	t.free -= connections
+	t.held[c.Party] += connections
+	t.byCaller[c] += connections
+	if t.held[c.Party] == 0 {
+		delete(t.held, c.Party)
+	}
+	if t.byCaller[c] == 0 {
+		delete(t.byCaller, c)
 	}
 }

@@ -13,19 +13,23 @@ const (
 	defaultActorBytes = 128 << 20
 	// A destroyed actor's key is kept for good, so there is room for this many keys for each actor.
 	keysPerActor = 4
+
+	// The namespaces that a cluster is founded with are the operator's own. These fit 400 million actors of 16 KiB each.
+	foundingActors     = 500_000_000
+	foundingStateBytes = 8 << 40
 )
 
 // QuotasOf returns the quotas of a namespace's record, which may be nil.
 //
-// The namespaces that a cluster is founded with are the operator's own, and by default only the size of each actor is
-// limited. A node that has just started applies no quota, since a default could refuse what the operator has allowed.
+// A node that has just started applies no quota, since a default could refuse what the operator has allowed.
 func (s *Set) QuotasOf(record *wire.Namespace) wire.Quotas {
 	q := wire.Quotas{Actors: wire.Unlimited, Keys: wire.Unlimited, StateBytes: wire.Unlimited, ActorBytes: wire.Unlimited}
 	if !s.Complete() {
 		return q
 	}
-	if !slices.Contains(s.founding, record.GetName()) {
-		q.Actors, q.StateBytes = defaultActors, defaultStateBytes
+	q.Actors, q.StateBytes = defaultActors, defaultStateBytes
+	if slices.Contains(s.founding, record.GetName()) {
+		q.Actors, q.StateBytes = foundingActors, foundingStateBytes
 	}
 	set := record.GetLimits()
 	q.Actors = orDefault(set.GetActors(), q.Actors)

@@ -55,14 +55,14 @@ type guest struct {
 func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 	pass, err := n.passOf(hello) // from the cache, since admit
 	if err == nil {
-		err = n.tenants.Connect(partyOf(pass, hello))
+		err = n.tenants.Connect(callerOf(pass, hello), nil)
 	}
 	if err != nil {
 		conn.Dismiss(err)
 		return
 	}
-	defer n.tenants.Disconnect(partyOf(pass, hello))
-	conn.ChargeTo(limit.AccountOf(partyOf(pass, hello)))
+	defer n.tenants.Disconnect(callerOf(pass, hello))
+	conn.ChargeTo(limit.AccountOf(callerOf(pass, hello).Party))
 	g := &guest{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()
 	if g.host {
@@ -72,8 +72,8 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 	}
 }
 
-func partyOf(pass *auth.Pass, hello *wire.Hello) limit.Party {
-	return limit.Party{Namespace: pass.Namespace(), Hosts: hello.Role == wire.Hello_HOST}
+func callerOf(pass *auth.Pass, hello *wire.Hello) limit.Caller {
+	return pass.Caller(hello.Role == wire.Hello_HOST)
 }
 
 // hostAddr is what the nodes know a host by. The host draws a number, but cannot

@@ -29,7 +29,7 @@ func (n *node) admit(hello *wire.Hello, state tls.ConnectionState) (*wire.Welcom
 		}
 		pass, err := n.passOf(hello)
 		if err == nil {
-			err = n.tenants.Room(partyOf(pass, hello))
+			err = n.tenants.Room(callerOf(pass, hello))
 		}
 		if err != nil {
 			return nil, &transport.Refusal{Code: err.Code, Detail: err.Detail}
@@ -133,6 +133,10 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 	})
 	if heartbeats.blocked() == nil {
 		n.partFromHost(heartbeats.last.Load(), err)
+	} else { // its leases will run out, and no actor may get the blame for that
+		for _, l := range n.leaders {
+			l.post(from, wire.Frame{From: host, Shard: l.shard, Body: &wire.Trial{Dismissed: true}})
+		}
 	}
 	n.hosts.CompareAndDelete(host, conn)
 	n.hostLeft.Store(true)

@@ -92,16 +92,63 @@ func TestAWholeFleetGetsSessionsAtOnceAfterAPowerCut(t *testing.T) {
 	s := newStageOfFive(t)
 	s.cutPower(dcA)
 	s.run(leasesLapse)
+	s.startFleet(t, 200, 3000)
+}
+
+func TestAFleetThatRestartsGetsSessionsAtOnce(t *testing.T) {
+	s := newStage(t, 3)
+	for restart := range uint64(3) {
+		s.run(6 * time.Second)
+		s.startFleet(t, 200+600*restart, 600)
+	}
+}
+
+// startFleet starts five hosts in each tick, with 100 methods each.
+func (s *stage) startFleet(t *testing.T, first, hosts uint64) {
+	t.Helper()
 	var methods []string
 	for i := range 100 {
 		methods = append(methods, fmt.Sprintf("default/whiteboard/method%d", i))
 	}
 	before := s.leaders[dcA].t.Progress.Sessions
-	for i := range uint64(600) {
-		s.say(&host{addr: wire.HostAddr(200 + i)}, &wire.Heartbeat{Methods: methods})
-		s.run(tick)
+	for i := range hosts {
+		s.say(&host{addr: wire.HostAddr(first + i)}, &wire.Heartbeat{Methods: methods})
+		if i%5 == 0 {
+			s.run(tick)
+		}
 	}
-	if s.run(10 * tick); s.leaders[dcA].t.Progress.Sessions < before+600 {
-		t.Fatalf("only %d of 600 hosts got a session", s.leaders[dcA].t.Progress.Sessions-before)
+	s.run(10 * tick)
+	if got := uint64(s.leaders[dcA].t.Progress.Sessions - before); got < hosts {
+		t.Fatalf("only %d of %d hosts got a session", got, hosts)
+	}
+}
+
+// A host asks for the first page if a call overtakes it. That overdraws the budget for reads, which no wake may need.
+func TestWakingManyActorsNeedsNoBudget(t *testing.T) {
+	const actors = 10_000
+	s := newStage(t, 3)
+	s.run(prologue)
+	l, woken, dropped := s.leaders[0], map[string]bool{}, 0
+	l.t.Refused = func(string) { dropped++ }
+	l.t.Transmit = func(f wire.Frame) {
+		m, ok := f.Body.(*wire.State)
+		switch {
+		case !ok:
+			s.send(f)
+		case !woken[m.Key]:
+			woken[m.Key] = true
+			s.say(s.hosts[f.To], &wire.Load{Session: m.Session, Key: m.Key, Id: m.Id, Generation: m.Generation})
+		}
+	}
+	for i := range actors {
+		ask := &wire.Ask{Seq: uint64(i + 1), Op: wire.Op_CALL, Key: fmt.Sprint(kind, i), Create: true}
+		s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: ask})
+		if i%100 == 0 {
+			s.run(tick)
+		}
+	}
+	s.run(200 * time.Millisecond)
+	if len(woken) != actors || dropped == 0 {
+		t.Errorf("%d of %d actors got their state, and %d frames were over the budget", len(woken), actors, dropped)
 	}
 }

@@ -57,6 +57,17 @@ func (s *poisonStage) crash() {
 	s.run(600 * time.Millisecond)
 }
 
+// kill ends the host's process for good, and starts another.
+func (s *poisonStage) kill() {
+	old := s.host
+	old.frozen = true
+	s.run(3300 * time.Millisecond)
+	delete(s.hosts, old.addr)
+	old.addr, old.session, old.frozen = old.addr+100, 0, false
+	s.hosts[old.addr] = old
+	s.run(600 * time.Millisecond)
+}
+
 func (s *poisonStage) wantCode(key, code string) {
 	s.Helper()
 	err := s.route(key, 0).Error
@@ -155,4 +166,70 @@ func TestATrialDoesNotKeepItsFrameInMemory(t *testing.T) {
 		t.Error("the leader keeps all of a method's name")
 	}
 	runtime.KeepAlive(l)
+}
+
+func TestACallThatKilledTwoHostsStaysGivenUp(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(poison)
+	s.kill()
+	s.try(s.hang(poison), "add")
+	s.kill()
+	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+	s.run(5 * time.Minute)
+	s.wantCode(poison, wire.CodeUnavailable)
+	s.deploy(s.host, 2)
+	s.run(time.Second)
+	s.wantCode(poison, "")
+}
+
+func TestAnAlarmThatKilledTwoHostsStaysGivenUp(t *testing.T) {
+	s := newPoisonStage(t)
+	rings := 0
+	s.onRing = func(*host, *wire.Ring) { rings++ }
+	s.route(poison, 0)
+	alarms := &alarmStage{stage: s.stage}
+	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
+	s.run(100 * time.Millisecond)
+	s.kill()
+	for s.host.woken.Generation == 1 {
+		s.run(100 * time.Millisecond)
+	}
+	s.try(s.host.woken, "$alarm")
+	s.kill()
+	rings = 0
+	s.run(20 * time.Second)
+	s.wantCode(poison, "")
+	s.run(5 * time.Minute)
+	if rings > 0 {
+		t.Fatal("wrong verdict: the alarm was rung again")
+	}
+	s.deploy(s.host, 2)
+	s.run(5 * time.Second)
+	if rings == 0 {
+		t.Fatal("the alarm was lost")
+	}
+}
+
+func TestASlowCallWhoseHostsWereKilledIsSoonServedAgain(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(neighbour)
+	s.kill()
+	slow := s.try(s.hang(neighbour), "add")
+	for range 15 {
+		s.run(100 * time.Millisecond)
+		s.say(s.host, slow.CloneVT())
+	}
+	s.kill()
+	s.run(18 * time.Second)
+	s.wantCode(neighbour, "")
+}
+
+func TestAHostThatAnOperatorCutOffHasNotDied(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(neighbour)
+	s.kill()
+	s.try(s.hang(neighbour), "add")
+	s.say(s.host, &wire.Trial{Dismissed: true})
+	s.kill()
+	s.wantCode(neighbour, "")
 }

@@ -121,8 +121,8 @@ func (s *stage) run(length time.Duration) {
 
 func (s *stage) send(f wire.Frame) {
 	h := s.hosts[f.To]
-	if h == nil && !f.To.IsLeader() && f.To.Index() != gatewayNode {
-		return // the other nodes' gateways have no part
+	if h == nil && !f.To.IsLeader() && (f.To.IsHost() || f.To.Index() != gatewayNode) {
+		return // unknown hosts and the other nodes' gateways have no part
 	}
 	delay, lost := tick, h != nil && h.frozen
 	if h == nil && !f.From.IsHost() && f.From.DC() != f.To.DC() {

@@ -16,8 +16,12 @@ func (a *assembly) diagnoseQuarantines(dc wire.DC) {
 				if a.Time.After(time.UnixMilli(int64(q.QuarantinedUntilUnixMs))) {
 					severity, tense = Warning, "was"
 				}
+				what := "The actor"
+				if q.AlarmsWaitUntil > q.QuarantinedUntil {
+					what = "An alarm of the actor"
+				}
 				a.report(severity, a.dcName(dc),
-					fmt.Sprintf("The actor %q %s quarantined until %s: %s.", q.Key, tense, formatMillis(q.QuarantinedUntilUnixMs), q.Reason()),
+					fmt.Sprintf("%s %q %s quarantined until %s: %s.", what, q.Key, tense, formatMillis(q.QuarantinedUntilUnixMs), q.Reason()),
 					"Read that host's log. If the actor is at fault, deploy a fix under a higher host version, which ends a quarantine. So does rescheduling the actor.")
 			}
 		}

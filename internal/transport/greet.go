@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -43,6 +44,9 @@ func (c *Conn) greet(ctx context.Context, dialled bool, exchange func() (*wire.H
 	}
 	if hello.Role == wire.Hello_WEB {
 		return hello, nil
+	}
+	if hello.Role == wire.Hello_NODE {
+		limit.Strangers().NotePeer(c.socket.RemoteAddr())
 	}
 	return hello, c.start(hello.Role, dialled)
 }

@@ -15,6 +15,8 @@ const (
 	maxTransfer = 256 << 10
 	// maxDebt is how much CPU time a connection may owe before it has to pay.
 	maxDebt = time.Millisecond
+	// maxInlineDecoding is the price above which a frame is left for settle to decode.
+	maxInlineDecoding = 4 * time.Millisecond
 	// A debt that took this long to build up is forgiven, so that an honest connection never waits because of its pings.
 	forgiveAfter = 10 * time.Second
 )
@@ -35,6 +37,12 @@ type meter struct {
 	wanted    int // the memory to reserve for it
 	reserved  int
 	footprint wire.Footprint // once it has been measured
+	decoded   *decoded       // if settle has done that
+}
+
+type decoded struct {
+	frame wire.Frame
+	err   error
 }
 
 // ChargeTo names the account of a client or host that has dialled. It must precede Run.
@@ -45,6 +53,10 @@ func (c *Conn) Charge(price time.Duration) { c.guest.meter.debt += price }
 
 // next is decoder.next for a guest. After errUnpaid it goes on with the same frame.
 func (m *meter) next(d *decoder) (f wire.Frame, ok bool, err error) {
+	if done := m.decoded; done != nil {
+		m.decoded = nil
+		return done.frame, done.err == nil, done.err
+	}
 	length, frame, err := d.peek(m.maxFrame)
 	if err != nil {
 		return f, false, err
@@ -70,15 +82,21 @@ func (m *meter) next(d *decoder) (f wire.Frame, ok bool, err error) {
 		if m.footprint, err = wire.Measure(frame, m.maxDecoded); err != nil {
 			return f, false, fmt.Errorf("%w: %w", errProtocol, err)
 		}
-		m.debt += decodingPrice(length, m.footprint)
-		if m.debt >= maxDebt && !m.forgive() && !m.tryPay() {
+		price := decodingPrice(length, m.footprint)
+		m.debt += price
+		if price > maxInlineDecoding || m.debt >= maxDebt && !m.forgive() && !m.tryPay() {
 			return f, false, errUnpaid
 		}
 	}
-	f, err = d.take(frame, m.footprint.Parse)
+	f, err = m.decode(d, frame)
+	return f, err == nil, err
+}
+
+func (m *meter) decode(d *decoder, frame []byte) (wire.Frame, error) {
+	f, err := d.take(frame, m.footprint.Parse)
 	m.debt += handlingPrice(f.Body)
 	m.finishFrame(d)
-	return f, err == nil, err
+	return f, err
 }
 
 // decodingPrice leaves free as much as an ordinary frame grows when it is decoded.
@@ -148,6 +166,13 @@ func (c *Conn) settle() error {
 		return err
 	}
 	m.debt, m.paidAt = 0, clock.Now()
+	// A frame that has had to wait is decoded here. On the loop, a costly one would keep every other
+	// socket from being read: 60 ms for a Save of 460,000 entries.
+	if m.footprint.Bytes > 0 {
+		_, frame, _ := c.in.peek(m.maxFrame) // it has been measured, so it is whole
+		m.decoded = new(decoded)
+		m.decoded.frame, m.decoded.err = m.decode(&c.in, frame)
+	}
 	return nil
 }
 

@@ -35,8 +35,8 @@ const (
 // CodeQuotaExceeded refuses a request that would make a namespace or an actor grow past a quota. It saved nothing.
 const CodeQuotaExceeded = "quota_exceeded"
 
-// CodeQuarantined says that the actor keeps killing its hosts, and is not woken for minutes or more. It is not retryable.
-// An actor's first quarantine may be a coincidence, so that one is short, and has the retryable CodeUnavailable.
+// CodeQuarantined says that the actor keeps killing its hosts, and is not woken for hours. It is not retryable.
+// An actor's first quarantine may be a coincidence, so that one has the retryable CodeUnavailable.
 const CodeQuarantined = "quarantined"
 
 // Of streams, and of calls between actors.

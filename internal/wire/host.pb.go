@@ -678,7 +678,9 @@ type Trial struct {
 	Method string `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
 	Ended  bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
 	// With ended: its handlers finished. Otherwise the trial was cut short, and shows nothing.
-	Passed        bool `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`
+	Passed bool `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`
+	// Sent by a node, with no other field: an operator has had this host disconnected, so its silence is no death.
+	Dismissed     bool `protobuf:"varint,40,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +760,13 @@ func (x *Trial) GetEnded() bool {
 func (x *Trial) GetPassed() bool {
 	if x != nil {
 		return x.Passed
+	}
+	return false
+}
+
+func (x *Trial) GetDismissed() bool {
+	if x != nil {
+		return x.Dismissed
 	}
 	return false
 }
@@ -1521,7 +1530,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
 	"\brestored\x18( \x01(\bR\brestored\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x19\n" +
-	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\"\xa7\x01\n" +
+	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1531,7 +1540,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06method\x18\x05 \x01(\tR\x06method\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x16\n" +
-	"\x06passed\x18\a \x01(\bR\x06passed\"I\n" +
+	"\x06passed\x18\a \x01(\bR\x06passed\x12\x1c\n" +
+	"\tdismissed\x18( \x01(\bR\tdismissed\"I\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -7,10 +7,13 @@ const (
 	NamespacePrefix = "/namespace/"
 )
 
-// With these limits, all the records together fit in one frame.
+// With these limits, all the records together fit in one frame, with room to spare for changes that are made at the same time.
 const (
 	MaxNamespaces     = 4 << 10
-	MaxNamespaceBytes = 2 << 10
+	MaxNamespaceBytes = 128 << 10
+	// A record of up to SmallNamespaceBytes is always taken. Larger ones share MaxLargeNamespaceBytes.
+	SmallNamespaceBytes    = 2 << 10
+	MaxLargeNamespaceBytes = 4 << 20
 )
 
 // MaxSubject bounds a token's subject, so that any subject fits in a record that revokes it.

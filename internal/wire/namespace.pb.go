@@ -122,6 +122,8 @@ type Limits struct {
 	BackendRequestsPerSecond uint32 `protobuf:"varint,81,opt,name=backend_requests_per_second,json=backendRequestsPerSecond,proto3" json:"backend_requests_per_second,omitempty"`
 	RequestsPerSecond        uint32 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	Connections              uint32 `protobuf:"varint,2,opt,name=connections,proto3" json:"connections,omitempty"`
+	// For each subject of any kind of token.
+	SubjectConnections uint32 `protobuf:"varint,40,opt,name=subject_connections,json=subjectConnections,proto3" json:"subject_connections,omitempty"`
 	// These four are quotas, and hold for the whole cluster. See Quotas in internal/wire/quota.go.
 	Actors        uint64 `protobuf:"varint,60,opt,name=actors,proto3" json:"actors,omitempty"`
 	StateBytes    uint64 `protobuf:"varint,61,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
@@ -189,6 +191,13 @@ func (x *Limits) GetConnections() uint32 {
 	return 0
 }
 
+func (x *Limits) GetSubjectConnections() uint32 {
+	if x != nil {
+		return x.SubjectConnections
+	}
+	return 0
+}
+
 func (x *Limits) GetActors() uint64 {
 	if x != nil {
 		return x.Actors
@@ -228,12 +237,13 @@ const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\x06limits\x18\x03 \x01(\v2\x10.berth.v1.LimitsR\x06limits\x12\x18\n" +
 	"\aorigins\x18\x04 \x03(\tR\aorigins\x12\x1c\n" +
 	"\tsuspended\x18P \x01(\bR\tsuspended\x12)\n" +
-	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\"\xc6\x02\n" +
+	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\"\xf7\x02\n" +
 	"\x06Limits\x12=\n" +
 	"\x1bsubject_requests_per_second\x18P \x01(\rR\x18subjectRequestsPerSecond\x12=\n" +
 	"\x1bbackend_requests_per_second\x18Q \x01(\rR\x18backendRequestsPerSecond\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x12 \n" +
-	"\vconnections\x18\x02 \x01(\rR\vconnections\x12\x16\n" +
+	"\vconnections\x18\x02 \x01(\rR\vconnections\x12/\n" +
+	"\x13subject_connections\x18( \x01(\rR\x12subjectConnections\x12\x16\n" +
 	"\x06actors\x18< \x01(\x04R\x06actors\x12\x1f\n" +
 	"\vstate_bytes\x18= \x01(\x04R\n" +
 	"stateBytes\x12\x1f\n" +

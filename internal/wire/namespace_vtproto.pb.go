@@ -58,6 +58,7 @@ func (m *Limits) CloneVT() *Limits {
 	r.BackendRequestsPerSecond = m.BackendRequestsPerSecond
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.Connections = m.Connections
+	r.SubjectConnections = m.SubjectConnections
 	r.Actors = m.Actors
 	r.StateBytes = m.StateBytes
 	r.ActorBytes = m.ActorBytes
@@ -232,6 +233,13 @@ func (m *Limits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.SubjectConnections != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubjectConnections))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Connections != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Connections))
 		i--
@@ -292,6 +300,9 @@ func (m *Limits) SizeVT() (n int) {
 	}
 	if m.Connections != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Connections))
+	}
+	if m.SubjectConnections != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubjectConnections))
 	}
 	if m.Actors != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Actors))
@@ -600,6 +611,25 @@ func (m *Limits) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Connections |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubjectConnections", wireType)
+			}
+			m.SubjectConnections = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubjectConnections |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -273,6 +273,8 @@ type Suspect struct {
 	// The host that died in its last trial, and what that trial began with.
 	Host   string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	Method string `protobuf:"bytes,9,opt,name=method,proto3" json:"method,omitempty"`
+	// That host's address, for as long as its return would shorten the quarantine.
+	MissingHost uint64 `protobuf:"fixed64,40,opt,name=missing_host,json=missingHost,proto3" json:"missing_host,omitempty"`
 	// When to delete this record.
 	Expires       int64 `protobuf:"varint,10,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -377,6 +379,13 @@ func (x *Suspect) GetMethod() string {
 		return x.Method
 	}
 	return ""
+}
+
+func (x *Suspect) GetMissingHost() uint64 {
+	if x != nil {
+		return x.MissingHost
+	}
+	return 0
 }
 
 func (x *Suspect) GetExpires() int64 {
@@ -1150,7 +1159,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"\xf4\x02\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\"\x97\x03\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -1163,7 +1172,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x19quarantined_until_unix_ms\x18\x06 \x01(\x04R\x16quarantinedUntilUnixMs\x12!\n" +
 	"\fhost_version\x18\a \x01(\x04R\vhostVersion\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x16\n" +
-	"\x06method\x18\t \x01(\tR\x06method\x12\x18\n" +
+	"\x06method\x18\t \x01(\tR\x06method\x12!\n" +
+	"\fmissing_host\x18( \x01(\x06R\vmissingHost\x12\x18\n" +
 	"\aexpires\x18\n" +
 	" \x01(\x03R\aexpires\"\xeb\x01\n" +
 	"\aArrival\x12\x0e\n" +

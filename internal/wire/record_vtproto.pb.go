@@ -101,6 +101,7 @@ func (m *Suspect) CloneVT() *Suspect {
 	r.HostVersion = m.HostVersion
 	r.Host = m.Host
 	r.Method = m.Method
+	r.MissingHost = m.MissingHost
 	r.Expires = m.Expires
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -549,6 +550,14 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MissingHost != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingHost))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.AlarmsWaitUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AlarmsWaitUntil))
@@ -1382,6 +1391,9 @@ func (m *Suspect) SizeVT() (n int) {
 	}
 	if m.AlarmsWaitUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AlarmsWaitUntil))
+	}
+	if m.MissingHost != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2369,6 +2381,16 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingHost", wireType)
+			}
+			m.MissingHost = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingHost = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
