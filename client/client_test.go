@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -353,5 +355,25 @@ func BenchmarkStart(b *testing.B) {
 	}
 	for range cap(window) {
 		window <- struct{}{}
+	}
+}
+
+func TestDialTriesAgainIfANodeHangsUp(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	var greetings atomic.Int64
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			greetings.Add(1)
+			_, _ = conn.Read(make([]byte, 1)) // it is closed whatever it sends
+			_ = conn.Close()
+		}
+	}()
+	_, err = client.Dial(t.Context(), client.Config{Nodes: []string{l.Addr().String()}, TLS: &tls.Config{ServerName: "node"}})
+	if err == nil || greetings.Load() != 4 {
+		t.Errorf("after %d greetings: %v", greetings.Load(), err)
 	}
 }

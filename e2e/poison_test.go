@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -46,6 +47,28 @@ func TestPoison(t *testing.T) {
 		}
 	}
 	all.Wait()
+}
+
+func TestASuspensionDuringATrialIsNoDeath(t *testing.T) {
+	w := start(t, 1)
+	l := buildProbes(t)[0]
+	s := &poisonStory{story: &story{world: w, kind: "suspended", dc: usEast}}
+	first := s.host(l, s.dc)
+	s.serves(first, s.dc, "k")
+	s.call("k", "add", "", "1")
+	s.host(l, s.dc)
+	pending := s.begin("k", "pause", "9000")
+	time.Sleep(500 * time.Millisecond)
+	first.kill()
+	s.until("the actor is a suspect", func() bool { return w.events("suspected an actor of killing its host") > 0 })
+	time.Sleep(500 * time.Millisecond) // for its trial to begin
+	dead := w.events("declared a host dead")
+	w.succeed("namespace", "suspend", "default")
+	<-pending
+	s.until("the leases have run out", func() bool { return w.events("declared a host dead") >= 2*dead })
+	if w.events("quarantined an actor") > 0 {
+		t.Fatal("the actor was quarantined")
+	}
 }
 
 func (s *poisonStory) said(text string) (times int) {
@@ -114,6 +137,9 @@ func poisonCall(s *poisonStory) {
 	}
 	s.Log(err)
 	s.expectQuarantined("k", "crash")
+	if a := s.admitted("k", "crash", ""); !strings.Contains(a.Body, "for another 59m") && !strings.Contains(a.Body, "for another 1h") {
+		s.Fatalf("the same call again got %d: %s", a.Status, a.Body)
+	}
 	s.change("POST", "k/reschedule", "")
 	s.call("k", "add", "", "1")
 	s.until("the status is clear", func() bool { return len(s.quarantined()) == 0 })

@@ -100,6 +100,43 @@ func TestTheQuotaOnActorsHoldsAcrossDatacenters(t *testing.T) {
 	})
 }
 
+func TestQuotasHoldOnBothSidesOfACut(t *testing.T) {
+	const large = 100_000
+	w := start(t, 1)
+	l := buildProbes(t)[0]
+	cutOff, rest := &story{world: w, kind: "quotas", dc: euWest}, &story{world: w, kind: "quotas", dc: usEast}
+	for _, s := range []*story{cutOff, rest} {
+		s.serves(s.host(l, s.dc), s.dc, s.dc)
+		s.call(s.dc, "put", entry("a", large), "")
+	}
+	used := w.awaitUsage("both actors", func(u wire.Use) bool { return u.StateBytes >= 2*large })
+	w.setQuota("actors", used.Actors+1)
+	w.setQuota("state_bytes", used.StateBytes+large/2)
+	w.isolate(euWest)
+	w.until("the cut is known", func() bool { return strings.Contains(w.once(euWest, "PUT", "new", "").Body, "reach") })
+
+	// Each side can use the room that was left, and still counts what the other side had.
+	for _, s := range []*story{cutOff, rest} {
+		s.call(s.dc, "put", entry("b", large/4), "")
+		s.refuses("state_bytes", s.dc, large/2)
+		s.call(s.dc, "scan", `""`, `"a=100000;b=25000;"`)
+	}
+	w.do(http.StatusCreated, usEast, "PUT", "last", "")
+	w.awaitRefusal(usWest, "actors")
+
+	w.must(w.Heal(w.ctx))
+	w.awaitUsage("both sides' growth", func(u wire.Use) bool { return u.StateBytes >= used.StateBytes+large/2 && u.Actors > used.Actors })
+	w.awaitRefusal(euWest, "actors")
+	cutOff.refuses("state_bytes", euWest, 1000)
+	cutOff.call(euWest, "put", `{"a": null}`, "")
+}
+
+// awaitRefusal creates actors until a quota refuses one.
+func (w *world) awaitRefusal(dc, quota string) {
+	w.Helper()
+	w.until(dc+" refuses a create", func() bool { return w.once(dc, "PUT", unique(), "").refusedBy(quota) })
+}
+
 func TestQuotasOnState(t *testing.T) {
 	w := start(t, 1)
 	probe := filepath.Join(t.TempDir(), "probe")

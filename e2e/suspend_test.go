@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -109,7 +110,11 @@ func TestAnOperatorFindsAndStopsACaller(t *testing.T) {
 		t.Errorf("the metrics show no refusal for acme")
 	}
 
-	w.succeed("namespace", "revoke", "acme", "mallory")
+	revoke := []string{"namespace", "revoke", "acme", "mallory"}
+	for i := range 3000 {
+		revoke = append(revoke, fmt.Sprintf("%036d", i)) // as long as a UUID
+	}
+	w.succeed(revoke...)
 	mallory.wantStopped(client.ErrRevoked)
 	ann.add("2")
 

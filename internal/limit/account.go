@@ -3,6 +3,7 @@ package limit
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"time"
 )
@@ -24,7 +25,16 @@ var (
 	accounts     sync.Map // Party → *Account
 )
 
-func quarterOfTheCores() *Budget { return NewBudget(float64(runtime.GOMAXPROCS(0)) / 4) }
+func quarterOfTheCores() *Budget {
+	cores := runtime.GOMAXPROCS(0)
+	b := NewBudget(float64(cores) / 4)
+	b.crowded = func() bool {
+		waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+		metrics.Read(waiting)
+		return waiting[0].Value.Uint64() > uint64(2*cores)
+	}
+	return b
+}
 
 // Account is what all of a Party's connections are charged to, before the node reads or parses what they send: memory
 // for whatever is not Small, and CPU time for whatever an ordinary call does not need. Ordinary calls never touch it.

@@ -37,12 +37,17 @@ const (
 	maxSaving = 20 * time.Millisecond
 	// longQueue is the wait from which a newcomer may go ahead of others.
 	longQueue = 600 * time.Millisecond
+	// crowdedShare is the part of its rate that a Budget hands out while the process is short of cores.
+	crowdedShare = 0.25
 )
 
 // Budget hands out CPU time at a fixed rate. When it is short, payers take turns, and each payer's own payments keep
 // their order. So a payer that asks for little waits for at most one turn of each other payer, however much those want.
 type Budget struct {
 	cores float64
+	// crowded may be nil. Prices leave out garbage collection, page faults and slow machines, and several budgets spend
+	// at once. Without this check, those who have paid could pile up in the scheduler's queue, ahead of every ordinary call.
+	crowded func() bool
 
 	mu      sync.Mutex
 	balance time.Duration // negative after a turn that took more than there was
@@ -77,8 +82,11 @@ func NewBudget(cores float64) *Budget { return &Budget{cores: cores, payers: map
 func (b *Budget) TryPay(price time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.accrue()
-	if len(b.payers) > 0 || b.balance < price {
+	if len(b.payers) > 0 {
+		return false
+	}
+	b.accrue(1)
+	if b.balance < price {
 		return false
 	}
 	b.balance -= price
@@ -133,9 +141,9 @@ func (b *Budget) refund(unused time.Duration) {
 	b.balance += unused
 }
 
-func (b *Budget) accrue() {
+func (b *Budget) accrue(share float64) {
 	now := time.Now()
-	earned := b.cores * float64(min(now.Sub(b.updated), maxSaving))
+	earned := share * b.cores * float64(min(now.Sub(b.updated), maxSaving))
 	b.balance, b.updated = min(b.balance+time.Duration(earned), time.Duration(b.cores*float64(maxSaving))), now
 }
 
@@ -145,9 +153,14 @@ func (b *Budget) scheduleTurns() {
 }
 
 func (b *Budget) takeTurns() {
+	share := 1.0
+	if b.crowded != nil && b.crowded() {
+		share = crowdedShare
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.accrue(); b.balance > 0 && len(b.payers) > 0; {
+	b.accrue(share)
+	for b.balance > 0 && len(b.payers) > 0 {
 		turns := &b.turns
 		if b.preferred.Len() > 0 && (b.preferredNext || turns.Len() == 0) {
 			turns = &b.preferred

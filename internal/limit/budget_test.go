@@ -59,3 +59,14 @@ func TestAFullAccountMakesOnlyItsOwnPartyWait(t *testing.T) {
 		}
 	})
 }
+
+func TestABudgetSlowsDownWhileTheProcessIsShortOfCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(1)
+		b.crowded = func() bool { return true }
+		began := time.Now()
+		if err := b.Pay(t.Context(), "flood", time.Second); err != nil || time.Since(began).Round(time.Second) != 4*time.Second {
+			t.Errorf("a second's work was paid for in %v: %v", time.Since(began), err)
+		}
+	})
+}

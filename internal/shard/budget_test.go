@@ -123,12 +123,11 @@ func (s *stage) startFleet(t *testing.T, first, hosts uint64) {
 	}
 }
 
-// A host asks for the first page if a call overtakes it. That overdraws the budget for reads, which no wake may need.
+// A host asks for the first page if a call overtakes it. That can overdraw the budget for reads, which no wake may need.
 func TestWakingManyActorsNeedsNoBudget(t *testing.T) {
-	const actors = 10_000
-	s := newStage(t, 3)
-	s.run(prologue)
-	l, woken, dropped := s.leaders[0], map[string]bool{}, 0
+	const actors = 300
+	s := newBigLoad(t)
+	l, woken, dropped := s.leaders[0], map[string]bool{loadKey: true}, 0
 	l.t.Refused = func(string) { dropped++ }
 	l.t.Transmit = func(f wire.Frame) {
 		m, ok := f.Body.(*wire.State)
@@ -141,6 +140,7 @@ func TestWakingManyActorsNeedsNoBudget(t *testing.T) {
 		}
 	}
 	for i := range actors {
+		s.say(s.host, &wire.Load{Session: s.host.session, Key: loadKey, Id: s.first.Id, Generation: 1})
 		ask := &wire.Ask{Seq: uint64(i + 1), Op: wire.Op_CALL, Key: fmt.Sprint(kind, i), Create: true}
 		s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: ask})
 		if i%100 == 0 {
@@ -148,7 +148,7 @@ func TestWakingManyActorsNeedsNoBudget(t *testing.T) {
 		}
 	}
 	s.run(200 * time.Millisecond)
-	if len(woken) != actors || dropped == 0 {
-		t.Errorf("%d of %d actors got their state, and %d frames were over the budget", len(woken), actors, dropped)
+	if len(woken)-1 != actors || dropped < actors/2 {
+		t.Errorf("%d of %d actors got their state, and %d frames were over the budget", len(woken)-1, actors, dropped)
 	}
 }
