@@ -1,6 +1,10 @@
 package directory
 
-import "berth.dev/berth/internal/wire"
+import (
+	"math"
+
+	"berth.dev/berth/internal/wire"
+)
 
 // cacheBytes is half the most that a leader keeps of keys and records: about 100,000 of them.
 const cacheBytes = 8 << 20
@@ -45,6 +49,9 @@ func (s *shelf) get(hash uint64, key string) []byte {
 }
 
 func (c *cache) put(key string, record []byte) {
+	if len(key)+len(record) > math.MaxUint16 { // too long for a span, as a namespace's record can be
+		return
+	}
 	s := &c.fresh
 	if s.spans == nil || len(s.bytes) >= cacheBytes {
 		c.fresh, c.old = shelf{spans: map[uint64]span{}}, c.fresh

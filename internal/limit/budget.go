@@ -134,6 +134,8 @@ func (b *Budget) pay(ctx context.Context, key any, price time.Duration, q queuei
 	}
 }
 
+func (b *Budget) isCrowded() bool { return b.crowded != nil && b.crowded() }
+
 // refund returns time that was paid for and not used.
 func (b *Budget) refund(unused time.Duration) {
 	b.mu.Lock()
@@ -154,7 +156,7 @@ func (b *Budget) scheduleTurns() {
 
 func (b *Budget) takeTurns() {
 	share := 1.0
-	if b.crowded != nil && b.crowded() {
+	if b.isCrowded() {
 		share = crowdedShare
 	}
 	b.mu.Lock()
