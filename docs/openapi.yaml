@@ -684,7 +684,7 @@ components:
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
         | 500 | `actor_panic` | no | The handler panicked. The call saved nothing. |
-        | 500 | `quarantined` | no | The actor keeps killing its hosts, and is not woken for minutes or more. Its first quarantine is short, and is reported as `unavailable`. |
+        | 500 | `quarantined` | no | The actor keeps killing its hosts, and is not woken for hours. Its first quarantine is reported as `unavailable`. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. |
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |

@@ -53,8 +53,26 @@ The victim writes 100 times a second for 10 s, so its p99 is about its tenth slo
 | `many-tokens` | 4.2 | 13.0 | 83 | 0 | 226 |
 | `refreshes` | 3.0 | 8.9 | 66 | 0 | 16 |
 
-We have not profiled the three misses, so we do not know their causes. Each new caller that failed was a Go client whose connection was reset during its greeting.
+[The causes of the three misses](#why-three-attacks-missed) were found later. Each new caller that failed was a Go client whose connection was reset during its greeting.
 Those four attacks open 2,000 or more connections at once from its address, which is [a known limit](../docs/operations/limits.md#what-is-not-limited).
+
+### Why three attacks missed
+
+We took CPU profiles and execution traces on a busy machine (load 35 to 110), where latencies are only a guide. **The changes below have yet to be measured on a quiet one.**
+
+- **`host-entries`.** The budget paced the frames, but each was decoded in one piece on the loop, for about 60 ms, and no socket was read meanwhile. A frame that is costly to decode is now decoded on the goroutine that waits for its payment.
+- **`half-bodies` and `half-frames`.** Most slow writes came while 2,000 connections arrived, and some when they all closed. Handshakes, large reads, accepting and garbage collection each kept to their share, but together filled both cores.
+  The loop then waited for up to 220 ms in Go's run queue, behind goroutines that had paid. Budgets now pay out at a quarter of their rate while that queue is long. Closing is still not paced.
+
+| Victim's p99 in ms, in alternate runs | Before | After |
+|---|---|---|
+| `half-frames` | 1,026, 158, 169, 46 | 82, 120, 137, 68 |
+| `half-bodies` | 93, 103, 252, 160 | 176, 104, 205, 63 |
+| `host-entries` | 33, 71, 49, 40 | 26, 91, 43, 120 |
+
+Two more changes were tried and dropped. Accepting more slowly while the run queue is long made new callers wait in the kernel, which serves no address before another: 2 or 3 of 52 failed.
+With 250 connections for a subject instead of 2,000, the attacker's refused connections came back without pause, and 10 or 11 of 52 failed.
+The Go client now tries again when a node hangs up during the greeting, since a crowded node serves the newest caller first.
 
 ### A tenant that writes a lot
 

@@ -523,3 +523,11 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **After a power cut, 600 hosts with 100 methods each took 29 s to get sessions,** since the budget for new sessions took them for an attack. Sessions are now free for 5 s after a rejoin. Found by review.
 
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
+
+**A poison alarm killed a third host after 40 s,** and so did a poison call that was sent again after 18 s. The first quarantine now [lasts an hour](poison.md#a-third-host-was-one-too-many) unless chance could well explain the death. A suspension during a trial also counted as a death. Found by review.
+
+**If only the hosts restarted, 600 with 100 methods each still took 29 s to get sessions.** Sessions of ordinary size now have a reserve of 16 MiB. Charging only sessions that end young was rejected: a host that kept its sessions alive could then start huge ones without limit. Found by review.
+
+**One token could open 160,000 connections,** and a flood from 160 addresses delayed a node's own links past their timeout. A subject now gets 2,000 at each node, and peers' addresses get every other turn. Found by review.
+
+**The directory's cache cut a record of over 64 KiB short, and the leader then panicked.** No record was that long until a namespace could revoke thousands of subjects. Found by the test of that: `TestTheCacheNeverCutsARecordShort`.

@@ -30,6 +30,21 @@ since it aims at hosts that have just run a handler. No evidence can tell that f
 So the first quarantine must fit inside the existing promises: a call fails only as retryable, and the actor is soon back. It lasts 18 s, just longer than any retry, and its code is `unavailable`.
 Only a third death brings the long quarantine and its own code. The price is that an alarm which nobody mends kills a third host after 40 s.
 
+## A third host was one too many
+
+That price was too high: an alarm killed a third host after 40 s, and so did a call that someone sent again after 18 s. The signal says nothing, but the circumstances do, so the length of the first quarantine now follows the evidence.
+[The guarantees](../docs/guarantees.md#an-actor-that-kills-its-hosts) have the table.
+
+| Evidence | Used? |
+|---|---|
+| How long the trial had lasted | Yes, for calls. The chance of an unrelated death grows with it, and a slow handler is running at nearly every death. An alarm is repeated with nobody asking, so it is put off either way, and its actor's calls are served. |
+| The same process asks for a session again | Yes. Cuts and pauses come in series, so they are the likeliest way for an innocent actor to lose two hosts. A handler that freezes its host for a while then does so three times. |
+| A node disconnected the host on an operator's word | Yes. The node tells its leaders. Reading the namespace's record at the death would miss a revoked subject, and a suspension that had already ended. |
+| Other hosts died at the same time | No. A bad deploy has many poison actors at once, and they would excuse each other. |
+| Refuse only the method that was on trial | No. Gateways cache routes, so both SDKs would have to enforce it, and a hook for waking would still kill through any other method. |
+
+What is left is an innocent actor whose second host is killed for good in the first second of its trial. It waits for an hour, or for an operator, with a retryable error and a line in `berth status`.
+
 ## Result
 
 With six TypeScript hosts, a call that exits its process killed two, and came back with the reason. `TestPoison` does the same in both SDKs for a call, a message, an alarm and the hooks for waking and for a destroy.

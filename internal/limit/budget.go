@@ -134,8 +134,6 @@ func (b *Budget) pay(ctx context.Context, key any, price time.Duration, q queuei
 	}
 }
 
-func (b *Budget) isCrowded() bool { return b.crowded != nil && b.crowded() }
-
 // refund returns time that was paid for and not used.
 func (b *Budget) refund(unused time.Duration) {
 	b.mu.Lock()
@@ -156,7 +154,7 @@ func (b *Budget) scheduleTurns() {
 
 func (b *Budget) takeTurns() {
 	share := 1.0
-	if b.isCrowded() {
+	if b.crowded != nil && b.crowded() {
 		share = crowdedShare
 	}
 	b.mu.Lock()

@@ -18,8 +18,6 @@ const (
 	maxStrangers = 8 << 10
 	// acceptsPerCore paces new connections, each of which costs some CPU time even if it never sends a byte.
 	acceptsPerCore, acceptBurst = 2500, 256
-	// crowdedAcceptPause slows that further while the process is short of cores.
-	crowdedAcceptPause = time.Millisecond
 	// firstCredit is paid along with the handshake, and covers an ordinary greeting or request with its token.
 	// So an honest newcomer waits for the budget only once.
 	firstCredit = TokenPrice + RefusalPrice + 4<<10*ParsedBytePrice
@@ -118,11 +116,7 @@ type payerKey struct {
 // Enter gives a place to a connection that has just been accepted. It may sleep for a moment, to pace the listener.
 // The connection's first payment includes the price of its handshake, if it has one. None waits for longer than patience.
 func (l *Lobby) Enter(conn net.Conn, handshake, patience time.Duration) *Stranger {
-	delay := l.accepts.Reserve().Delay()
-	if l.account.budget.isCrowded() {
-		delay = max(delay, crowdedAcceptPause)
-	}
-	time.Sleep(delay)
+	time.Sleep(l.accepts.Reserve().Delay())
 	s := &Stranger{lobby: l, conn: conn, patience: patience, entry: handshake + firstCredit}
 	s.present, s.left = context.WithCancel(context.Background())
 	evicted := l.add(s, prefixOf(conn.RemoteAddr()))
