@@ -44,6 +44,8 @@ That price was too high: an alarm killed a third host after 40 s, and so did a c
 | Refuse only the method that was on trial | No. Gateways cache routes, so both SDKs would have to enforce it, and a hook for waking would still kill through any other method. |
 
 What is left is an innocent actor whose second host is killed for good in the first second of its trial. It waits for an hour, or for an operator, with a retryable error and a line in `berth status`.
+The simulator aims at hosts that have just run a handler, and did that in 7 of 6,000 seeds. In seed 1099511633829 the host dies in the microsecond in which an alarm's trial begins, so no rule can both spare that actor and stop a poison alarm after two hosts.
+Its operator therefore reschedules an actor 18 s into a long quarantine, but only if the host of the trial really is dead (`sim/quarantine.go`). The checks themselves are unchanged.
 
 ## Result
 
