@@ -531,3 +531,6 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **One token could open 160,000 connections,** and a flood from 160 addresses delayed a node's own links past their timeout. A subject now gets 2,000 at each node, and peers' addresses get every other turn. Found by review.
 
 **The directory's cache cut a record of over 64 KiB short, and the leader then panicked.** No record was that long until a namespace could revoke thousands of subjects. Found by the test of that: `TestTheCacheNeverCutsARecordShort`.
+**The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
+**A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
+It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -41,6 +42,30 @@ func (m *machines) release(victims []dev.Process) {
 	}
 }
 
+// plannedVictims draws the victims of every fault from the workload alone, so that separate machines agree on them.
+func plannedVictims(processes []dev.Process, w *workload.Workload) [][]dev.Process {
+	order := make([]int, len(w.Faults))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(w.Faults[a].AtS, w.Faults[b].AtS) })
+	victims := make([][]dev.Process, len(w.Faults))
+	for turn, i := range order {
+		var m machines
+		for _, earlier := range order[:turn] {
+			if w.Faults[earlier].End() >= w.Faults[i].Start() {
+				for _, p := range victims[earlier] {
+					m.taken = append(m.taken, p.Name)
+				}
+			}
+		}
+		if !w.Faults[i].OnLinks() {
+			victims[i] = m.draw(processes, w.Faults[i], w.Seed, i)
+		}
+	}
+	return victims
+}
+
 func mayHit(f workload.Fault, p dev.Process) bool {
 	if p.Role == provision.RoleNode {
 		return f.On != workload.OnWorker
@@ -49,7 +74,9 @@ func mayHit(f workload.Fault, p dev.Process) bool {
 }
 
 // isUp is true of every process in a manifest that gives no states.
-func isUp(p dev.Process) bool { return isAlive(p) && p.State != provision.StatePaused }
+func isUp(p dev.Process) bool {
+	return isAlive(p) && p.State != provision.StatePaused && p.State != provision.StateSlow
+}
 
 func isAlive(p dev.Process) bool {
 	return p.State != provision.StateDown && p.State != provision.StateLost
