@@ -79,7 +79,7 @@ func newTraffic(p profile, scale float64) *traffic {
 	return t
 }
 
-func (t *traffic) shardOf(n int) wire.Shard { return wire.Shard(n % t.profile.shards) }
+func (t *traffic) shardOf(n int) wire.Shard { return wire.Shard(n % t.shards) }
 
 func bindingKey(table lead.Table, n int) []byte {
 	return strconv.AppendUint([]byte(string(table)+"default/bench/"), uint64(uint32(n)*0x9e3779b1), 36)
