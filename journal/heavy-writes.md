@@ -24,6 +24,7 @@ The home sends a reply of 512 bytes or more with a random *ticket*. The Go clien
 No gateway keeps any state for this: a ticket names its home. Hosts did not change. Whether a call runs once does not depend on the acknowledgement, since the key stays.
 
 The one trap is a late acknowledgement. It must not overwrite a slot that the host has reused, or that belongs to a later generation. Each has a test and a mutant.
+A shard keeps at most 4 MiB of slots that wait for tickets, which also bounds what one acknowledgement can write.
 
 A reply under a key that the caller chose is still kept for 10 minutes, since that caller may ask again. So is any reply in a datacenter of one node, where replies do not travel with their Saves.
 

@@ -50,5 +50,6 @@ A throttled disk has been tried only in the simulator, with the real store, and 
   Calls arrive at any time, so it is noticed once it has a few actors. Pings now vary their interval, so that they cannot keep step with a periodic pause under load.
 - TypeScript hosts did not say how long they held a ping before echoing it, so their round trips looked hundreds of milliseconds long. They do now.
 - The simulator drops a status that is sent to a paused node. With an exact period of 100 ms the frozen node heard no peer, and never judged itself. Its test now varies the period.
+- A slow disk is not noticed if half of the nodes hold no replica, as with one shard on five nodes: those write nothing, and so cannot be compared.
 - Pauses that come less often than every 2.5 s, or that are under about 30 ms each, are not noticed.
 - A node is not judged until it has had its shards back after starting, since catching up makes its disk look slow. So one that restarts while slow may lead for a few seconds.
