@@ -68,6 +68,9 @@ var (
 	ErrNoHost      = &Error{Code: wire.CodeNoHost}
 	ErrTimeout     = &Error{Code: wire.CodeTimeout}
 
+	// A disk of the actor's home is full, or nearly so. Reads, deletes and destroys still work, and make room.
+	ErrDiskFull = &Error{Code: wire.CodeDiskFull}
+
 	// Berth has more work than it can do. Send less.
 	ErrOverloaded = &Error{Code: wire.CodeOverloaded}
 

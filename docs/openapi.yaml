@@ -693,6 +693,7 @@ components:
         | 503 | `stream_broken` | yes | A stream was cut off. A repeat is a new run, and starts from its first part. |
         | 504 | `actor_timeout` | no | The handler overran its kind's own time limit. The call saved nothing. |
         | 504 | `timeout` | yes | No answer came in time. |
+        | 507 | `disk_full` | yes | A disk of the actor's home is full, or nearly so. Reads, deletes and destroys still work. |
       headers:
         Berth-Actor-Id: {$ref: "#/components/headers/Berth-Actor-Id"}
         Berth-Generation: {$ref: "#/components/headers/Berth-Generation"}

@@ -7,6 +7,9 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// diskFullRetries is how many times a request that is refused for lack of disk space is repeated.
+const diskFullRetries = 2
+
 // acted takes the answer to the request itself.
 func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 	err := reply.Error
@@ -107,6 +110,13 @@ func (p *Plan) retry(err *wire.Error, now time.Duration) Step {
 		if limit = min(maxBackoff<<min(p.failures, 2), left-p.lastTry); limit <= p.lastTry/2 {
 			return p.fail(err)
 		}
+	}
+	if err.Code == wire.CodeDiskFull {
+		// A pause in writes is soon over, but a full disk is not, and each attempt runs the handler again.
+		if p.failures >= diskFullRetries && !p.maybe {
+			return p.fail(err)
+		}
+		limit = min(maxBackoff/2, left/2)
 	}
 	p.failures++
 	return Step{Wait: limit/2 + time.Duration(p.random()%uint64(limit/2+1))}

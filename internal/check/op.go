@@ -185,13 +185,14 @@ const (
 	ActorError
 	ActorPanic
 	ActorTimeout
+	DiskFull
 	Other // any other error; none of them is retryable
 )
 
 var codeNames = []string{
 	"ok", wire.CodeNotFound, wire.CodeStaleActor, wire.CodeStateLost, wire.CodeHeld,
 	wire.CodeUnavailable, wire.CodeNoMajority, wire.CodeNoHost, wire.CodeOverloaded, wire.CodeTimeout,
-	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, "other",
+	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "other",
 }
 
 // CodeOf translates the code of an error. The empty string is OK.

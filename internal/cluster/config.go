@@ -13,6 +13,9 @@ import (
 // Format is the version of a node's file. It rises when a field changes its meaning, or goes.
 const Format = 1
 
+// minDiskMB is a little more than the store's least reserve of free space.
+const minDiskMB = 448
+
 // Config is the file that one node runs from. Relative paths start at the file's folder.
 type Config struct {
 	Format  int     `json:"format"`
@@ -27,6 +30,8 @@ type Config struct {
 	Auth    Auth    `json:"auth"`
 	Cluster Cluster `json:"cluster"`
 
+	// DiskMB makes the node treat its disk as being of this size, if the disk has more room than that.
+	DiskMB int `json:"disk_mb,omitempty"`
 	// TracesPerSecond bounds how many requests the node lets be traced; 0 picks a default.
 	TracesPerSecond int `json:"traces_per_second,omitempty"`
 	// NoticeMS is how long a node that is told to stop first serves on with /readyz off, for a load balancer to see that.
@@ -69,6 +74,9 @@ func LoadConfig(path string) (*Config, error) {
 	}
 	if !json.Valid(text) {
 		return nil, fmt.Errorf("%s goes on after its closing brace", path)
+	}
+	if c.DiskMB != 0 && (c.DiskMB < minDiskMB || c.DiskMB > math.MaxInt32) {
+		return nil, fmt.Errorf("%s: disk_mb is from %d to %d, or 0 for the whole disk", path, minDiskMB, math.MaxInt32)
 	}
 	if numbers := []int{c.CacheMB, c.TracesPerSecond, c.NoticeMS, c.MaxConnections}; slices.Min(numbers) < 0 || slices.Max(numbers) > math.MaxInt32 {
 		return nil, fmt.Errorf("%s: cache_mb, traces_per_second, notice_ms and max_connections are from 0 to %d", path, math.MaxInt32)

@@ -171,6 +171,10 @@ func (d *Directory) Receive(f wire.Frame) {
 
 func (d *Directory) receive(p *peer, body wire.Message) {
 	p.heardAt = d.t.Now
+	if d.lacksSpaceFor(body) {
+		d.t.Note("dropped a new key for lack of disk space")
+		return
+	}
 	switch m := body.(type) {
 	case *wire.Consensus:
 		d.onConsensus(p, m)

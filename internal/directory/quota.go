@@ -1,6 +1,10 @@
 package directory
 
-import "berth.dev/berth/internal/wire"
+import (
+	"slices"
+
+	"berth.dev/berth/internal/wire"
+)
 
 // Every datacenter has every binding, so each counts a namespace's actors and keys for itself.
 
@@ -29,9 +33,12 @@ func (d *Directory) countCreating(v *version, n int64) {
 	}
 }
 
-// needRoom refuses to create an actor past its namespace's quotas. The tombstone is nil if the key is new.
+// needRoom refuses to create an actor past its namespace's quotas, or on a full disk. The tombstone is nil if the key is new.
 // Only the proposer asks: a voter that refused a claim could leave its version hanging.
 func (d *Directory) needRoom(key string, tombstone *wire.Binding) *wire.Error {
+	if space := d.t.DiskSpace(); space.RefusesGrowth() {
+		return space.Refusal()
+	}
 	if d.t.Elsewhere == nil {
 		return nil
 	}
@@ -44,4 +51,21 @@ func (d *Directory) needRoom(key string, tombstone *wire.Binding) *wire.Error {
 		return wire.QuotaExceeded(namespace, "keys", s.Quotas.Keys)
 	}
 	return nil
+}
+
+// lacksSpaceFor reports whether to drop a peer's message because it brings a new key to a disk that takes only deletes.
+// Other datacenters' creates would otherwise use up the space that reads and destroys need here. To them this is a lost
+// message: they decide without this datacenter, which pulls their feeds once it has room.
+func (d *Directory) lacksSpaceFor(body wire.Message) bool {
+	if !d.t.DiskSpace().RefusesWrites() {
+		return false
+	}
+	isNew := func(key string) bool { return wire.NamespaceOf(key) != "" && d.record(key).Binding == nil }
+	switch m := body.(type) {
+	case *wire.Consensus:
+		return d.open[m.Key] == nil && m.Previous == nil && isNew(m.Key)
+	case *wire.Feed:
+		return slices.ContainsFunc(m.Bindings, func(b *wire.Binding) bool { return isNew(b.Key) })
+	}
+	return false
 }

@@ -25,7 +25,7 @@ func (t *tenants) countsOf(namespace string) *Counts {
 // countRefusal counts an error that comes of a limit or of a lack of permission.
 func (t *tenants) countRefusal(m *wire.Request, err *wire.Error) {
 	switch err.GetCode() {
-	case wire.CodeOverloaded, wire.CodeForbidden, wire.CodeQuotaExceeded:
+	case wire.CodeOverloaded, wire.CodeForbidden, wire.CodeQuotaExceeded, wire.CodeDiskFull:
 		if counted(m, err) {
 			namespace, _, _ := wire.SplitKey(m.Key)
 			t.countsOf(namespace).Refusals++

@@ -32,7 +32,7 @@ var Codes = [...]string{
 	"other",
 	wire.CodeBadRequest, wire.CodeTooLarge, wire.CodeUnknownNamespace, wire.CodeUnknownName, wire.CodeUnknownMethod, wire.CodeUnknownHome,
 	wire.CodeNotFound, wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeStateLost, wire.CodeCallCycle,
-	wire.CodeKeyReused, wire.CodeQuotaExceeded,
+	wire.CodeKeyReused, wire.CodeQuotaExceeded, wire.CodeDiskFull,
 	wire.CodeStaleActor, wire.CodeUnavailable, wire.CodeNoMajority, wire.CodeNoHost, wire.CodeOverloaded, wire.CodeTimeout,
 }
 

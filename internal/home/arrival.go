@@ -25,6 +25,11 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 	if h.dir.Binding(b.Key).Version != b.Version {
 		return // the move has been decided, one way or another
 	}
+	if space := h.t.DiskSpace(); space.RefusesGrowth() {
+		h.t.Note("refused a move for lack of disk space")
+		h.t.SendNow(wire.LeaderAddr(from), &wire.Copied{Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Refusal: space.Refusal()})
+		return
+	}
 	switch earlier := h.arrivals[b.Key]; {
 	case m.Generation < earlier.GetGeneration():
 		return

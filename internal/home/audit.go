@@ -42,6 +42,7 @@ type audited struct {
 	understatedIn uint64 // as in its usage
 	untilNext     int64  // bytes taken on trust
 	actors        []*wire.Binding
+	space         spaceUse
 }
 
 // maxAudits bounds the actors of one namespace that wait to be measured.

@@ -125,6 +125,11 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	if i < 0 {
 		return
 	}
+	if m.Refusal != nil { // a page is unanswered, so the move has not been proposed, and can still be given up
+		h.dir.Unmark(c.Binding.Key)
+		h.finish(c, func() { c.Failed(m.Refusal) })
+		return
+	}
 	if out.life != h.t.Life(c.Target) {
 		h.t.Note("copied again to a new life")
 		h.startCopy(c, out.generation+1) // it may have lost the earlier pages

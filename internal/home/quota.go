@@ -34,6 +34,7 @@ func (h *Home) quota(namespace string) *wire.Quota {
 	return &wire.Quota{
 		Namespace: namespace, ActorBytes: s.Quotas.ActorBytes, StateBytes: s.Quotas.StateBytes,
 		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
+		Disk: h.diskLimit(&h.audited(namespace).space),
 	}
 }
 
@@ -62,9 +63,16 @@ func (h *Home) sizeAfter(a *actor, m *wire.Save) (size wire.Size, fits bool) {
 		size = h.checkSize(a, m, size)
 	}
 	if size.State == a.size.State && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < receiptStep {
-		return a.size, true
+		size = a.size
 	}
-	return size, h.t.Elsewhere == nil || h.mayGrow(a, size)
+	if h.t.Elsewhere == nil {
+		return size, true
+	}
+	fits = h.hasSpace(a, m, size) && (size == a.size || h.mayGrow(a, size))
+	if fits {
+		h.chargeSpace(a, m, size)
+	}
+	return size, fits
 }
 
 // resize charges an actor that is awake for a new size.

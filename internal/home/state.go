@@ -72,7 +72,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		Beat: h.t.Progress.Seats[h.t.DC()].Beat, Replied: !h.alone,
 	}
 	saved.Seal = h.t.Seal(saved.Beat)
-	if a.size != before {
+	if a.size != before || a.tenant != nil && h.limitsDisk(&a.tenant.space) {
 		saved.Quota = h.quota(wire.NamespaceOf(m.Key))
 	}
 	arrived := h.t.Now

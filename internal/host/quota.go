@@ -1,11 +1,17 @@
 package host
 
-import "berth.dev/berth/internal/wire"
+import (
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
 
 // quota is the home's last word about a namespace, less what this shard's actors have grown by since.
 type quota struct {
 	actorBytes, stateBytes, room int64
 	receiptsFull                 bool
+	disk                         *wire.DiskLimit // nil unless the shard is short of disk space
+	pausedUntil                  time.Duration
 }
 
 func (s *Shard) learnQuotas(all ...*wire.Quota) {
@@ -18,12 +24,12 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 			q = new(quota)
 			s.quotas[m.Namespace] = q
 		}
-		*q = quota{m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull}
+		*q = quota{m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause())}
 	}
 }
 
 // chargeGrowth adds the writes of a handler that has succeeded to its actor's size, or returns the quota that refuses them.
-func (s *Shard) chargeGrowth(c *Call) *wire.Error {
+func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	if !c.wrote() {
 		return nil
 	}
@@ -35,6 +41,8 @@ func (s *Shard) chargeGrowth(c *Call) *wire.Error {
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
 		switch {
+		case q.disk != nil && !c.exempt() && !c.closes() && !c.deletes(growth, reply) && q.lacksSpace(s.now, growth):
+			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 		case growth < 0 || c.exempt():
 		case growth > 0 && a.size.State+growth > q.actorBytes:
 			return wire.QuotaExceeded(namespace, "actor_bytes", q.actorBytes)
@@ -45,6 +53,27 @@ func (s *Shard) chargeGrowth(c *Call) *wire.Error {
 	}
 	a.size.State += growth
 	return nil
+}
+
+// maxDeleteBytes is how much a call may write and still count as a delete. See deletes.
+const maxDeleteBytes = 4 << 10
+
+// deletes reports whether a call shrinks its actor and writes little. Its reply counts as written, for its receipt.
+// A large value that replaces a larger one is no delete: it takes space now, and frees some only after a compaction.
+func (c *Call) deletes(growth int64, reply []byte) bool {
+	if growth >= 0 {
+		return false
+	}
+	written := len(reply) + c.socketBytes()
+	for _, value := range c.writes.all() {
+		written += len(value)
+	}
+	return written <= maxDeleteBytes
+}
+
+// lacksSpace reports whether the shard's disks have no space for a write.
+func (q *quota) lacksSpace(now time.Duration, growth int64) bool {
+	return q.disk.NoWrites || now < q.pausedUntil || growth > 0 && q.disk.NoGrowth
 }
 
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned

@@ -193,7 +193,7 @@ func (s *Shard) settle(c *Call, reply []byte, err *wire.Error) {
 		err = wire.Errorf(wire.CodeOverloaded, "this actor's host remembers too many recent writes")
 	}
 	if err == nil {
-		err = s.chargeGrowth(c)
+		err = s.chargeGrowth(c, reply)
 	}
 	s.settleLocals(a, err != nil)
 	if c.Event() != nil {

@@ -48,6 +48,7 @@ var statuses = map[string]int{
 	wire.CodeNoMajority:       http.StatusServiceUnavailable,
 	wire.CodeNoHost:           http.StatusServiceUnavailable,
 	wire.CodeHeld:             http.StatusServiceUnavailable,
+	wire.CodeDiskFull:         http.StatusInsufficientStorage,
 	wire.CodeOverloaded:       http.StatusTooManyRequests,
 	wire.CodeTimeout:          http.StatusGatewayTimeout,
 }

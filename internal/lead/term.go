@@ -69,6 +69,8 @@ type Config struct {
 	// Elsewhere returns a namespace's quotas, and what all other shards have reported that it uses. If it is nil, usage is
 	// counted and no quota is enforced.
 	Elsewhere func(namespace string) wire.Standing
+	// Space returns how much disk space the shard has left. If it is nil, or returns nil, there is enough.
+	Space func() *wire.Space
 	// Note counts an event, for metrics and to show which rare branches a test reached.
 	Note func(event string)
 	// Refused is optional. It counts a host's frame that was dropped because its namespace was over a budget.

@@ -100,3 +100,26 @@ func (t *Term) Standing(namespace string) wire.Standing {
 	s.Used = s.Used.Plus(t.Usage(namespace).Use())
 	return s
 }
+
+// DiskSpace returns how much disk space the shard has left, or nil if that is not known.
+func (t *Term) DiskSpace() *wire.Space {
+	if t.Space == nil {
+		return nil
+	}
+	return t.Space()
+}
+
+// keyBytes is about what a key's binding and other records take.
+const keyBytes = 256
+
+// Weigh estimates the size of a shard's data from its counts, on any replica.
+func Weigh(r kv.Reader) (bytes int64) {
+	table := []byte{byte(Usages)}
+	r.Scan(table, kv.PrefixEnd(table), func(_, value []byte) bool {
+		var u wire.Usage
+		Decode(value, &u)
+		bytes += u.StateBytes + u.ReceiptBytes + keyBytes*u.Keys
+		return true
+	})
+	return bytes
+}

@@ -228,6 +228,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 			Transmit: func(f wire.Frame) { n.transmit(f) },
 			Random:   rand.Uint64, Secret: []byte(secure.Text()[:24]), Wall: time.Now, Note: l.note,
 			Aside: n.aside.add, Parallel: loop.Parallel, Refused: n.gate.CountRefusal,
+			Space:     func() *wire.Space { return n.store.Space(l.shard) },
 			Elsewhere: func(namespace string) wire.Standing { return n.ledger.Elsewhere(namespace, l.shard) },
 		}, now)
 		l.term.Store(e.Term)

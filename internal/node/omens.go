@@ -66,6 +66,17 @@ func (n *node) partFromHost(last *wire.Heartbeat, why error) {
 	o.vanished = append(o.vanished[max(0, len(o.vanished)-maxVanished+1):], vanishing{name, time.Now()})
 }
 
+// leastSpace returns the disk space of the fullest shard that this node leads, or nil.
+func (n *node) leastSpace() (least *wire.Space) {
+	for _, l := range n.leaders {
+		space := n.store.Space(l.shard)
+		if l.term.Load() != 0 && space != nil && (least == nil || space.GrowRoom < least.GrowRoom) {
+			least = space
+		}
+	}
+	return least
+}
+
 func (n *node) reportOmens() *wire.Omens {
 	free, _ := n.store.FreeBytes()
 	o := &n.omens
@@ -74,6 +85,12 @@ func (n *node) reportOmens() *wire.Omens {
 	r := &wire.Omens{
 		NowUnixMs: time.Now().UnixMilli(), DiskFreeBytes: free,
 		CertificateExpiresUnixMs: n.credentials.Expires().UnixMilli(),
+	}
+	if own := n.store.OwnSpace(); own != nil {
+		r.DiskReserveBytes = uint64(own.Reserve)
+	}
+	if space := n.leastSpace(); space.RefusesGrowth() {
+		r.DiskRefusal = space.Refusal().Detail
 	}
 	for _, v := range o.vanished {
 		if time.Since(v.at) < missedFor {

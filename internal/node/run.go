@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/store"
@@ -43,6 +44,7 @@ func storeConfig(cfg *cluster.Config, log *slog.Logger) store.Config {
 	c := store.Config{Dir: cfg.Data, ClusterID: cfg.Cluster.ID, Self: self, Log: log, CacheBytes: defaultCacheMB << 20}
 	c.Nodes, c.Replicas = cfg.Cluster.NodesOf(self.DC()), replicas(&cfg.Cluster, self.DC())
 	c.Founders = cfg.Cluster.Datacenters[self.DC()].Founders()
+	c.MaxBytes = int64(cfg.DiskMB) << 20
 	if cfg.CacheMB > 0 {
 		c.CacheBytes = int64(cfg.CacheMB) << 20
 	}
@@ -103,7 +105,7 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	storage := storeConfig(cfg, log)
-	storage.Send, storage.Name = n.replicate, n.name
+	storage.Send, storage.Name, storage.Weigh = n.replicate, n.name, lead.Weigh
 	storage.Synced = func(took time.Duration) { n.metrics.syncs.Observe(took.Seconds()) }
 	storage.Notify = func(e store.Event) { n.leaders[e.Shard].notify(e) }
 	if n.store, err = store.Open(storage); err != nil {

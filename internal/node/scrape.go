@@ -209,11 +209,15 @@ func (s scraper) machine(p page) {
 		1, s.cluster.Node(s.self).Name, s.cluster.Datacenters[s.self.DC()].Name, version())
 	p.metric("berth_certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires.")(float64(s.credentials.Expires().Unix()))
 	p.metric("berth_ready", "Whether /readyz succeeds.")(one(s.Ready() == nil))
-	p.metric("berth_disk_full", "Whether this node refuses writes for lack of room.")(one(errors.Is(s.store.Ready(), store.ErrFull)))
+	p.metric("berth_disk_full", "Whether this node takes no entries for lack of room, so that its shards go on without it.")(one(errors.Is(s.store.Ready(), store.ErrFull)))
 	p.metric("berth_disk_bytes", "The size of this node's files.")(float64(s.store.DiskBytes()))
 	if free, known := s.store.FreeBytes(); known {
 		p.metric("berth_disk_free_bytes", "The room that is left on their disk.")(float64(free))
 	}
+	if own := s.store.OwnSpace(); own != nil {
+		p.metric("berth_disk_reserve_bytes", "How much of that room it keeps for compactions and deletes.")(float64(own.Reserve))
+	}
+	p.metric("berth_disk_refusing", "Whether a shard that it leads refuses to create or grow actors for lack of room.")(one(s.leastSpace().RefusesGrowth()))
 	debt := s.store.Debt()
 	p.metric("berth_compaction_debt_bytes", "What compactions have yet to rewrite.")(float64(debt.Bytes))
 	p.metric("berth_compactions_running", "Flushes and compactions under way.")(float64(debt.Running))

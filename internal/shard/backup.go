@@ -106,6 +106,8 @@ func (l *Leader) refuseRestore(m *wire.Restore) *wire.Error {
 		return wire.Errorf(wire.CodeBadRequest, "the backup is of cluster %.64q, and this is %q", m.Backup.GetCluster(), l.t.Cluster.ID)
 	case m.Token == 0 || len(m.Pieces) == 0 || len(m.Pieces) > wire.MaxBundle || written > wire.MaxRestore || slices.ContainsFunc(m.Pieces, malformed):
 		return wire.Errorf(wire.CodeBadRequest, "that is no part of a backup of shard %d", l.t.Shard)
+	case l.t.DiskSpace().RefusesGrowth():
+		return l.t.DiskSpace().Refusal()
 	}
 	return l.unavailable()
 }

@@ -59,7 +59,7 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 // diagnoseOmens speaks once of all the nodes that have the same to say.
 func (a *assembly) diagnoseOmens(dc wire.DC) {
 	name := a.dcName(dc)
-	refusing, noHost := map[string][]string{}, map[string]bool{}
+	refusing, noHost, noSpace := map[string][]string{}, map[string]bool{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
 		omens := a.reports[node].GetOmens()
 		if omens == nil {
@@ -68,6 +68,9 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 		a.diagnoseMachine(node, omens)
 		for _, cause := range omens.Overloads {
 			refusing[cause] = append(refusing[cause], a.cluster.Node(node).Name)
+		}
+		if omens.DiskRefusal != "" {
+			noSpace[omens.DiskRefusal] = true
 		}
 		if omens.NoHost != "" {
 			noHost[omens.NoHost] = true
@@ -78,6 +81,9 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 		a.report(Error, name, fmt.Sprintf("%s %s refusing requests for overload: %s.", list(nodes), are(nodes), cmp.Or(o.why, "too many are under way")),
 			cmp.Or(o.advice, "Add hosts or nodes, whichever are out of CPU."))
 	}
+	for _, detail := range slices.Sorted(maps.Keys(noSpace)) {
+		a.report(Error, name, fmt.Sprintf("Writes in %s fail with `disk_full`: %s.", name, detail), "They resume by themselves once there is room.")
+	}
 	for _, detail := range slices.Sorted(maps.Keys(noHost)) {
 		a.report(Error, name, fmt.Sprintf("Calls from %s keep failing: %s.", name, detail), "Start a host of that kind there, or move its actors.")
 	}
@@ -85,9 +91,9 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 
 func (a *assembly) diagnoseMachine(node wire.Addr, omens *wire.Omens) {
 	name, dc := a.cluster.Node(node).Name, a.dcName(node.DC())
-	if free := omens.DiskFreeBytes; free != 0 && free < lowDisk && !a.reports[node].DiskFull {
-		a.report(Warning, dc, fmt.Sprintf("The disk of %s has only %d MiB free. At 256 the node refuses writes.", name, free>>20),
-			"Make room, but delete none of its own files.")
+	if free := omens.DiskFreeBytes; free != 0 && free < max(lowDisk, 2*omens.DiskReserveBytes) && !a.reports[node].DiskFull {
+		a.report(Warning, dc, fmt.Sprintf("The disk of %s has only %d MiB free, of which %d are its reserve.", name, free>>20, min(free, omens.DiskReserveBytes)>>20),
+			"Make room, but delete none of its own files. Writes are slowed, and then refused, as most replicas of a shard reach their reserves.")
 	}
 	const renew = "Replace its certificate files, which it reads again by itself."
 	switch left := time.UnixMilli(omens.CertificateExpiresUnixMs).Sub(a.Time); {

@@ -151,6 +151,10 @@ func (r *replica) tickOutsider() {
 	r.silence++
 	if r.hard.Members.Absent == r.node.Self {
 		r.silence = 0
+		if r.mayEraseStaleCopy() {
+			r.node.Log.Warn("erasing a stale replica to make room for a smaller one", "shard", r.shard)
+			r.drop()
+		}
 	}
 	if r.silence >= lingerTicks && r.stuck == 0 && r.log.End().Index > 0 {
 		r.drop()
@@ -171,7 +175,7 @@ func (r *replica) drop() {
 		r.node.start(bulkLane, task{
 			run: func() error { return r.node.state.Erase(r.shard) },
 			done: func() {
-				r.installing, r.flushed, r.leader = false, 0, 0
+				r.installing, r.flushed, r.leader, r.weighed = false, 0, 0, false
 				r.node.check(r.startRaft())
 				r.node.Log.Info("dropped a replica", "shard", r.shard)
 			},

@@ -65,6 +65,7 @@ type node struct {
 	Config
 	limits
 	environment
+	reclaiming
 
 	disk     *disk.Disk
 	log      *raftlog.Log
@@ -114,6 +115,7 @@ func (n *node) tick() {
 	}
 	n.vouched = max(0, n.vouched-1)
 	n.checkSpace()
+	n.sinceFlushAll++
 	if n.syncing > 0 {
 		n.syncing++
 	}
@@ -179,17 +181,21 @@ func (n *node) notify() {
 
 // flush makes durable the data of the shards that take most memory, and of those that keep the log from being trimmed.
 func (n *node) flush() {
-	if n.broken || n.flushing || n.full {
+	if n.broken || n.flushing || !n.space.canFlush() {
 		return
 	}
-	shards := n.state.Crowded()
+	shards, all, flushed := n.state.Crowded(), n.flushAllDue(), func() {}
+	if all {
+		flushed = n.beginFlushAll()
+	}
 	for _, r := range n.replicas {
-		old := r.applied.Index > r.flushed && r.log.SegmentAfter(r.flushed)+n.flushSegments <= n.log.Newest()
+		old := r.applied.Index > r.flushed && (all || r.log.SegmentAfter(r.flushed)+n.flushSegments <= n.log.Newest())
 		if old && !slices.Contains(shards, r.shard) {
 			shards = append(shards, r.shard)
 		}
 	}
 	if n.flushing = len(shards) > 0; !n.flushing {
+		flushed()
 		return
 	}
 	applied := make([]uint64, len(shards))
@@ -201,6 +207,7 @@ func (n *node) flush() {
 			r := n.replicas[shard]
 			r.flushed = max(r.flushed, applied[i])
 		}
+		flushed()
 		n.flushing, n.cramping = false, 0
 		n.flush()
 	}})
@@ -219,7 +226,7 @@ func (n *node) trim() {
 		needed = min(needed, r.log.SegmentAfter(r.flushed))
 		wanted = min(wanted, r.log.SegmentAfter(r.everywhere))
 	}
-	n.log.Trim(min(needed, max(wanted, newest-min(newest, n.retainSegments))))
+	n.log.Trim(min(needed, max(wanted, newest-min(newest, n.retainable(n.retainSegments)))))
 }
 
 // willing reports whether the node wants to lead anything.
@@ -287,7 +294,7 @@ func (n *node) halt() {
 
 func (n *node) readiness() error {
 	if n.full {
-		return fmt.Errorf("%w: %s refuses writes until %d MiB are free", ErrFull, n.Name(n.Self), resumeFree>>20)
+		return fmt.Errorf("%w: %s takes no writes until %d MiB are free", ErrFull, n.Name(n.Self), resumeFree>>20)
 	}
 	if n.stalled() {
 		return fmt.Errorf("the disk has spent %v on one write", time.Duration(n.syncing)*tickInterval)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,6 +96,10 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		return nil, err
 	}
 	n := &node{Config: cfg, limits: lim, environment: env, askedAt: map[wire.Addr]time.Duration{}}
+	n.usedBytes = new(atomic.Int64)
+	if cfg.MaxBytes > 0 {
+		cfg.FS = cappedFS{cfg.FS, cfg.MaxBytes, n.usedBytes}
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, n.close(false))

@@ -98,7 +98,7 @@ func (p *packet) addAnswer(a answer) {
 	p.add(a.nonce, uint64(a.askedAt),
 		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed.Term, a.witnessed.Index,
 		flag(a.joined), flag(a.vouches), flag(a.current), flag(a.founding), flag(a.willing),
-		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
+		uint64(a.idleFor), a.pledge.epoch, a.pledge.token, uint64(a.space.free), uint64(a.space.reserve), uint64(a.weight))
 }
 
 func (p *packet) addReceipt(id transferID, number uint64) { p.add(id.term, id.serial, number) }
@@ -212,6 +212,7 @@ func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
 		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.position(),
 		joined: d.flag(), vouches: d.flag(), current: d.flag(), founding: d.flag(), willing: d.flag(),
 		idleFor: d.duration(), pledge: pledge{epoch: d.uint(), token: d.uint()},
+		space: diskSpace{free: int64(d.uint()), reserve: int64(d.uint())}, weight: int64(d.uint()),
 	}
 }
 

@@ -55,6 +55,8 @@ type answer struct {
 	willing          bool
 	idleFor          time.Duration // since its process started, or its last pledge ended
 	pledge           pledge
+	space            diskSpace
+	weight           int64 // see weightToTell
 }
 
 func (r *replica) voidAnswers() { r.voidUntil, r.pollIn = r.node.Now(), 0 }
@@ -107,7 +109,7 @@ func (r *replica) asked(by wire.Addr, q question) {
 		r.considerPledge(q.epoch, q.excluded)
 	}
 	a := r.ownAnswer()
-	a.nonce, a.askedAt = q.nonce, q.askedAt
+	a.nonce, a.askedAt, a.weight = q.nonce, q.askedAt, r.weightToTell()
 	r.answering = append(r.answering, by)
 	r.whenDurable(func() {
 		r.answering = slices.DeleteFunc(r.answering, func(node wire.Addr) bool { return node == by })
@@ -122,7 +124,7 @@ func (r *replica) ownAnswer() answer {
 		from: r.node.Self, members: r.hard.Members,
 		term: r.hard.Term, end: r.log.End(), floor: r.hard.Floor, base: r.hard.Base, witnessed: r.witnessed,
 		joined: r.joined, vouches: r.vouches(), current: r.current(), founding: r.founding(), willing: r.node.willing(),
-		idleFor: r.node.Now() - r.idleSince, pledge: r.pledge,
+		idleFor: r.node.Now() - r.idleSince, pledge: r.pledge, space: r.node.space,
 	}
 }
 

@@ -50,6 +50,7 @@ type replica struct {
 	takingOver
 	transfers
 	swapping
+	weighing
 }
 
 // peer is another member of the shard.
@@ -63,6 +64,7 @@ type peer struct {
 	willing bool // to lead
 	probe   bool // it has just answered a heartbeat
 	export  *export
+	staleness
 }
 
 // heldAction waits for one of the log's writes.
@@ -342,6 +344,7 @@ func (r *replica) apply(entries []*pb.Entry) {
 			r.emit(Committed)
 		}
 		r.applied.Position = raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		r.node.noteGarbage(batch)
 		r.node.check(r.node.state.Apply(r.shard, r.applied, batch))
 	}
 	r.log.Applied(r.applied.Index)

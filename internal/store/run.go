@@ -18,7 +18,11 @@ func (s *Store) Run(ctx context.Context) error {
 		s.HandOver()
 		s.end()
 	})()
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	s.workers.Go(func() { s.reclaim(background) })
+	s.workers.Go(func() { s.measure(background) })
 	s.keepTime()
+	stopBackground()
 
 	s.running.Store(false)
 	s.mu.Lock()
@@ -109,6 +113,7 @@ func (s *Store) takeTurn() {
 	if s.ticked {
 		s.ready.Store(new(n.readiness()))
 		s.willing.Store(n.willing())
+		s.spaces.Store(n.spaces())
 		s.lags.Store(new(n.lags()))
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}

@@ -140,7 +140,7 @@ func (r *replica) endExports() {
 }
 
 func (r *replica) receiveChunk(p *peer, c chunk) {
-	if !r.joined || r.node.full || c.id.term < r.hard.Term {
+	if !r.joined || !r.node.snapshotFits(int64(len(c.data))) || c.id.term < r.hard.Term {
 		return
 	}
 	if c.number == 0 && !r.installing && (r.incoming == nil || c.id.compare(r.incoming.id) > 0) {

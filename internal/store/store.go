@@ -68,7 +68,9 @@ type Config struct {
 	// Replicas lists the nodes on which each shard starts out, its preferred leader first. Self need not be among them.
 	Replicas   [][]wire.Addr
 	CacheBytes int64 // 0 picks a default
-	Log        *slog.Logger
+	// MaxBytes makes the disk count as full once the store's files come near this size. It is optional.
+	MaxBytes int64
+	Log      *slog.Logger
 	// Task makes a task, and returns how to wake it. If nil, it is one of the process's loop.
 	Task func(stage loop.Stage, do func()) (wake func())
 	// Now reads a clock that keeps running while the process is frozen. If nil, it is clock.Now.
@@ -79,6 +81,8 @@ type Config struct {
 	Send func(to wire.Addr, m *wire.Replication) bool
 	// Notify is called in order, and must not block.
 	Notify func(Event)
+	// Weigh estimates the size of a shard's data, in any unit, without reading much of it. It is optional: see stale.go.
+	Weigh func(kv.Reader) int64
 	// Synced hears how long each write of the log took. It is optional.
 	Synced func(time.Duration)
 }
@@ -124,6 +128,7 @@ type Store struct {
 	members  atomic.Pointer[[]*wire.Members]
 	willing  atomic.Bool
 	failure  atomic.Pointer[error]
+	spaces   atomic.Pointer[spaces]
 	lags     atomic.Pointer[map[wire.Addr]uint64]
 
 	mu      sync.Mutex
@@ -159,6 +164,8 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.node = n
+	n.usedBytes.Store(s.DiskBytes())
+	s.spaces.Store(n.spaces())
 	s.wake, s.sync = n.Task(loop.Work, func() { s.drive(s.takeTurn) }), n.Task(loop.Sync, s.writeLog)
 	s.ready.Store(new(n.readiness()))
 	s.members.Store(new(n.members()))

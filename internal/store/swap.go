@@ -61,6 +61,7 @@ func (r *replica) change(next raftlog.Members) {
 // tickSwap is for a leader that is not handing over. Committed is its commit index of a tick ago.
 func (r *replica) tickSwap(committed uint64) {
 	m := r.hard.Members
+	r.tickStaleness()
 	switch silent := r.voterToSuspend(); {
 	case m.Voters[3] == r.node.Self:
 		r.handOverToGo()
@@ -70,18 +71,20 @@ func (r *replica) tickSwap(committed uint64) {
 		m.Absent, m.Learner = silent, silent
 		r.change(m)
 	case m.Absent != 0:
-		if a, ok := r.recentAnswer(m.Absent); ok && a.members == m && a.willing {
+		if a, ok := r.recentAnswer(m.Absent); ok && a.members == m && a.willing && !r.holdsStaleCopy(a) {
 			r.change(m.With(m.Places(), m.Absent))
 		}
 	}
 }
 
-// voterToSuspend returns one of three voters that is silent while the other is not, or 0.
+// voterToSuspend returns one of three voters that is silent or holds a stale copy, while the other does not, or 0.
 func (r *replica) voterToSuspend() (silent wire.Addr) {
 	for _, p := range r.peers {
 		switch {
 		case !r.hard.Members.Votes(p.addr):
 		case silent == 0 && p.silent >= absentTicks:
+			silent = p.addr
+		case silent == 0 && p.staleTicks >= absentTicks && r.othersAreWilling(p):
 			silent = p.addr
 		case p.quiet > liveTicks:
 			return 0
@@ -106,7 +109,7 @@ func (r *replica) tickLearner(committed uint64, inTheWay bool) {
 		r.unfit = 0
 	}
 	switch last := len(places) - 1; {
-	case r.unfit >= absentTicks || learner.silent >= absentTicks || inTheWay && !caughtUp:
+	case r.unfit >= absentTicks || learner.silent >= absentTicks || learner.staleTicks >= absentTicks || inTheWay && !caughtUp:
 		r.node.Log.Warn("went on without a replica", "shard", r.shard, "peer", r.node.Name(m.Learner))
 		r.change(m.With(places, 0))
 	case !caughtUp:

@@ -1141,7 +1141,11 @@ type Omens struct {
 	// The causes for which it keeps refusing requests for overload.
 	Overloads []string `protobuf:"bytes,6,rep,name=overloads,proto3" json:"overloads,omitempty"`
 	// What the last said, if calls keep finding no host.
-	NoHost        string `protobuf:"bytes,7,opt,name=no_host,json=noHost,proto3" json:"no_host,omitempty"`
+	NoHost string `protobuf:"bytes,7,opt,name=no_host,json=noHost,proto3" json:"no_host,omitempty"`
+	// The free space that it keeps for compactions and deletes.
+	DiskReserveBytes uint64 `protobuf:"varint,65,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
+	// Why a shard that it leads refuses to create or grow actors, if one does.
+	DiskRefusal   string `protobuf:"bytes,66,opt,name=disk_refusal,json=diskRefusal,proto3" json:"disk_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1218,20 @@ func (x *Omens) GetOverloads() []string {
 func (x *Omens) GetNoHost() string {
 	if x != nil {
 		return x.NoHost
+	}
+	return ""
+}
+
+func (x *Omens) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
+}
+
+func (x *Omens) GetDiskRefusal() string {
+	if x != nil {
+		return x.DiskRefusal
 	}
 	return ""
 }
@@ -1316,14 +1334,16 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x1e\n" +
 	"\vwait_sum_us\x18\x03 \x01(\x04R\twaitSumUs\x12\x14\n" +
-	"\x05waits\x18\x04 \x03(\x04R\x05waits\"\xf2\x01\n" +
+	"\x05waits\x18\x04 \x03(\x04R\x05waits\"\xc3\x02\n" +
 	"\x05Omens\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x02 \x01(\x04R\rdiskFreeBytes\x12=\n" +
 	"\x1bcertificate_expires_unix_ms\x18\x03 \x01(\x03R\x18certificateExpiresUnixMs\x12%\n" +
 	"\x0evanished_hosts\x18\x05 \x03(\tR\rvanishedHosts\x12\x1c\n" +
 	"\toverloads\x18\x06 \x03(\tR\toverloads\x12\x17\n" +
-	"\ano_host\x18\a \x01(\tR\x06noHostJ\x04\b\x04\x10\x05B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\ano_host\x18\a \x01(\tR\x06noHost\x12,\n" +
+	"\x12disk_reserve_bytes\x18A \x01(\x04R\x10diskReserveBytes\x12!\n" +
+	"\fdisk_refusal\x18B \x01(\tR\vdiskRefusalJ\x04\b\x04\x10\x05B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once

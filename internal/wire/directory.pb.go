@@ -1110,7 +1110,9 @@ type Copied struct {
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Page       uint64                 `protobuf:"varint,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Raised with the page. The old home remembers it, so that a disk that loses the page is found out.
-	Beat          uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	// The page was not kept, for lack of disk space.
+	Refusal       *Error `protobuf:"bytes,65,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,11 +1182,18 @@ func (x *Copied) GetBeat() uint64 {
 	return 0
 }
 
+func (x *Copied) GetRefusal() *Error {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 var File_berth_v1_directory_proto protoreflect.FileDescriptor
 
 const file_berth_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/directory.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x18berth/v1/consensus.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\">\n" +
+	"\x18berth/v1/directory.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x18berth/v1/consensus.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\">\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -1280,7 +1289,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\x04R\x04page\x12)\n" +
-	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\"r\n" +
+	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\"\x9d\x01\n" +
 	"\x06Copied\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1288,7 +1297,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\x04R\x04page\x12\x12\n" +
-	"\x04beat\x18\x05 \x01(\x04R\x04beatB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12)\n" +
+	"\arefusal\x18A \x01(\v2\x0f.berth.v1.ErrorR\arefusalB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_directory_proto_rawDescOnce sync.Once
@@ -1323,6 +1333,7 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Progress)(nil),   // 16: berth.v1.Progress
 	(*Vote)(nil),       // 17: berth.v1.Vote
 	(*Entry)(nil),      // 18: berth.v1.Entry
+	(*Error)(nil),      // 19: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	14, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1339,11 +1350,12 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	8,  // 11: berth.v1.Renew.newest:type_name -> berth.v1.Newest
 	14, // 12: berth.v1.Copy.binding:type_name -> berth.v1.Binding
 	18, // 13: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 14: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }
@@ -1352,6 +1364,7 @@ func file_berth_v1_directory_proto_init() {
 		return
 	}
 	file_berth_v1_binding_proto_init()
+	file_berth_v1_call_proto_init()
 	file_berth_v1_consensus_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()

@@ -55,6 +55,7 @@ const (
 	CodeOverloaded  = "overloaded"
 	CodeTimeout     = "timeout"
 	CodeHeld        = "held_for_restore"
+	CodeDiskFull    = "disk_full" // see Space
 )
 
 // Berth's own processes act on these, and users never see them.
@@ -71,7 +72,7 @@ func Errorf(code, format string, args ...any) *Error {
 // Retryable reports whether repeating the request may succeed.
 func (e *Error) Retryable() bool {
 	switch e.GetCode() {
-	case CodeStaleActor, CodeUnavailable, CodeNoMajority, CodeNoHost, CodeOverloaded, CodeTimeout, CodeHeld,
+	case CodeStaleActor, CodeUnavailable, CodeNoMajority, CodeNoHost, CodeOverloaded, CodeTimeout, CodeHeld, CodeDiskFull,
 		CodeStaleRoute, CodeConfirmActor, CodeStreamBroken:
 		return true
 	}

@@ -74,7 +74,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{3, 0}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Heartbeat goes to every node, twice a second. Each shard that the node leads answers with a Lease.
@@ -294,7 +294,9 @@ type Quota struct {
 	// How much of the second is left. It is negative if the namespace is over its limit.
 	Room int64 `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
 	// Its receipts take too much space, so only writes that shrink an actor's state may add to them.
-	ReceiptsFull  bool `protobuf:"varint,5,opt,name=receipts_full,json=receiptsFull,proto3" json:"receipts_full,omitempty"`
+	ReceiptsFull bool `protobuf:"varint,5,opt,name=receipts_full,json=receiptsFull,proto3" json:"receipts_full,omitempty"`
+	// Set while the shard is short of disk space.
+	Disk          *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,86 @@ func (x *Quota) GetReceiptsFull() bool {
 	return false
 }
 
+func (x *Quota) GetDisk() *DiskLimit {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+// DiskLimit says which writes to refuse with "disk_full". Deletes are never refused: see docs/host-protocol.md.
+type DiskLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Refuse those that grow an actor.
+	NoGrowth bool `protobuf:"varint,1,opt,name=no_growth,json=noGrowth,proto3" json:"no_growth,omitempty"`
+	// Refuse all.
+	NoWrites bool `protobuf:"varint,2,opt,name=no_writes,json=noWrites,proto3" json:"no_writes,omitempty"`
+	// Refuse all for this many nanoseconds from now.
+	Pause int64 `protobuf:"varint,3,opt,name=pause,proto3" json:"pause,omitempty"`
+	// The detail of the error.
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskLimit) Reset() {
+	*x = DiskLimit{}
+	mi := &file_berth_v1_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskLimit) ProtoMessage() {}
+
+func (x *DiskLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskLimit.ProtoReflect.Descriptor instead.
+func (*DiskLimit) Descriptor() ([]byte, []int) {
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DiskLimit) GetNoGrowth() bool {
+	if x != nil {
+		return x.NoGrowth
+	}
+	return false
+}
+
+func (x *DiskLimit) GetNoWrites() bool {
+	if x != nil {
+		return x.NoWrites
+	}
+	return false
+}
+
+func (x *DiskLimit) GetPause() int64 {
+	if x != nil {
+		return x.Pause
+	}
+	return 0
+}
+
+func (x *DiskLimit) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // Order is a home's word about one generation of one actor.
 type Order struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +462,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_berth_v1_host_proto_msgTypes[3]
+	mi := &file_berth_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +474,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[3]
+	mi := &file_berth_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +487,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Order) GetTerm() uint64 {
@@ -464,7 +546,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_berth_v1_host_proto_msgTypes[4]
+	mi := &file_berth_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +558,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[4]
+	mi := &file_berth_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +571,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Load) GetSession() uint64 {
@@ -553,7 +635,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +647,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[5]
+	mi := &file_berth_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +660,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *State) GetTerm() uint64 {
@@ -685,7 +767,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +779,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[6]
+	mi := &file_berth_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +792,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Trial) GetKey() string {
@@ -774,7 +856,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +868,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[7]
+	mi := &file_berth_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +881,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -848,7 +930,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +942,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[8]
+	mi := &file_berth_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +955,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Save) GetTerm() uint64 {
@@ -971,7 +1053,7 @@ type Rider struct {
 
 func (x *Rider) Reset() {
 	*x = Rider{}
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1065,7 @@ func (x *Rider) String() string {
 func (*Rider) ProtoMessage() {}
 
 func (x *Rider) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[9]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1078,7 @@ func (x *Rider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rider.ProtoReflect.Descriptor instead.
 func (*Rider) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rider) GetNode() uint32 {
@@ -1060,7 +1142,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1154,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[10]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1167,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Saved) GetTerm() uint64 {
@@ -1154,7 +1236,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1248,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1261,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Nudge) GetKey() string {
@@ -1202,7 +1284,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1296,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1309,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recall) GetKey() string {
@@ -1270,7 +1352,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1364,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1377,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recalled) GetId() string {
@@ -1332,7 +1414,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1426,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1439,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1391,7 +1473,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1485,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1498,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1475,7 +1557,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\bduration\x18\x04 \x01(\x03R\bduration\x12\x12\n" +
 	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18\x06 \x01(\x06R\x04seal\x12'\n" +
-	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\xa0\x01\n" +
+	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\xc9\x01\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -1483,7 +1565,13 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12\x12\n" +
 	"\x04room\x18\x04 \x01(\x03R\x04room\x12#\n" +
-	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\"\xe0\x01\n" +
+	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12'\n" +
+	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\"s\n" +
+	"\tDiskLimit\x12\x1b\n" +
+	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
+	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +
+	"\x05pause\x18\x03 \x01(\x03R\x05pause\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe0\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.berth.v1.Order.KindR\x04kind\x12\x10\n" +
@@ -1609,42 +1697,44 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),   // 0: berth.v1.Order.Kind
 	(*Heartbeat)(nil), // 1: berth.v1.Heartbeat
 	(*Lease)(nil),     // 2: berth.v1.Lease
 	(*Quota)(nil),     // 3: berth.v1.Quota
-	(*Order)(nil),     // 4: berth.v1.Order
-	(*Load)(nil),      // 5: berth.v1.Load
-	(*State)(nil),     // 6: berth.v1.State
-	(*Trial)(nil),     // 7: berth.v1.Trial
-	(*Entry)(nil),     // 8: berth.v1.Entry
-	(*Save)(nil),      // 9: berth.v1.Save
-	(*Rider)(nil),     // 10: berth.v1.Rider
-	(*Saved)(nil),     // 11: berth.v1.Saved
-	(*Nudge)(nil),     // 12: berth.v1.Nudge
-	(*Recall)(nil),    // 13: berth.v1.Recall
-	(*Recalled)(nil),  // 14: berth.v1.Recalled
-	(*Witness)(nil),   // 15: berth.v1.Witness
-	(*Stopped)(nil),   // 16: berth.v1.Stopped
-	(*Outbox)(nil),    // 17: berth.v1.Outbox
+	(*DiskLimit)(nil), // 4: berth.v1.DiskLimit
+	(*Order)(nil),     // 5: berth.v1.Order
+	(*Load)(nil),      // 6: berth.v1.Load
+	(*State)(nil),     // 7: berth.v1.State
+	(*Trial)(nil),     // 8: berth.v1.Trial
+	(*Entry)(nil),     // 9: berth.v1.Entry
+	(*Save)(nil),      // 10: berth.v1.Save
+	(*Rider)(nil),     // 11: berth.v1.Rider
+	(*Saved)(nil),     // 12: berth.v1.Saved
+	(*Nudge)(nil),     // 13: berth.v1.Nudge
+	(*Recall)(nil),    // 14: berth.v1.Recall
+	(*Recalled)(nil),  // 15: berth.v1.Recalled
+	(*Witness)(nil),   // 16: berth.v1.Witness
+	(*Stopped)(nil),   // 17: berth.v1.Stopped
+	(*Outbox)(nil),    // 18: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	3,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
-	0,  // 1: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
-	8,  // 2: berth.v1.State.entries:type_name -> berth.v1.Entry
-	3,  // 3: berth.v1.State.quota:type_name -> berth.v1.Quota
-	8,  // 4: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	10, // 5: berth.v1.Save.riders:type_name -> berth.v1.Rider
-	17, // 6: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	3,  // 7: berth.v1.Saved.quota:type_name -> berth.v1.Quota
-	8,  // 8: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 1: berth.v1.Quota.disk:type_name -> berth.v1.DiskLimit
+	0,  // 2: berth.v1.Order.kind:type_name -> berth.v1.Order.Kind
+	9,  // 3: berth.v1.State.entries:type_name -> berth.v1.Entry
+	3,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
+	9,  // 5: berth.v1.Save.entries:type_name -> berth.v1.Entry
+	11, // 6: berth.v1.Save.riders:type_name -> berth.v1.Rider
+	18, // 7: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	3,  // 8: berth.v1.Saved.quota:type_name -> berth.v1.Quota
+	9,  // 9: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -1659,7 +1749,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

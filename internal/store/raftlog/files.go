@@ -80,16 +80,19 @@ func (f *files) begin(segment uint32) (err error) {
 
 func (f *files) spare(i int) bool { return i < len(f.segments) && f.segments[i] < f.oldest }
 
-// release allows the segments before oldest to be reused. It deletes at most one
-// that is surplus, and durably, so that no crash leaves a hole in the row.
-func (f *files) release(oldest uint32) error {
+// release allows the segments before oldest to be reused, and deletes those beyond a number of spares. Each is deleted
+// durably, so that no crash leaves a hole in the row. That takes time, so unless space is short only one goes with each write.
+func (f *files) release(oldest uint32, spares int) error {
 	f.oldest = oldest
-	if !f.spare(spareSegments) {
-		return nil
+	for f.spare(spares) {
+		path := segmentPath(f.disk, f.segments[0])
+		f.segments = f.segments[1:]
+		err := errors.Join(f.disk.FS.Remove(path), f.syncDir())
+		if err != nil || spares == spareSegments {
+			return err
+		}
 	}
-	path := segmentPath(f.disk, f.segments[0])
-	f.segments = f.segments[1:]
-	return errors.Join(f.disk.FS.Remove(path), f.syncDir())
+	return nil
 }
 
 func (f *files) syncDir() error { return disk.SyncDir(f.disk.FS, f.disk.Path(disk.Log)) }

@@ -61,6 +61,9 @@ type Log struct {
 	marked  bool   // the disk says that the log has been written to, or the write under way will make it
 	durable uint64 // the last sequence number synced
 	oldest  uint32 // the first segment still needed
+
+	noSpares bool   // see KeepSpares
+	released uint32 // the files before this segment have been deleted, or will be by the write under way
 }
 
 // Shard returns one shard's part of the log.
@@ -109,6 +112,7 @@ type Write struct {
 	offset   int
 	oldest   uint32
 	unmarked bool
+	spares   int // how many segments to keep for reuse
 }
 
 // Due reports whether Cut would return a write.
@@ -121,6 +125,10 @@ func (l *Log) Cut() *Write {
 	}
 	w := &Write{files: &l.files, frame: l.frame, sequence: l.sequence, segment: l.segment, offset: l.offset, oldest: l.oldest}
 	w.unmarked, l.marked = !l.marked, true
+	w.spares = spareSegments
+	if l.noSpares {
+		w.spares, l.released = 1, l.oldest
+	}
 	l.offset += wholeBlocks(len(l.frame))
 	l.sequence++
 	l.frame, l.spare, l.writing = l.spare[:0], nil, true
@@ -143,7 +151,7 @@ func (w *Write) Run() error {
 		}
 	}
 	// Not before now: it may be this frame that supersedes what the old segments hold.
-	return w.files.release(w.oldest)
+	return w.files.release(w.oldest, w.spares)
 }
 
 // Done notes that a write has Run.
@@ -162,6 +170,23 @@ func (l *Log) Trim(oldest uint32) {
 	l.oldest = oldest
 	for _, s := range l.shards {
 		s.trim(oldest)
+	}
+}
+
+// Segments counts those that are still needed.
+func (l *Log) Segments() uint32 { return l.segment - l.oldest + 1 }
+
+// KeepSpares says whether to keep the files of trimmed segments for reuse, or to delete all but one for their space.
+func (l *Log) KeepSpares(keep bool) {
+	l.noSpares = !keep
+	// Only a write deletes files, and a node whose disk is full may have nothing else to write.
+	if l.noSpares && l.released < l.oldest && len(l.frame) == 0 {
+		for _, s := range l.shards {
+			if s.hard != (Hard{}) {
+				s.recordHard()
+				break
+			}
+		}
 	}
 }
 

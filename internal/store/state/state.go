@@ -78,6 +78,7 @@ type DB struct {
 	buffered    atomic.Int64 // bytes that are applied and not yet durable
 	broken      error        // why a flush failed, after which another would leave a hole
 
+	garbage garbageLimit
 	cursors sync.Map // those that are open, as keys
 
 	stopping  atomic.Bool
@@ -120,6 +121,7 @@ func Open(d *disk.Disk, cfg Config) (*DB, error) {
 	db.noRoom, db.closing = make(chan error, 1), make(chan struct{})
 	db.fs = newPacedFS(d.FS, db.behind)
 	db.options = db.tune(cfg)
+	db.garbage.govern(db.options)
 	if db.pebble, err = pebble.Open(d.Path(disk.State), db.options); err != nil {
 		return nil, classify(err)
 	}

@@ -31,6 +31,7 @@ export type ErrorCode =
   | "no_majority"
   | "no_host"
   | "held_for_restore"
+  | "disk_full"
   | "overloaded"
   | "timeout"
   | "stream_broken"
@@ -44,6 +45,7 @@ const RETRYABLE = new Set<ErrorCode>([
   "no_majority",
   "no_host",
   "held_for_restore",
+  "disk_full",
   "overloaded",
   "timeout",
   "stream_broken",

@@ -1,7 +1,7 @@
 // A host enforces its namespace's quotas on state, by what the home last told it: see "Quotas" in docs/host-protocol.md.
 
 import { fromBinary } from "@bufbuild/protobuf";
-import { AlarmSchema, type Quota } from "../wire/messages.js";
+import { AlarmSchema, type Quota, SocketEvent_Kind } from "../wire/messages.js";
 import { ALARM } from "./alarms.js";
 import { type Bytes, toArray } from "./bytes.js";
 import { Failure } from "./host.js";
@@ -32,21 +32,40 @@ const exceeded = ({ namespace }: Quota, name: string, limit: bigint): Failure =>
 const exempt = ({ task: { job }, actor }: Turn): boolean =>
   job.type === "hook" && (job.name !== "$wake" || actor.storage.stateBytes > 0);
 
+const MAX_DELETE_BYTES = 4 << 10;
+
+/** Whether a turn shrinks its actor and writes little. Its reply counts as written, for its receipt. */
+function deletes(turn: Turn, growth: number, replyBytes: number): boolean {
+  let written = replyBytes + turn.posts.bytes;
+  for (const [, value] of turn.draft.writes ?? []) written += value?.length ?? 0;
+  return growth < 0 && written <= MAX_DELETE_BYTES;
+}
+
+const closesSocket = ({ task: { job } }: Turn): boolean =>
+  job.type === "socket" && job.event.kind >= SocketEvent_Kind.CLOSE;
+
 /** One shard's last word about each namespace, less what its actors here have grown by since. */
 export class Quotas {
-  readonly #byNamespace = new Map<string, { quota: Quota; room: number }>();
+  readonly #byNamespace = new Map<string, { quota: Quota; room: number; pausedUntil: number }>();
 
-  learn(quota: Quota | undefined): void {
-    if (quota) this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room) });
+  learn(quota: Quota | undefined, now: number): void {
+    if (!quota) return;
+    const pausedUntil = now + Number(quota.disk?.pause ?? 0n) / 1e6;
+    this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room), pausedUntil });
   }
 
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
-  charge(turn: Turn): Failure | undefined {
+  charge(turn: Turn, replyBytes: number): Failure | undefined {
     const { key, storage } = turn.actor;
     const known = turn.wrote && this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     if (!known) return undefined;
     const { quota, room } = known;
     const growth = storage.growth(turn);
+    const { disk } = quota;
+    if (disk && !exempt(turn) && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
+      const paused = turn.actor.shard.host.now() < known.pausedUntil;
+      if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);
+    }
     if (growth >= 0 && !exempt(turn)) {
       if (growth > 0 && storage.stateBytes + growth > quota.actorBytes)
         return exceeded(quota, "actor_bytes", quota.actorBytes);

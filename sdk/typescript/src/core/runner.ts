@@ -222,9 +222,13 @@ export class Runner {
     const { storage, calls, shard } = this.#actor;
     const { task, call } = turn;
     storage.receipts?.expire(shard.host.now());
-    const failure = this.#overrun(turn) ?? turn.failure ?? this.#judge(turn, returned) ?? shard.quotas.charge(turn);
+    const replyBytes = returned instanceof Failure ? 0 : returned.length;
+    const failure =
+      this.#overrun(turn) ?? turn.failure ?? this.#judge(turn, returned) ?? shard.quotas.charge(turn, replyBytes);
     let outcome = failure ?? task.reply ?? returned;
-    if (failure && failure.code !== "timeout" && task.recover) {
+    // A gateway repeats a socket's message that finds no disk space.
+    const repeated = failure?.code === "timeout" || (failure?.code === "disk_full" && task.job.type === "socket");
+    if (failure && !repeated && task.recover) {
       turn.discard();
       outcome = task.recover(turn, failure);
     }

@@ -120,19 +120,19 @@ export class Shard {
         break;
       case "berth.v1.Lease":
         if (m.beat > this.#witnessed.beat) this.#witnessed = m;
-        for (const quota of m.quotas) this.quotas.learn(quota);
+        for (const quota of m.quotas) this.quotas.learn(quota, this.host.now());
         this.#onLease(m);
         break;
       case "berth.v1.Order":
         this.#onOrder(m);
         break;
       case "berth.v1.State":
-        this.quotas.learn(m.quota);
+        this.quotas.learn(m.quota, this.host.now());
         this.#meet(m)?.onState(m);
         break;
       case "berth.v1.Saved":
         if (m.beat > this.#witnessed.beat) this.#witnessed = m;
-        this.quotas.learn(m.quota);
+        this.quotas.learn(m.quota, this.host.now());
         this.#find(m)?.onSaved(m);
         break;
       case "berth.v1.Recalled":

@@ -7,6 +7,7 @@ import { Budget } from "./budget.js";
 import { backoff, pause } from "./wait.js";
 
 const FIRST_BACKOFF = 10;
+const DISK_FULL_RETRIES = 2;
 const LONGEST_BACKOFF = 1000;
 /** Nodes find each other within half of this after a heal. */
 const CUT_BACKOFF = 3000;
@@ -92,6 +93,10 @@ export class Pursuer {
           const spare = left() - timeout / 5;
           wait = Math.min(spare, backoff(failures, LONGEST_BACKOFF, 4 * LONGEST_BACKOFF));
           inTime = spare > FIRST_BACKOFF;
+        } else if (error.code === "disk_full") {
+          // A pause in writes is soon over, but a full disk is not, and each attempt runs the handler again.
+          wait = backoff(0, LONGEST_BACKOFF / 2, LONGEST_BACKOFF / 2);
+          inTime = 2 * wait < left() && (failures < DISK_FULL_RETRIES || past.executed !== undefined);
         }
         const again = error === thrown && error.retryable && inTime;
         // A request in doubt is worth settling, however loaded the cluster is.

@@ -1,0 +1,120 @@
+package home
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// Every write takes disk space until a compaction frees what it replaced. So a namespace may write to a shard only at a
+// rate that is proportional to the space left. With a large disk that rate is never reached. As the disk fills, the rate
+// settles at what compactions free, and if they free nothing it falls to zero before the space does.
+//
+// As with quotas, hosts refuse the calls, since only they can fail one call and keep the rest. The home counts what they
+// write, tells them how long to pause, and stops taking the Saves of a namespace whose hosts do not.
+
+const (
+	// spaceHorizon is how long the space that is left would last if all shards wrote at their full rate. It is much
+	// longer than the second that it may take for a leader to hear of a replica's space, and for a host to hear of it.
+	spaceHorizon = 10 * time.Second
+	// writeBurst is how far ahead of its rate a namespace may get before its hosts must pause.
+	writeBurst = time.Second
+	// minWriteRate, in bytes a second, is for what hosts never refuse, such as hooks. A read may have to wait for those.
+	minWriteRate = 32 << 10
+	// minTolerance is the least that a namespace may write to a shard after it should have stopped.
+	minTolerance = 4 << 20
+	// shrinkCredit is the bytes that a Save may write at no cost for each that it frees. A delete has a receipt to write.
+	shrinkCredit = 4
+)
+
+// spaceUse is one namespace's use of a shard's disk space.
+type spaceUse struct {
+	debt   float64       // bytes written and not yet paid for at the allowed rate
+	paidAt time.Duration // when the debt was last brought up to date
+	grown  int64         // bytes by which it has grown since the disk became full
+}
+
+// writeRate returns the bytes a second that a namespace may write to this shard.
+func (h *Home) writeRate(space *wire.Space) float64 {
+	return max(minWriteRate, float64(space.WriteRoom)/spaceHorizon.Seconds()/float64(h.t.Cluster.Shards))
+}
+
+// excess brings the debt up to date, and returns how much of it is more than a burst.
+func (u *spaceUse) excess(now time.Duration, rate float64) float64 {
+	u.debt, u.paidAt = max(0, u.debt-rate*(now-u.paidAt).Seconds()), now
+	return max(0, u.debt-rate*writeBurst.Seconds())
+}
+
+// limitsDisk reports whether a namespace's hosts must refuse anything for lack of space.
+func (h *Home) limitsDisk(use *spaceUse) bool {
+	space := h.t.DiskSpace()
+	return space != nil && (use.excess(h.t.Now, h.writeRate(space)) > 0 || space.RefusesGrowth())
+}
+
+// diskLimit returns what a namespace's hosts must refuse for lack of space, or nil.
+func (h *Home) diskLimit(use *spaceUse) *wire.DiskLimit {
+	space := h.t.DiskSpace()
+	if space == nil {
+		return nil
+	}
+	rate := h.writeRate(space)
+	excess := use.excess(h.t.Now, rate)
+	if excess == 0 && !space.RefusesGrowth() {
+		return nil
+	}
+	return &wire.DiskLimit{
+		NoGrowth: space.RefusesGrowth(), NoWrites: space.RefusesWrites(),
+		Pause: int64(excess / rate * float64(time.Second)), Detail: space.Refusal().Detail,
+	}
+}
+
+// hasSpace reports whether to take a Save that gives an actor a new size. It refuses only what is far past the limits that
+// hosts were told. Saves that were made before their host heard are within the tolerance.
+func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
+	space := h.t.DiskSpace()
+	if space == nil {
+		return true
+	}
+	use := &a.tenant.space
+	if !space.RefusesGrowth() {
+		use.grown = 0
+	}
+	tolerance := max(minTolerance, space.Reserve/int64(8*h.t.Cluster.Shards))
+	overGrown := use.grown > tolerance && refusedGrowth(space, a.size, size) > 0
+	overWritten := use.excess(h.t.Now, h.writeRate(space)) > float64(tolerance) && spaceCost(m, a.size, size) > 0
+	if overGrown || overWritten {
+		h.t.Note("dropped a Save for lack of disk space")
+		return false
+	}
+	return true
+}
+
+// chargeSpace counts a Save that is being taken.
+func (h *Home) chargeSpace(a *actor, m *wire.Save, size wire.Size) {
+	if space := h.t.DiskSpace(); space != nil {
+		use := &a.tenant.space
+		use.debt += float64(spaceCost(m, a.size, size))
+		use.grown = max(0, use.grown+refusedGrowth(space, a.size, size))
+	}
+}
+
+// spaceCost returns the bytes that a Save writes, less a credit for shrinking its actor, so that deletes cost nothing.
+// A host gains little by pretending to shrink an actor: it is charged again for the writes that make the actor larger.
+func spaceCost(m *wire.Save, before, after wire.Size) int64 {
+	written := int64(m.Outbox.SizeVT())
+	for _, e := range m.Entries {
+		written += wire.EntrySize(len(e.Key), len(e.Value))
+	}
+	return max(0, written-shrinkCredit*max(0, before.State-after.State))
+}
+
+// refusedGrowth returns the part of a change in size that hosts were told to refuse.
+func refusedGrowth(space *wire.Space, before, after wire.Size) (growth int64) {
+	if space.RefusesGrowth() {
+		growth += after.State - before.State
+	}
+	if space.RefusesWrites() {
+		growth += after.Receipts - before.Receipts
+	}
+	return growth
+}
