@@ -337,3 +337,19 @@ func TestNoRetryReachesAnotherActor(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullDiskIsReportedWithinASecond(t *testing.T) {
+	p := New(Intent{Op: wire.Op_CALL}, 0, time.Hour, rand.Uint64)
+	var (
+		step Step
+		at   []time.Duration
+	)
+	for now := time.Duration(0); step.Result == nil; now += step.Wait {
+		at = append(at, now)
+		p.Next(new(wire.Request), now)
+		step = conclude(&p, wire.CodeDiskFull, now)
+	}
+	if len(at) != 3 || at[2] > time.Second || textOf(step.Result) != wire.CodeDiskFull {
+		t.Errorf("tried at %v and ended with %v", at, step.Result)
+	}
+}

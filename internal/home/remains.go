@@ -43,6 +43,11 @@ func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64) {
 	}
 	h.t.Put(lead.Remains, b.Key, stored)
 	h.watchRemains(b.Key, stored)
+	// Only the receipts are still needed. A second erasure is worth its cost only if writes may be waiting for the space.
+	if space := h.t.DiskSpace(); space != nil && space.GrowRoom <= space.Reserve {
+		prefix := statePrefix(b.Id, b.Generation)
+		h.t.Erase(lead.States, prefix+string(wire.UserPrefix), prefix+string(wire.UserPrefix+1))
+	}
 }
 
 func (h *Home) watchRemains(key string, stored *wire.Remains) {

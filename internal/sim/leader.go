@@ -82,6 +82,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 			Aside:     func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
 			Secret:    []byte(lead.Number(uint64(now))),
 			Elsewhere: noQuotas,
+			Space:     func() *wire.Space { return n.dc.space },
 			Transmit: func(f wire.Frame) {
 				if t.group.current != t {
 					n.w.note("sim: a deposed leader spoke")

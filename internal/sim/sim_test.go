@@ -40,7 +40,7 @@ var (
 	neverReached = []string{
 		"kept waiting behind a queue", "refused for overload", "waited for word of a new name",
 		"left a method out of a full catalog", "left versions out of a Renew", "dropped a host's frame that was over its namespace's budget",
-		"caught a host understating an actor's size",
+		"caught a host understating an actor's size", "dropped a Save for lack of disk space",
 	}
 )
 
@@ -60,7 +60,8 @@ func TestSeeds(t *testing.T) {
 	for _, note := range notesInSource(t, corePackages...) {
 		t.Logf("%10d %s", reached[note], note)
 		excused := slices.Contains(neverReached, note) || seeds < soakSeeds && slices.Contains(reachedOnlyInSoak, note)
-		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) {
+		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
+			!aboutSpace(note) {
 			t.Errorf("no seed reached %q", note)
 		}
 	}
@@ -128,6 +129,27 @@ func TestAgents(t *testing.T) {
 
 // aboutAgents tells the notes that TestAgents must reach.
 var aboutAgents = regexp.MustCompile(`stream|its parts|its reader|a cycle|hook of a destroy`).MatchString
+
+// A quarter of these seeds have alarms, and a quarter sockets.
+func TestFullDisks(t *testing.T) {
+	seeds := uint64(shortSeeds / 4)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 4
+	}
+	reached := sweep(t, func(yield func(uint64) bool) {
+		extras := []uint64{0, alarmSeeds, 0, SocketSeeds}
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(spaceSeeds+extras[seed%4]+seed); seed++ {
+		}
+	})
+	for _, note := range notesInSource(t, corePackages...) {
+		if aboutSpace(note) && reached[note] == 0 && !slices.Contains(neverReached, note) && !t.Failed() && *count == 0 {
+			t.Errorf("no seed reached %q", note)
+		}
+	}
+}
+
+// aboutSpace tells the notes that TestFullDisks must reach.
+func aboutSpace(note string) bool { return strings.Contains(note, "disk space") }
 
 func TestDeploys(t *testing.T) {
 	seeds := uint64(shortSeeds / 4)

@@ -61,7 +61,8 @@ type datacenter struct {
 	nodes  []*node
 	hosts  []*host
 	client *client
-	groups []*group // by shard
+	groups []*group    // by shard
+	space  *wire.Space // nil while its disks have room
 
 	machines []*machine // of its nodes; nil unless they run the real store
 
@@ -87,10 +88,13 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&deploySeeds != 0 {
 		w.planDeploys()
 	}
+	if seed&spaceSeeds != 0 {
+		w.planFullDisks()
+	}
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(spaceSeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)

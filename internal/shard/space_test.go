@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+func newSpaceStage(t *testing.T) *quotaStage {
+	return newQuotaStage(t, wire.Quotas{Actors: wire.Unlimited, Keys: wire.Unlimited, StateBytes: wire.Unlimited, ActorBytes: wire.Unlimited})
+}
+
+func (s *quotaStage) setSpace(dc wire.DC, growRoom, writeRoom int64) {
+	s.leaders[dc].t.Space = func() *wire.Space { return &wire.Space{Node: "n7", GrowRoom: growRoom, WriteRoom: writeRoom} }
+}
+
+func (s *quotaStage) wantDiskFull(answer wire.Message) {
+	s.Helper()
+	err := answer.(*wire.Answer).Error
+	if err.GetCode() != wire.CodeDiskFull || err.Maybe || !err.Retryable() || !strings.Contains(err.Detail, "n7") {
+		s.Fatalf("wrong answer on a full disk: %v", err)
+	}
+}
+
+func TestAFullDiskRefusesCreatesAndArrivalsButNotWakesOrDestroys(t *testing.T) {
+	s := newSpaceStage(t)
+	s.saveEntry(s.call(0), "ua", make([]byte, 1<<20), 2<<20)
+	s.setSpace(0, 0, 0)
+	s.setSpace(1, 0, 1<<20)
+	s.wantDiskFull(s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + "new", Create: true}))
+	b := s.leaders[0].dir.Binding(savedKey)
+	s.wantDiskFull(s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 6}))
+	if limit := s.wakeAgain(0).Quota.GetDisk(); !limit.GetNoGrowth() || !limit.GetNoWrites() {
+		t.Fatalf("its host is told %v", limit)
+	}
+	s.change(wire.Op_DESTROY)
+	if s.leaders[0].dir.Binding(savedKey).Live() || s.storedBytes() > 64<<10 {
+		t.Fatalf("a destroy left %d bytes", s.storedBytes())
+	}
+}
+
+func TestAFullDatacenterLearnsOfNewKeysOnlyOnceItHasRoom(t *testing.T) {
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	s.wantCreate(1, "new", "")
+	if s.run(3 * time.Second); s.leaders[0].dir.Binding(kind+"new") != nil {
+		t.Fatal("another datacenter's create took space")
+	}
+	s.setSpace(0, 1<<30, 1<<30)
+	if s.run(3 * time.Second); !s.leaders[0].dir.Binding(kind + "new").Live() {
+		t.Fatal("it did not catch up")
+	}
+}
+
+func TestWritesAreSlowedInProportionToTheSpaceLeft(t *testing.T) {
+	const size = 1 << 20
+	for room, want := range map[int64]time.Duration{100 << 30: 0, 10 * size: 2 * time.Second, 5 * size: 5 * time.Second} {
+		s := newSpaceStage(t)
+		h := s.call(0)
+		s.setSpace(0, room, room)
+		for range 3 {
+			s.saveEntry(h, "ua", make([]byte, size), wire.EntrySize(1, size))
+		}
+		if pause := time.Duration(s.wakeAgain(0).Quota.GetDisk().GetPause()); (pause - want).Abs() > 200*time.Millisecond {
+			t.Errorf("with %d bytes left, hosts are told to pause for %v; want %v", room, pause, want)
+		}
+	}
+}
+
+func TestAHostThatIgnoresAFullDiskCannotFillIt(t *testing.T) {
+	const size = 256 << 10
+	for name, writeRoom := range map[string]int64{"growth": 100 << 30, "overwrites": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpaceStage(t)
+			h, value, taken := s.call(0), make([]byte, size), 0
+			s.setSpace(0, 0, writeRoom)
+			for i := range 100 {
+				beat, entries := h.beat, 1
+				if writeRoom > 0 {
+					entries = i + 1
+				}
+				s.saveEntry(h, fmt.Sprintf("u%03d", entries), value, int64(entries)*wire.EntrySize(3, size))
+				if h.beat > beat {
+					taken += size
+				}
+			}
+			if taken < 2<<20 || taken > 8<<20 {
+				t.Fatalf("the home took %d KiB", taken>>10)
+			}
+		})
+	}
+}

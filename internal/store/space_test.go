@@ -1,0 +1,103 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/store/disk"
+)
+
+func (s *sim) setFree(i int, bytes uint64) {
+	s.machines[i].fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 1 << 40})
+}
+
+// commit has the leader commit a batch that is no line of the ledger.
+func (l *ledger) commit(op kv.Op, key string, value []byte) {
+	var b kv.Batch
+	b.Add(op, []byte(key), value)
+	t := l.terms[0]
+	t.pending = append(t.pending, proposal{latest: l.latest})
+	t.machine.node.propose(l.shard, t.number, b)
+	l.sim.until("a batch commits", func() bool { return len(t.pending) == 0 })
+}
+
+func TestAShardHasTheSpaceOfTheFullestReplicaThatItNeeds(t *testing.T) {
+	s, l := settled(t)
+	want := func(i int, room int64) {
+		t.Helper()
+		s.run(30)
+		got := s.machines[l.leader()].node.spaces().shards[0]
+		if got.Node != addr(i).String() || got.GrowRoom != room {
+			t.Fatalf("wrong space: %+v", got)
+		}
+	}
+	s.setFree(a, baseReserve+3000)
+	s.setFree(b, baseReserve-1000)
+	s.setFree(c, baseReserve+2000)
+	want(c, 2000)
+	s.crash(c)
+	want(b, -1000)
+	l.write(3) // the store itself refuses nothing
+}
+
+func TestSpaceIsFreedWithNoFurtherWrites(t *testing.T) {
+	s, l := settled(t)
+	for range 200 {
+		l.commit(kv.Put, "padding", make([]byte, 4<<10))
+	}
+	n := s.machines[b].node
+	segments := func() int {
+		names, err := n.disk.FS.List(n.disk.Path(disk.Log))
+		must(t, err)
+		return len(names)
+	}
+	if segments() <= 2 {
+		t.Fatal("the log has nothing to free")
+	}
+	s.setFree(b, baseReserve)
+	s.run(3 * reclaimTicks)
+	if segments() > 2 {
+		t.Fatalf("the log still has %d segments", segments())
+	}
+	n.compactDue.Store(false)
+	l.write(1)
+	if s.run(3 * reclaimTicks); n.compactDue.Load() {
+		t.Fatal("one small write brought about a compaction")
+	}
+	l.commit(kv.Delete, "padding", nil)
+	if s.run(3 * reclaimTicks); !n.compactDue.Load() {
+		t.Fatal("a delete was not flushed for compaction")
+	}
+	s.crash(b)
+	s.converge()
+}
+
+func TestAFullReplicaIsReplacedOnlyOnceItsShardHasShrunk(t *testing.T) {
+	const erasing = "erasing a stale replica to make room for a smaller one"
+	s, l := settled(t)
+	for _, m := range s.machines {
+		m.node.Weigh = func(r kv.Reader) int64 {
+			value, _ := r.Get([]byte("padding"))
+			return int64(len(value))
+		}
+	}
+	l.commit(kv.Put, "padding", make([]byte, 4<<10))
+	s.run(10)
+	s.setFree(c, minFree-1)
+	s.run(2)
+	l.write(3)
+	if s.run(4 * absentTicks); s.marks[erasing] > 0 || s.members(0).Absent != 0 {
+		t.Fatal("a replica was given up although that frees nothing")
+	}
+
+	l.commit(kv.Delete, "padding", nil)
+	s.until("its copy is erased", func() bool { return s.marks[erasing] > 0 })
+	if s.members(0).Votes(addr(c)) {
+		t.Fatal("a voter erased its copy")
+	}
+	s.setFree(c, baseReserve)
+	s.until("it votes again", func() bool { return s.members(0).Votes(addr(c)) })
+	s.converge()
+}
