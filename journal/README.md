@@ -64,6 +64,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [What a create costs](create-cost.md), and [why it waits for three commits](three-commits.md)
 - [Losing a node quickly](failover.md)
 - [Quotas: counting without reading](quotas.md)
+- [A disk that fills](full-disk.md)
 - [Overload, and a hot actor's neighbours](overload.md)
 - [What a cut costs those who are not cut off](cut.md)
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)

@@ -203,6 +203,9 @@ each peer. Now a page is compared with one scan, which takes 3 s of CPU where it
 **A full disk ended the node** (known for the log; `TestAFullDiskRefusesWritesAndRecovers` then found that Pebble panics if it starts on one). Now a write that finds
 no room waits for it, a node waits for room to start, and errors name the disk.
 
+**A datacenter whose disks all filled never recovered** (a run of heavy writes on separate machines). Its nodes took no entries, so nothing could be read or deleted.
+Now callers' writes are refused first: see `full-disk.md`. Mutants: `space_*`.
+
 **A leader whose sync hung went on leading** (found by reading). Its heartbeats need no disk. Now it hands over after half a second: `TestLeaderWhoseSyncHangsStepsAside`.
 
 **So did a leader whose flush hung** (found by reading, once batches went to buffers). With its buffers full it proposed nothing, so it had no sync to be slow, and it said that it was ready.

@@ -131,20 +131,27 @@ groups:
 
   - name: berth-machines
     rules:
+      - alert: BerthWritesRefusedForSpace
+        expr: max by (dc) (max_over_time(berth_disk_refusing[1m])) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.dc }} refuses creates, and writes that grow an actor, since its disks are full.'
+          description: Destroy actors, delete state, or add disk space or nodes. Reads go on, and writes resume by themselves. `berth status` names the node.
+
       - alert: BerthDiskFull
         expr: berth_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: '{{ $labels.instance }} in {{ $labels.dc }} refuses writes, since its disk is nearly full.'
+          summary: '{{ $labels.instance }} in {{ $labels.dc }} has dropped out of its shards, since its disk is full.'
           description: Make room, and it carries on by itself. Never delete its own files. The other nodes there may be about as full.
 
       - alert: BerthDiskFilling
-        expr: berth_disk_free_bytes < 2^30 or (predict_linear(berth_disk_free_bytes[6h], 24 * 3600) < 0 and berth_disk_free_bytes < berth_disk_bytes)
+        expr: berth_disk_free_bytes < 2^30 or berth_disk_free_bytes < 2 * berth_disk_reserve_bytes or (predict_linear(berth_disk_free_bytes[6h], 24 * 3600) < 0 and berth_disk_free_bytes < berth_disk_bytes)
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: The disk of {{ $labels.instance }} in {{ $labels.dc }} is almost full, or will be within a day.
-          description: Make room, or add nodes. A node refuses writes below 256 MiB.
+          description: Make room, or add nodes. Writes are refused at berth_disk_reserve_bytes.
 
       - alert: BerthDiskSlow
         expr: histogram_quantile(0.99, sum by (dc, instance, le) (rate(berth_log_sync_seconds_bucket[5m]))) > 0.1
