@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -107,7 +108,7 @@ func measure(parent string, open func(string) (raftLog, error), t traffic, lengt
 	time.Sleep(2 * time.Second) // for the warm-up's flushes and compactions to end
 
 	d.syncs = nil
-	warm, before, began := d.written, readUsage(), time.Now()
+	warm, before, began := d.written, readUsage(dir), time.Now()
 	for time.Since(began) < length {
 		due := warm + int(time.Since(began).Seconds()*float64(t.perSecond))
 		if due <= d.written {
@@ -116,7 +117,7 @@ func measure(parent string, open func(string) (raftLog, error), t traffic, lengt
 			return "", err
 		}
 	}
-	after, megabytes, seconds := readUsage(), float64(d.written-warm)/1e6, time.Since(began).Seconds()
+	after, megabytes, seconds := readUsage(dir), float64(d.written-warm)/1e6, time.Since(began).Seconds()
 	cpu, syncs := (after.cpu - before.cpu).Seconds(), float64(len(d.syncs))
 	slices.Sort(d.syncs)
 	return fmt.Sprintf("%.0f | %.0f | %.1f | %.0f | %.2f | %.2f | %.1f", megabytes/seconds, syncs/seconds, 1e3*cpu/megabytes, 1e6*cpu/syncs,
@@ -195,26 +196,26 @@ func (d *driver) readBack() error {
 	return nil
 }
 
-// usage is the whole process's, so it includes Pebble's background work.
+// usage is the whole process's CPU time, so it includes Pebble's background work, and the whole device's writes.
+// Linux's count for one process will not do: it charges a large page of its cache in full when one block of it changes.
 type usage struct {
 	cpu     time.Duration
-	written int64 // bytes that were sent to the device; 0 except on Linux
+	written int64 // 0 except on Linux
 }
 
-func readUsage() (u usage) {
+func readUsage(dir string) (u usage) {
 	var r syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // it cannot fail
 	u.cpu = time.Duration(r.Utime.Nano() + r.Stime.Nano())
-	text, _ := os.ReadFile("/proc/self/io")
-	for line := range strings.Lines(string(text)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
-		bytes, _ := strconv.ParseInt(value, 10, 64)
-		switch name {
-		case "write_bytes":
-			u.written += bytes
-		case "cancelled_write_bytes":
-			u.written -= bytes
-		}
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) != nil {
+		return u
+	}
+	device := uint64(stat.Dev) //nolint:unconvert // its type depends on the system
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	if fields := strings.Fields(string(text)); len(fields) > 6 {
+		sectors, _ := strconv.ParseInt(fields[6], 10, 64)
+		u.written = 512 * sectors
 	}
 	return u
 }

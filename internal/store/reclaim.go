@@ -84,7 +84,9 @@ func (s *Store) reclaim(ctx context.Context) {
 		}
 		began := time.Now()
 		err := n.state.Reclaim(ctx)
-		if err != nil && ctx.Err() == nil && !errors.Is(err, syscall.ENOSPC) {
+		if errors.Is(err, syscall.ENOSPC) {
+			n.compactDue.Store(true)
+		} else if err != nil && ctx.Err() == nil {
 			s.fail(err)
 		}
 		if space.growRoom() > 0 { // nothing is refused yet, so leave the disk to callers for half of the time
