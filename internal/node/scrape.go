@@ -180,12 +180,22 @@ func (s scraper) actors(p page) {
 func (s scraper) network(p page) {
 	up := p.metric("berth_peer_up", "Whether this node and another of its datacenter hear each other.", "peer")
 	lag := p.metric("berth_replica_lag_entries", "Committed entries that a peer has not acknowledged, in the shards that this node leads.", "peer")
+	lagBytes := p.metric("berth_replica_lag_bytes", "The size of those entries, or of a shard's data if the peer needs a snapshot.", "peer")
+	snapshots := s.store.Snapshots()
+	count := p.metric("berth_snapshots_total", "Snapshots that this node has begun to send, and that it has received and installed.", "direction")
+	count(float64(snapshots.Sent), "sent")
+	count(float64(snapshots.Installed), "received")
+	size := p.metric("berth_snapshot_bytes_total", "Bytes of snapshots that it has sent and received.", "direction")
+	size(float64(snapshots.SentBytes), "sent")
+	size(float64(snapshots.ReceivedBytes), "received")
 	trips := map[wire.DC]float64{} // the shortest, since a busy node only ever adds to one
 	for other := range s.links() {
 		linked, trip := s.linked(other)
 		if name := s.name(other); other.DC() == s.self.DC() {
 			up(one(linked), name)
-			lag(float64(s.store.Lag(other)), name)
+			behind := s.store.Lag(other)
+			lag(float64(behind.Entries), name)
+			lagBytes(float64(behind.Bytes), name)
 		} else if least, met := trips[other.DC()]; linked && (!met || trip.Seconds() < least) {
 			trips[other.DC()] = trip.Seconds()
 		}

@@ -211,7 +211,11 @@ func (s *sim) torment(diskFault func(machine int)) {
 		case 9:
 			s.loss, s.delay = s.rand.Float64()/3, 1+s.rand.IntN(4*stepsPerTick)
 		case 10, 11:
-			m.stall[s.rand.IntN(int(laneCount))] = s.now + s.rand.IntN(20*stepsPerTick)
+			stalled := [][]int{m.stall[:bulkLane], m.stall[bulkLane:]}[s.rand.IntN(2)] // the log, or all other work
+			until := s.now + s.rand.IntN(20*stepsPerTick)
+			for l := range stalled {
+				stalled[l] = until
+			}
 		case 12:
 			m.fs.TestingSetDiskUsage(fullDisk)
 		case 13:

@@ -40,7 +40,10 @@ func (r *replica) noticeElection(before raftlog.Hard, wasLeading bool) {
 	handingOver := r.handover > 0
 	if wasLeading && !r.leading() {
 		r.handover, r.steady, r.silence, r.campaignIn = 0, 0, 0, electionTicks+r.rank
-		r.endExports()
+		r.throttle, r.periodTick = pacer{}, 0
+		for _, p := range r.peers {
+			p.queue, p.periodTotal = nil, 0
+		}
 	}
 	switch {
 	case r.leader != 0 || r.hard.Term == before.Term && r.hard.Vote == before.Vote:
@@ -117,13 +120,10 @@ func (r *replica) campaign() {
 func (r *replica) tickLeader() {
 	r.touched = true
 	r.raft.Tick()
+	r.tickRetention()
 
 	var preferred *peer
-	if r.hard.Members.Absent == 0 { // or else the log is kept for its return
-		r.everywhere = r.commit
-	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		r.everywhere = min(r.everywhere, pr.Match)
 		if p := r.peer(wire.Addr(id)); p != nil && p.rank == 0 && !pr.IsLearner && p.fit(pr) && pr.Match >= r.lastCommit {
 			preferred = p
 		}
@@ -132,6 +132,9 @@ func (r *replica) tickLeader() {
 	r.lastCommit = r.commit
 	if r.steady++; preferred == nil || r.recovering {
 		r.steady = 0
+	} else if preferred.packet.flow.catchingUp {
+		// Callers would wait for a node that is busy with other shards' snapshots.
+		r.steady = min(r.steady, steadyTicks-1)
 	}
 
 	switch {
@@ -171,6 +174,10 @@ func (r *replica) abdicate() {
 func (r *replica) successor() (successor *peer) {
 	var most uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		// One that is far behind could not take over in time, and the shard would have no leader meanwhile.
+		if r.log.BytesAfter(pr.Match)-r.log.BytesAfter(max(pr.Match, r.commit)) > r.node.inflightBytes {
+			return
+		}
 		// Ties are the rule. Breaking them by shard spreads the load.
 		if p := r.peer(wire.Addr(id)); p != nil && !pr.IsLearner && p.fit(pr) && (pr.Match > most || pr.Match == most && r.shard%2 == 0) {
 			successor, most = p, pr.Match

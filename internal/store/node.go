@@ -23,16 +23,29 @@ const (
 	crampTicks = 30
 )
 
-// limits are the sizes that tests shrink, to reach in moments what takes gigabytes.
+// limits are the sizes that bound a node's memory and log. Tests shrink them, to reach in moments what takes gigabytes.
 type limits struct {
 	segmentBytes   int
 	flushSegments  uint32 // a shard is flushed once the log has grown by this many, if not before
-	retainSegments uint32 // a replica further behind than this needs a snapshot
+	retainSegments uint32 // kept for a peer that lacks them, however small the data or full the disk
+	retainEntries  uint64 // the most that one shard keeps for its peers; each takes 32 bytes of memory
+
 	chunkBytes     int    // of a snapshot on the wire
+	snapshotChunks uint64 // that one snapshot may have in memory, on either side
 	tableBytes     int    // of a snapshot on the disk
+
+	waitingBytes   uint64 // of one shard's batches that Raft has not taken; beyond this its term ends
+	unappliedBytes uint64 // of one shard's batches that Raft has taken, and that are not yet applied
+	inflightBytes  uint64 // of one shard's entries that are queued for one peer, or not acknowledged by it
+	windowBytes    uint64 // of all shards' entries on their way to one node, unless the link is fast
+	receivedBytes  int64  // of packets that wait for the loop; Raft makes up for any that are dropped
 }
 
-var defaultLimits = limits{segmentBytes: 16 << 20, flushSegments: 12, retainSegments: 64, chunkBytes: 512 << 10, tableBytes: 64 << 20}
+var defaultLimits = limits{
+	segmentBytes: 16 << 20, flushSegments: 12, retainSegments: 16, retainEntries: 1 << 18,
+	chunkBytes: 128 << 10, snapshotChunks: 64, tableBytes: 64 << 20,
+	waitingBytes: 128 << 20, unappliedBytes: 8 << 20, inflightBytes: 2 << 20, windowBytes: 1 << 20, receivedBytes: 64 << 20,
+}
 
 // bufferBytes is such that under load shards are flushed in turn, for room, and not all together for the log's sake.
 // Buffers are then half full on average, so a round takes twice their size in log.
@@ -48,9 +61,12 @@ type task struct {
 type lane int
 
 const (
-	logLane  lane = iota
-	bulkLane      // flushes and snapshots, which the log must not wait behind
-	laneCount
+	logLane    lane                         = iota
+	bulkLane                                // flushes, and installing or dropping a shard, which the log must not wait behind
+	replayLane                              // reading and deleting old log
+	exportLane                              // reading snapshots: one for each of a receiver's slots
+	importLane = exportLane + snapshotSlots // writing them
+	laneCount  = importLane + snapshotSlots
 )
 
 // environment is all that a node has of chance and concurrency.
@@ -71,6 +87,7 @@ type node struct {
 	state    *state.DB
 	replicas []*replica // by shard, whether or not the node is among its members
 	packets  []*packet  // one for each other node
+	bulk     packet     // for one chunk at a time
 	events   []Event
 
 	syncing  int // ticks since the log's write began, counting from 1; 0 if there is none
@@ -79,6 +96,15 @@ type node struct {
 	full     bool
 	stopping bool
 	broken   bool
+
+	proposals pacer // at the node's own intake
+	turn      int   // the shard that proposes first
+	paced     bool  // something waits for a pacer; the driver resets it
+
+	slots      [snapshotSlots]*incoming
+	snapshots  SnapshotCounts
+	catchingUp bool // some replica is, as of the last tick
+	removing   bool // a surplus segment
 
 	regrouped bool // some shard's members have changed; the driver resets it
 
@@ -123,23 +149,29 @@ func (n *node) tick() {
 	for _, r := range n.replicas {
 		r.tick()
 	}
+	for _, p := range n.packets {
+		p.flow.tick()
+	}
+	n.catchingUp = slices.ContainsFunc(n.replicas, (*replica).catchingUp)
 	n.flush()
 	n.trim()
 }
 
 // settle acts on all that the node has been fed. It reports whether it should be called again without waiting for more.
 func (n *node) settle() (more bool) {
+	n.proposeWaiting()
 	for _, r := range n.replicas {
-		r.proposeWaiting()
 		if r.touched {
 			r.advance()
-			more = more || r.touched
+			more = more || r.touched || r.mayPropose()
 		}
 	}
 	if n.broken {
 		return false
 	}
+	n.assignSlots()
 	for _, p := range n.packets {
+		n.sendQueued(p)
 		n.send(p)
 	}
 	n.notify()
@@ -204,22 +236,6 @@ func (n *node) flush() {
 		n.flushing, n.cramping = false, 0
 		n.flush()
 	}})
-}
-
-// trim keeps the log that a restart would need and, within a limit, the log that a peer still lacks.
-func (n *node) trim() {
-	newest := n.log.Newest()
-	needed, wanted := newest, newest
-	for _, r := range n.replicas {
-		// A shard that cannot commit has nothing to flush, and its last entries would keep all that the others have written since.
-		if r.applied.Index == r.flushed && !r.installing && !n.full && r.log.SegmentAfter(r.flushed)+n.flushSegments <= newest {
-			n.Log.Debug("carried entries forward", "shard", r.shard)
-			n.check(r.log.Carry(r.flushed))
-		}
-		needed = min(needed, r.log.SegmentAfter(r.flushed))
-		wanted = min(wanted, r.log.SegmentAfter(r.everywhere))
-	}
-	n.log.Trim(min(needed, max(wanted, newest-min(newest, n.retainSegments))))
 }
 
 // willing reports whether the node wants to lead anything.

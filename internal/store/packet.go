@@ -19,12 +19,15 @@ const (
 	chunkItem
 	receiptItem
 	membersItem // has nothing more
+	offerItem
+	flowItem // has no shard or members, and ends every packet that is not bulk
 )
 
 // packet gathers what all shards have to say to one peer.
 type packet struct {
 	to      wire.Addr
 	message wire.Replication
+	flow    flow
 }
 
 func (n *node) packetTo(addr wire.Addr) *packet {
@@ -50,6 +53,10 @@ func (r *replica) tell(p *packet, kind uint64) *packet {
 
 // send ignores a refusal, which is only one more way to lose a packet.
 func (n *node) send(p *packet) {
+	if f := &p.flow; !p.message.Bulk && (len(p.message.Data) > 0 || n.owesReport(f)) {
+		f.reported = flowReport{sent: f.sent, received: f.received, intake: n.intake(), catchingUp: n.catchingUp}
+		p.addFlow(f.reported)
+	}
 	if len(p.message.Data) > 0 && !n.broken {
 		n.Send(p.to, &p.message)
 	}
@@ -101,10 +108,20 @@ func (p *packet) addAnswer(a answer) {
 		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
 }
 
-func (p *packet) addReceipt(id transferID, number uint64) { p.add(id.term, id.serial, number) }
+func (p *packet) addFlow(f flowReport) {
+	p.add(flowItem, f.sent, f.received, flag(f.intake.limited), f.intake.perSecond, flag(f.catchingUp))
+}
+
+func (p *packet) addOffer(o offer) { p.add(o.term, o.held.Term, o.held.Index, flag(o.usable)) }
+
+func (p *packet) addReceipt(r receipt) {
+	p.add(r.id.term, r.id.serial, r.slot, r.at.Term, r.at.Index, r.received, r.written, flag(r.complete))
+}
 
 func (r *replica) sendChunk(to wire.Addr, c chunk) {
-	p := r.tell(&packet{to: to, message: wire.Replication{Bulk: true}}, chunkItem)
+	p := &r.node.bulk
+	p.to, p.message.Bulk = to, true
+	r.tell(p, chunkItem)
 	p.add(c.id.term, c.id.serial, c.at.Term, c.at.Index, c.number, flag(c.last))
 	p.addBytes(c.data)
 	r.node.send(p)
@@ -122,7 +139,14 @@ func (n *node) receive(from wire.Addr, data []byte) {
 }
 
 func (n *node) receiveItem(from wire.Addr, d *decoder) (ok bool) {
-	kind, shard, theirs := d.uint(), d.uint(), raftlog.ReadMembers(d.uint)
+	kind := d.uint()
+	if kind == flowItem {
+		if report := d.flowReport(); !d.bad {
+			n.packetTo(from).flow.hear(report)
+		}
+		return !d.bad
+	}
+	shard, theirs := d.uint(), raftlog.ReadMembers(d.uint)
 	if d.bad || shard >= uint64(len(n.replicas)) || !theirs.Valid() {
 		return false
 	}
@@ -143,12 +167,16 @@ func (n *node) receiveItem(from wire.Addr, d *decoder) (ok bool) {
 		}
 	case chunkItem:
 		c := chunk{id: d.transferID(), at: d.position(), number: d.uint(), last: d.flag(), data: d.bytes()}
-		if !d.bad && r.admits(p, theirs, pb.MsgSnap) {
-			r.receiveChunk(p, c)
+		if !d.bad && epochOf(theirs.At.Term) == r.epoch() {
+			r.receiveChunk(from, c)
+		}
+	case offerItem:
+		if o := (offer{term: d.uint(), held: d.position(), usable: d.flag()}); !d.bad && r.admits(p, theirs, pb.MsgSnap) {
+			r.receiveOffer(p, o)
 		}
 	case receiptItem:
-		if id, number := d.transferID(), d.uint(); !d.bad && p != nil {
-			r.chunkAcknowledged(p, id, number)
+		if got := d.receipt(); !d.bad && r.admits(p, theirs, pb.MsgAppResp) {
+			r.receiveReceipt(p, got)
 		}
 	case membersItem:
 	default:
@@ -216,6 +244,14 @@ func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
 }
 
 func (d *decoder) transferID() transferID { return transferID{d.uint(), d.uint()} }
+
+func (d *decoder) receipt() receipt {
+	return receipt{id: d.transferID(), slot: d.uint(), at: d.position(), received: d.uint(), written: d.uint(), complete: d.flag()}
+}
+
+func (d *decoder) flowReport() flowReport {
+	return flowReport{sent: d.uint(), received: d.uint(), intake: pace{d.flag(), d.uint()}, catchingUp: d.flag()}
+}
 
 // raftMessage is a Raft message, what its sender added, and the values that its fields point to.
 type raftMessage struct {

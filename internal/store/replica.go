@@ -38,10 +38,9 @@ type replica struct {
 	commit  uint64
 	leader  wire.Addr
 
-	held       []heldAction
-	applied    state.Mark
-	flushed    uint64 // the data is durable up to this entry
-	everywhere uint64 // all replicas have the log up to this entry
+	held    []heldAction
+	applied state.Mark
+	flushed uint64 // the data is durable up to this entry
 
 	leadership
 	tenure
@@ -49,6 +48,7 @@ type replica struct {
 	rejoining
 	takingOver
 	transfers
+	retention
 	swapping
 }
 
@@ -62,7 +62,12 @@ type peer struct {
 	silent  int  // ticks since it answered a question
 	willing bool // to lead
 	probe   bool // it has just answered a heartbeat
+
+	queue   []*outgoing
+	reading bool // for the queue
 	export  *export
+	receipt receipt // the last that it sent
+	headway
 }
 
 // heldAction waits for one of the log's writes.
@@ -109,8 +114,8 @@ func (r *replica) startRaft() (err error) {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             256 << 10,
-		MaxInflightBytes:          2 << 20,
+		MaxSizePerMsg:             r.node.inflightBytes / 8,
+		MaxInflightBytes:          r.node.inflightBytes,
 		MaxInflightMsgs:           256,
 		Logger:                    raftLogger{r.node.Log, r.shard},
 	})
@@ -146,6 +151,7 @@ func (r *replica) tick() {
 	for _, p := range r.peers {
 		p.quiet++
 		p.silent++
+		p.pinFor = max(0, p.pinFor-1)
 		r.tickExport(p)
 	}
 	r.tickImport()
@@ -183,7 +189,7 @@ func (r *replica) receive(p *peer, m *raftMessage) {
 			return
 		}
 	case pb.MsgApp:
-		if r.node.full || r.node.state.Full() || r.heardLeader(m.GetTerm()) && !r.agreesWithAppend(&m.Message) {
+		if r.node.full || r.heardLeader(m.GetTerm()) && !r.agreesWithAppend(&m.Message) {
 			return
 		}
 	case pb.MsgHeartbeat:
@@ -257,7 +263,7 @@ func (r *replica) dispatch(messages []*pb.Message) {
 			r.deliver(m.Responses)
 		case pb.MsgSnap:
 			if p := r.peer(wire.Addr(m.GetTo())); p != nil {
-				r.beginExport(p)
+				r.offerSnapshot(p)
 			}
 		case pb.MsgVote:
 			// A voter that loses its disk learns from the candidate's which terms it may have
@@ -274,6 +280,7 @@ func (r *replica) dispatch(messages []*pb.Message) {
 
 func (r *replica) persist(m *pb.Message) {
 	r.log.Append(m.Entries)
+	r.unlogged = 0
 	if len(m.Entries) > 0 { // the commit index is not worth a write of its own
 		r.hard.Commit = max(r.hard.Commit, r.commit)
 	}
@@ -315,15 +322,12 @@ func (r *replica) send(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
-		// Raft spends a round of messages on each new commit index, which the next append or heartbeat
-		// carries anyway. An empty append matters only after a heartbeat, when it looks for lost entries.
-		if len(m.Entries) == 0 && !p.probe {
-			return
-		}
+		r.sendAppend(p, m)
+		return
 	case pb.MsgHeartbeat:
 		m.Index = &r.everywhere // Raft has no use for this field
 	}
-	r.tell(p.packet, raftItem).addRaft(m, r.node.willing() && !r.node.state.Full())
+	r.transmit(p, m)
 }
 
 func (r *replica) apply(entries []*pb.Entry) {
@@ -347,11 +351,14 @@ func (r *replica) apply(entries []*pb.Entry) {
 	r.log.Applied(r.applied.Index)
 }
 
+// catchingUp reports whether the replica is being sent a snapshot, or the log that it missed while it was away.
+func (r *replica) catchingUp() bool { return r.incoming != nil || r.behind() && r.leader != 0 }
+
 // waitsFor says why the replica is not ready, or nothing if it is.
 func (r *replica) waitsFor() string {
 	switch absent := r.hard.Members.Absent == r.node.Self; {
 	case !r.member() && !absent && r.informed:
-	case r.installing || r.incoming != nil && !r.incoming.complete:
+	case r.installing || r.incoming != nil:
 		return "is receiving a snapshot"
 	case r.stuck > 0 || !r.joined && r.member():
 		return r.whyStuck()

@@ -9,6 +9,9 @@ import (
 	"berth.dev/berth/internal/store/disk"
 )
 
+// measureEvery is how often the shards' sizes are estimated.
+const measureEvery = 2 * time.Second
+
 // Run drives the store until ctx ends, and then calls HandOver. It returns early if the disk fails.
 // Either way every term has been Deposed by then. Call it once.
 func (s *Store) Run(ctx context.Context) error {
@@ -18,7 +21,10 @@ func (s *Store) Run(ctx context.Context) error {
 		s.HandOver()
 		s.end()
 	})()
+	measuring, stopMeasuring := context.WithCancel(ctx)
+	s.workers.Go(func() { s.measure(measuring) })
 	s.keepTime()
+	stopMeasuring()
 
 	s.running.Store(false)
 	s.mu.Lock()
@@ -102,6 +108,10 @@ func (s *Store) takeTurn() {
 	if n.log.Due() {
 		s.sync()
 	}
+	if n.paced {
+		n.paced = false
+		s.retryLater()
+	}
 	if n.regrouped {
 		n.regrouped = false
 		s.members.Store(new(n.members()))
@@ -109,11 +119,36 @@ func (s *Store) takeTurn() {
 	if s.ticked {
 		s.ready.Store(new(n.readiness()))
 		s.willing.Store(n.willing())
-		s.lags.Store(new(n.lags()))
+		s.vitals.Store(&vitals{n.lags(), n.snapshots})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
 	if n.stopped() {
 		s.noteHandedOver()
+	}
+}
+
+func (s *Store) retryLater() {
+	if s.retry == nil {
+		s.retry = time.AfterFunc(paceRetry, s.wake)
+	} else {
+		s.retry.Reset(paceRetry)
+	}
+}
+
+// measure tells the node how large each shard is, until ctx ends. It has its own goroutine because it may wait for the disk.
+func (s *Store) measure(ctx context.Context) {
+	ticker := time.NewTicker(measureEvery)
+	defer ticker.Stop()
+	for {
+		for _, r := range s.node.replicas {
+			size := s.node.state.Size(r.shard)
+			s.post(input{call: func() { r.size = size }})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

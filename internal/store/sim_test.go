@@ -18,7 +18,12 @@ import (
 // A tick lasts this many steps of the simulation.
 const stepsPerTick = 10
 
-var tinyLimits = limits{segmentBytes: 32 << 10, flushSegments: 2, retainSegments: 4, chunkBytes: 1 << 10, tableBytes: 2 << 10}
+var tinyLimits = func() limits {
+	l := defaultLimits
+	l.segmentBytes, l.flushSegments, l.retainSegments, l.chunkBytes, l.tableBytes = 32<<10, 2, 4, 1<<10, 2<<10
+	l.snapshotChunks, l.inflightBytes, l.windowBytes = 8, 32<<10, 8<<10
+	return l
+}()
 
 // sim runs real nodes on one goroutine. Its seed decides when each packet arrives and each task runs.
 type sim struct {
@@ -40,6 +45,10 @@ type sim struct {
 	resting bool // but now and then not, for long enough that former members drop their data
 	reach   reach
 
+	// By sender and receiver: the bytes that each of their two connections carries in a step, if that is limited, and has been given.
+	bandwidth, carried map[[2]int]int
+	backlog            map[connection]int // when it will have carried all that, in bytes since step 0
+
 	syncSteps int // steps that each write of the log takes, at least
 	afterStep func()
 }
@@ -53,6 +62,11 @@ const (
 	always
 	never
 )
+
+type connection struct {
+	link [2]int
+	bulk bool
+}
 
 type flight struct {
 	from, to, due int
@@ -81,6 +95,7 @@ func addr(machine int) wire.Addr { return wire.NodeAddr(0, machine) }
 func newSim(t *testing.T, seed uint64, machines, shards int) *sim {
 	s := &sim{t: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]int]bool{}, delay: 2, marks: marks{}}
 	s.replicas = placement(machines, shards)
+	s.bandwidth, s.carried, s.backlog = map[[2]int]int{}, map[[2]int]int{}, map[connection]int{}
 	for i := range machines {
 		s.nodes = append(s.nodes, addr(i))
 	}
@@ -135,12 +150,27 @@ func (s *sim) config(m *machine) Config {
 		})),
 		Notify: func(e Event) { s.ledgers[e.Shard].observe(m, e) },
 		Send: func(to wire.Addr, r *wire.Replication) bool {
+			if due, limited := s.carry(connection{[2]int{m.index, to.Index()}, r.Bulk}, len(r.Data)); limited {
+				s.flying = append(s.flying, flight{m.index, to.Index(), due, slices.Clone(r.Data)})
+				return true
+			}
 			for sent := s.rand.Float64() >= s.loss; sent; sent = s.rand.Float64() < s.loss/4 {
 				s.flying = append(s.flying, flight{m.index, to.Index(), s.now + 1 + s.rand.IntN(s.delay), slices.Clone(r.Data)})
 			}
 			return true
 		},
 	}
+}
+
+// carry returns the step at which a packet arrives behind the others on its connection, if that has a limited bandwidth.
+func (s *sim) carry(conn connection, bytes int) (due int, limited bool) {
+	s.carried[conn.link] += bytes
+	bandwidth := s.bandwidth[conn.link]
+	if bandwidth == 0 {
+		return 0, false
+	}
+	s.backlog[conn] = max(s.backlog[conn], s.now*bandwidth) + bytes
+	return 1 + s.backlog[conn]/bandwidth, true
 }
 
 func (s *sim) start(i int) {
@@ -183,7 +213,7 @@ func (s *sim) crash(i int) {
 		remains = s.copyDisk(i)
 	}
 	m.node.halt()
-	for _, t := range m.tasks[bulkLane] {
+	for _, t := range slices.Concat(m.tasks[bulkLane:]...) {
 		_ = t.run() // only to close what it holds, on a disk that is about to be dropped
 	}
 	must(s.t, m.node.close(false))
@@ -193,7 +223,7 @@ func (s *sim) crash(i int) {
 // crashInTask cuts a machine's power part of the way through its next task, if it has one.
 func (s *sim) crashInTask(i int) {
 	m := s.machines[i]
-	for _, l := range []lane{bulkLane, logLane} {
+	for _, l := range []lane{importLane, importLane + 1, bulkLane, replayLane, logLane} {
 		if len(m.tasks[l]) > 0 {
 			m.fuse.Store(1 + s.rand.Int64N(1<<s.rand.IntN(7)))
 			must(s.t, m.tasks[l][0].run())

@@ -3,27 +3,65 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/store/state"
+	"berth.dev/berth/internal/wire"
 )
 
-// A snapshot travels one chunk at a time, each read, written and acknowledged before
-// the next. The receiver's Raft hears of it only when it is whole and on the disk.
+// A snapshot takes four steps:
+//
+//  1. The leader offers one at every tick, for as long as Raft says that the peer needs it.
+//  2. The receiver asks for it when one of its snapshotSlots is free. Only then is the shard captured,
+//     so a snapshot that waits its turn pins no files and does not grow old.
+//  3. Chunks are read, sent and written at the same time. Receipts say how many have arrived and how many are written.
+//  4. When all are on the disk, the leader confirms in its next offer that its log goes on from the
+//     snapshot's last entry. Only then does the receiver's Raft hear of it.
+//
+// A snapshot holds only committed data, so step 3 does not depend on who leads, and outlasts an election.
+// Step 4 keeps the receiver from acknowledging an entry that the present leader does not have.
 const (
-	resendTicks  = 5
-	abandonTicks = 100
+	// snapshotSlots is how many snapshots a node receives at once. With few, each is soon over, and needs little log and disk.
+	snapshotSlots = 2
+
+	resendTicks  = 5   // without an arrival, before chunks are sent again
+	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
+	abandonTicks = 100 // without progress, before either side gives up
+
+	// A sender lets fewer chunks be on the network while they take queueTarget longer than the fastest did.
+	// Calls and appends share those queues.
+	queueTarget = 5 * time.Millisecond
+	leastChunks = 2
 )
 
-// transferID names a transfer. A shard's later transfers have higher IDs.
+// transferID names a transfer. A replica's later transfers have higher IDs, since it restarts in a later term.
 type transferID struct{ term, serial uint64 }
 
 func (a transferID) compare(b transferID) int {
 	return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(a.serial, b.serial))
+}
+
+// offer is a leader's word that a replica needs a snapshot.
+type offer struct {
+	term   uint64
+	held   raftlog.Position // of the whole snapshot that the replica has said it holds, if any
+	usable bool             // the leader's log goes on from there
+}
+
+// receipt is how far a transfer has got. One with nothing received asks for it to begin.
+type receipt struct {
+	id                transferID
+	slot              uint64
+	at                raftlog.Position // of the snapshot, once a chunk has arrived
+	received, written uint64           // chunks
+	complete          bool
 }
 
 // chunk is one piece of a snapshot.
@@ -33,29 +71,41 @@ type chunk struct {
 	number uint64
 	last   bool
 	data   kv.Batch
+
+	sentAt time.Duration // known only to the sender
 }
 
 // export is a snapshot on its way to a peer.
 type export struct {
-	source  *state.Export
-	chunk   chunk
-	reading bool
+	source *state.Export
+	lane   lane
+	id     transferID
+	at     raftlog.Position
+
+	// Counts of chunks, each at most the one before.
+	requested, sent, received, written uint64
+	chunks                             []chunk // read, and not yet received
+	exhausted                          bool    // the last has been read
+
+	window  uint64        // chunks that may be on the network
+	fastest time.Duration // from sending a chunk to its receipt
 	idle    int
 }
 
 // incoming is a snapshot on its way here.
 type incoming struct {
-	sink     *state.Import
-	id       transferID
-	next     uint64 // the chunks before this one are written
-	writing  bool
-	complete bool
-	idle     int
+	receipt
+	from  wire.Addr
+	sink  *state.Import // nil while it waits for a slot
+	lane  lane
+	early map[uint64]chunk // that have overtaken another
+
+	idle, unoffered int // ticks since it made progress, and since the last offer
 }
 
 // transfers is a replica's part in snapshots.
 type transfers struct {
-	exports    uint64 // how many it has begun
+	imports    uint64 // how many it has begun
 	incoming   *incoming
 	installing bool // the replica hears nothing while its data is being replaced
 }
@@ -64,71 +114,133 @@ func (r *replica) snapshotAt(at raftlog.Position) *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: r.confState()}}
 }
 
-func (r *replica) beginExport(p *peer) {
-	r.endExport(p)
-	if !r.leading() || r.node.broken {
+// needsSnapshot stays true until the peer acknowledges an entry that the log goes on from.
+// Raft is never told that a transfer has ended: it would probe from the index that it chose, which is older than the one sent.
+func (r *replica) needsSnapshot(p *peer) (needs bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		needs = needs || wire.Addr(id) == p.addr && pr.State == tracker.StateSnapshot
+	})
+	return needs && r.leading()
+}
+
+func (r *replica) offerSnapshot(p *peer) {
+	if !r.needsSnapshot(p) {
 		return
 	}
+	o := offer{term: r.hard.Term}
+	if at := p.receipt.at; p.receipt.complete && at.Index <= r.commit {
+		term, err := r.log.Term(at.Index)
+		o.held, o.usable = at, err == nil && term == at.Term
+	}
+	r.tell(p.packet, offerItem).addOffer(o)
+}
+
+// receiveReceipt may be given the receipt for another node's export, which a new leader needs in order to keep the log for it.
+func (r *replica) receiveReceipt(p *peer, got receipt) {
+	r.catchUpWithRaft()
+	last := p.receipt
+	switch order := got.id.compare(last.id); {
+	case order < 0, order == 0 && got.received+got.written <= last.received+last.written:
+		return
+	case got.received > 0:
+		p.receipt = got
+		p.advanceTo(got.at.Index)
+	case r.needsSnapshot(p):
+		p.receipt = got
+		r.beginExport(p)
+		return
+	}
+	if e := p.export; e != nil && (e.id != got.id || got.complete) {
+		r.endExport(p)
+	} else if e != nil {
+		e.acknowledge(got, r.node.Now(), r.node.snapshotChunks)
+		r.driveExport(p)
+	}
+	if got.complete {
+		r.offerSnapshot(p)
+	}
+}
+
+func (r *replica) beginExport(p *peer) {
+	r.endExport(p)
 	source, err := r.node.state.Export(r.shard, r.applied)
 	if !r.node.check(err) {
 		return
 	}
-	r.exports++
-	p.export = &export{source: source, chunk: chunk{id: transferID{r.hard.Term, r.exports}, at: r.applied.Position}}
-	r.node.Log.Info("sending a snapshot", "shard", r.shard, "peer", r.node.Name(p.addr), "entry", r.applied.Index)
-	r.readChunk(p)
-}
-
-func (r *replica) readChunk(p *peer) {
-	e := p.export
-	c := e.chunk
-	e.reading = true
-	r.node.start(bulkLane, task{
-		run: func() (err error) {
-			c.data, c.last, err = e.source.Next(r.node.chunkBytes)
-			return err
-		},
-		done: func() {
-			if p.export == e {
-				e.chunk, e.reading, e.idle = c, false, 0
-				r.sendChunk(p.addr, c)
-			}
-		},
-	})
-}
-
-func (r *replica) chunkAcknowledged(p *peer, id transferID, number uint64) {
-	switch e := p.export; {
-	case e == nil || e.reading || id != e.chunk.id || number != e.chunk.number:
-	case e.chunk.last:
-		r.finishExport(p, raft.SnapshotFinish)
-	default:
-		e.chunk.number++
-		r.readChunk(p)
+	p.export = &export{
+		source: source, lane: exportLane + lane(p.receipt.slot%snapshotSlots),
+		id: p.receipt.id, at: r.applied.Position, window: leastChunks,
 	}
+	p.advanceTo(r.applied.Index)
+	r.node.snapshots.Sent++
+	r.node.Log.Info("sending a snapshot", "shard", r.shard, "peer", r.node.Name(p.addr), "entry", r.applied.Index)
+	r.driveExport(p)
+}
+
+// driveExport sends the chunks that the network has room for, and reads those that the receiver's memory has room for.
+func (r *replica) driveExport(p *peer) {
+	e := p.export
+	for ; e.sent-e.received < min(e.window, uint64(len(e.chunks))); e.sent++ {
+		c := &e.chunks[e.sent-e.received]
+		c.sentAt = r.node.Now()
+		r.sendChunk(p.addr, *c)
+		r.node.snapshots.SentBytes += uint64(len(c.data))
+	}
+	for ; !e.exhausted && e.requested < e.written+r.node.snapshotChunks; e.requested++ {
+		c := chunk{id: e.id, at: e.at, number: e.requested}
+		r.node.start(e.lane, task{
+			run: func() (err error) {
+				c.data, c.last, err = e.source.Next(r.node.chunkBytes)
+				return err
+			},
+			done: func() {
+				if p.export == e && !e.exhausted {
+					e.chunks, e.exhausted, e.idle = append(e.chunks, c), c.last, 0
+					r.driveExport(p)
+				}
+			},
+		})
+	}
+}
+
+func (e *export) acknowledge(got receipt, now time.Duration, mostChunks uint64) {
+	e.written, e.idle = got.written, 0
+	arrived := min(got.received-e.received, uint64(len(e.chunks)))
+	if arrived == 0 {
+		return
+	}
+	took := now - e.chunks[arrived-1].sentAt
+	if e.received == 0 || took < e.fastest {
+		e.fastest = took
+	}
+	if took <= e.fastest+queueTarget {
+		e.window = min(e.window+1, mostChunks)
+	} else {
+		e.window = max(e.window-1, leastChunks)
+	}
+	e.chunks = slices.Delete(e.chunks, 0, int(arrived))
+	e.received += arrived
+	e.sent = max(e.sent, e.received)
 }
 
 func (r *replica) tickExport(p *peer) {
+	r.offerSnapshot(p)
 	e := p.export
-	if e == nil || e.reading {
+	if e == nil {
 		return
 	}
-	if e.idle++; e.idle >= abandonTicks {
-		r.finishExport(p, raft.SnapshotFailure)
+	e.idle++
+	if e.idle >= abandonTicks {
+		r.endExport(p)
 	} else if e.idle%resendTicks == 0 {
-		r.sendChunk(p.addr, e.chunk)
+		e.sent, e.window = e.received, leastChunks
+		r.driveExport(p)
 	}
-}
-
-func (r *replica) finishExport(p *peer, status raft.SnapshotStatus) {
-	r.endExport(p)
-	r.touched = true
-	r.raft.ReportSnapshot(uint64(p.addr), status)
 }
 
 func (r *replica) endExport(p *peer) {
-	if p.export != nil {
-		r.node.start(bulkLane, task{run: p.export.source.Close})
+	if e := p.export; e != nil {
+		r.node.start(e.lane, task{run: e.source.Close})
 		p.export = nil
 	}
 }
@@ -139,49 +251,101 @@ func (r *replica) endExports() {
 	}
 }
 
-func (r *replica) receiveChunk(p *peer, c chunk) {
-	if !r.joined || r.node.full || c.id.term < r.hard.Term {
+func (r *replica) receiveOffer(p *peer, o offer) {
+	r.catchUpWithRaft()
+	if !r.joined || r.installing || !r.member() || r.peer(p.addr) != p || o.term < r.hard.Term {
 		return
 	}
-	if c.number == 0 && !r.installing && (r.incoming == nil || c.id.compare(r.incoming.id) > 0) {
+	in := r.incoming
+	holds := in != nil && in.complete && in.at == o.held
+	switch {
+	case o.usable && (holds || o.held.Index <= r.commit): // in the second case, the acknowledgement was lost
+		r.acceptSnapshot(p, o)
+	case r.node.full:
+	case in == nil, holds, in.superseded(o):
 		r.endImport()
-		r.incoming = &incoming{id: c.id, sink: r.node.state.Import(r.shard, r.node.tableBytes)}
-	}
-	switch in := r.incoming; {
-	case in == nil || in.id != c.id || in.writing:
-	case c.number < in.next:
-		r.tell(p.packet, receiptItem).addReceipt(c.id, c.number)
-	case c.number == in.next && !in.complete:
-		in.writing, in.idle = true, 0
-		r.node.start(bulkLane, task{
-			run:  func() error { return in.sink.Write(c.data, c.last) },
-			done: func() { r.chunkWritten(p, in, c) },
-		})
+		r.imports++
+		r.incoming = &incoming{receipt: receipt{id: transferID{o.term, r.imports}}, from: p.addr}
+		r.node.assignSlots()
+	default:
+		in.unoffered = 0
+		if in.sink != nil && (in.received > 0 || in.from == p.addr) {
+			r.tell(p.packet, receiptItem).addReceipt(in.receipt)
+		}
 	}
 }
 
-func (r *replica) chunkWritten(p *peer, in *incoming, c chunk) {
-	if r.incoming != in {
+// superseded reports whether a later leader's offer is better than waiting for a sender that may have gone.
+func (in *incoming) superseded(o offer) bool {
+	return o.term > in.id.term && !in.complete && (in.received == 0 || in.idle >= lapseTicks)
+}
+
+// assignSlots asks for the snapshots that have been offered, as far as there are slots for them.
+func (n *node) assignSlots() {
+	for _, r := range n.replicas {
+		in, slot := r.incoming, slices.Index(n.slots[:], nil)
+		if in == nil || in.sink != nil || slot < 0 {
+			continue
+		}
+		n.slots[slot], in.slot, in.lane = in, uint64(slot), importLane+lane(slot)
+		in.sink, in.early = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
+		r.sendReceipt()
+	}
+}
+
+func (r *replica) sendReceipt() {
+	r.tell(r.node.packetTo(r.incoming.from), receiptItem).addReceipt(r.incoming.receipt)
+}
+
+func (r *replica) receiveChunk(from wire.Addr, c chunk) {
+	in := r.incoming
+	if in == nil || in.sink == nil || in.id != c.id || in.from != from || in.complete || r.node.full {
 		return
 	}
-	in.next, in.writing, in.complete = c.number+1, false, c.last
-	r.tell(p.packet, receiptItem).addReceipt(c.id, c.number)
-	if !c.last {
+	// A sender that has restarted may answer a delayed request with another snapshot.
+	if in.at != c.at && in.at != (raftlog.Position{}) {
 		return
 	}
-	r.catchUpWithRaft()
-	if r.member() && r.peer(p.addr) == p && r.heardLeader(c.id.term) && r.agrees(c.at) {
-		r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(p.addr)), Term: &c.id.term, Snapshot: r.snapshotAt(c.at)})
-		r.advance() // which installs it, if Raft still wants it
+	in.at = c.at
+	if c.number >= in.received && c.number < in.written+r.node.snapshotChunks {
+		in.early[c.number] = c
+	}
+	for next, ok := in.early[in.received]; ok; next, ok = in.early[in.received] {
+		delete(in.early, in.received)
+		in.received, in.idle = in.received+1, 0
+		r.writeChunk(in, next)
+	}
+	r.sendReceipt()
+}
+
+func (r *replica) writeChunk(in *incoming, c chunk) {
+	r.node.snapshots.ReceivedBytes += uint64(len(c.data))
+	r.node.start(in.lane, task{
+		run: func() error { return in.sink.Write(c.data, c.last) },
+		done: func() {
+			if r.incoming == in {
+				in.written, in.complete, in.idle = c.number+1, c.last, 0
+				r.sendReceipt()
+			}
+		},
+	})
+}
+
+// acceptSnapshot gives Raft a snapshot that the leader has confirmed. Raft installs it, or acknowledges that it has no need to.
+func (r *replica) acceptSnapshot(p *peer, o offer) {
+	if r.heardLeader(o.term) && r.agrees(o.held) {
+		r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(p.addr)), Term: &o.term, Snapshot: r.snapshotAt(o.held)})
+		r.advance()
 	}
 	if !r.installing {
-		r.node.start(bulkLane, task{run: in.sink.Close})
+		r.endImport()
 	}
 }
 
-// install replaces the shard's data, and then its log. A crash between the two is mended by raftlog's Resume.
+// install replaces the shard's data, and then its log. A crash between the two is repaired by raftlog's Resume.
 func (r *replica) install(m *pb.Message) {
 	r.installing = true
+	r.incoming.lane = bulkLane // so that a halt closes the sink after Install, and not during it
 	var (
 		sink = r.incoming.sink
 		at   = raftlog.Position{Term: m.Snapshot.Metadata.GetTerm(), Index: m.Snapshot.Metadata.GetIndex()}
@@ -201,6 +365,8 @@ func (r *replica) install(m *pb.Message) {
 				r.installing, r.applied, r.flushed = false, mark, at.Index
 				r.log.Reset(at)
 				r.persist(m)
+				r.endImport()
+				r.node.snapshots.Installed++
 				r.node.Log.Info("installed a snapshot", "shard", r.shard, "entry", at.Index)
 			},
 		})
@@ -208,16 +374,28 @@ func (r *replica) install(m *pb.Message) {
 }
 
 func (r *replica) tickImport() {
-	if in := r.incoming; in != nil && !in.writing {
-		if in.idle++; in.idle >= abandonTicks || !in.complete && in.id.term < r.hard.Term {
-			r.endImport()
-		}
+	in := r.incoming
+	if in == nil {
+		return
+	}
+	in.unoffered++
+	if in.sink != nil {
+		in.idle++
+	}
+	unwanted := in.received == 0 && in.unoffered >= lapseTicks || in.received > 0 && in.at.Index <= r.commit
+	switch {
+	case unwanted || in.idle >= abandonTicks:
+		r.endImport()
+	case in.received > 0:
+		r.sendReceipt() // the last may have been lost
 	}
 }
 
 func (r *replica) endImport() {
-	if r.incoming != nil {
-		r.node.start(bulkLane, task{run: r.incoming.sink.Close})
-		r.incoming = nil
+	in := r.incoming
+	r.incoming = nil
+	if in != nil && in.sink != nil {
+		r.node.slots[in.slot] = nil
+		r.node.start(in.lane, task{run: in.sink.Close})
 	}
 }

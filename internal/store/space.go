@@ -34,6 +34,12 @@ func (n *node) checkSpace() {
 	n.full = full
 }
 
+// roomForLog reports whether the disk can spare room for log that only peers need, beside data of the given size.
+func (n *node) roomForLog(dataBytes uint64) bool {
+	free, known := n.disk.Free()
+	return !known || free >= 2*resumeFree+dataBytes/4
+}
+
 // Debt says how far compactions are behind. It may wait for the disk.
 func (s *Store) Debt() state.Debt { return s.node.state.Debt() }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,7 @@ func OpenStepper(cfg Config, sim StepperConfig) (*Stepper, error) {
 		fail: s.fail,
 		start: func(l lane, t task) {
 			s.tasks[l] = append(s.tasks[l], t)
-			sim.Schedule(l == bulkLane, func() { s.finishTask(l) })
+			sim.Schedule(l != logLane, func() { s.finishTask(l) })
 		},
 	})
 	if err != nil {
@@ -210,7 +211,7 @@ func (s *Stepper) Stopped() bool { return s.node.stopped() }
 func (s *Stepper) Abandon() error {
 	s.node.Notify = func(Event) {}
 	s.node.halt()
-	for _, t := range s.tasks[bulkLane] {
+	for _, t := range slices.Concat(s.tasks[bulkLane:]...) {
 		_ = t.run() // only to close the files and iterators that it holds
 	}
 	return s.node.close(false)

@@ -45,8 +45,6 @@ const (
 
 	tickInterval = 100 * time.Millisecond
 	stopTimeout  = (handoverTicks + 2) * tickInterval
-	// maxReceived bounds the bytes of packets that wait for the loop. Raft makes up for any that are dropped.
-	maxReceived = 64 << 20
 )
 
 // ErrCorrupt is wrapped by an error from Open or Run if the disk holds data that must not be served. See Discard.
@@ -124,12 +122,13 @@ type Store struct {
 	members  atomic.Pointer[[]*wire.Members]
 	willing  atomic.Bool
 	failure  atomic.Pointer[error]
-	lags     atomic.Pointer[map[wire.Addr]uint64]
+	vitals   atomic.Pointer[vitals]
 
 	mu      sync.Mutex
 	node    *node
 	inputs  []input
 	ticked  bool
+	retry   *time.Timer    // wakes the loop for what waits for a pacer
 	workers sync.WaitGroup // that are running the tasks of a lane
 }
 
@@ -161,6 +160,7 @@ func Open(cfg Config) (*Store, error) {
 	s.node = n
 	s.wake, s.sync = n.Task(loop.Work, func() { s.drive(s.takeTurn) }), n.Task(loop.Sync, s.writeLog)
 	s.ready.Store(new(n.readiness()))
+	s.vitals.Store(new(vitals))
 	s.members.Store(new(n.members()))
 	return s, nil
 }
@@ -186,7 +186,7 @@ func (s *Store) Receive(from wire.Addr, m *wire.Replication) {
 	if from.DC() != s.node.Self.DC() || size == 0 { // another datacenter's node could name itself a member, and vote as this one
 		return
 	}
-	if s.received.Add(size) > maxReceived {
+	if s.received.Add(size) > s.node.receivedBytes {
 		s.received.Add(-size)
 		return
 	}
@@ -196,8 +196,8 @@ func (s *Store) Receive(from wire.Addr, m *wire.Replication) {
 // Lost says that the connection to a node has ended, which hastens the elections for any shards that it led.
 func (s *Store) Lost(peer wire.Addr) { s.post(input{call: func() { s.node.lost(peer) }}) }
 
-// Propose appends a batch to a shard, and keeps it. It never blocks, so the caller must bound
-// its batches in flight. It does nothing unless term is Elected and not yet Deposed.
+// Propose appends a batch to a shard, and keeps it. It never blocks, so the caller must bound its batches
+// in flight: if far too many wait, the term is Deposed. It does nothing unless term is Elected and not yet Deposed.
 func (s *Store) Propose(shard wire.Shard, term uint64, b kv.Batch) {
 	if len(b) > MaxBatch {
 		panic(fmt.Sprintf("store: a batch of %d bytes is over MaxBatch", len(b)))

@@ -22,7 +22,9 @@ type tenure struct {
 
 	recovering bool // see Store.SetRecovering
 
-	waiting []kv.Batch // of the Elected term, and not yet taken by Raft
+	waiting     []kv.Batch // of the Elected term, and not yet taken by Raft
+	waitingSize uint64
+	unlogged    uint64 // bytes that Raft has taken, and has yet to hand to the log
 }
 
 func (r *replica) emit(kind EventKind) {
@@ -37,21 +39,39 @@ func (r *replica) propose(term uint64, b kv.Batch) {
 	if r.elected == 0 || term != termNumber(r.elected) {
 		return
 	}
-	r.waiting = append(r.waiting, b)
-	r.proposeWaiting()
+	r.waiting, r.waitingSize = append(r.waiting, b), r.waitingSize+uint64(len(b))
+	if !r.node.proposals.limited { // or else it waits for its shard's turn
+		r.proposeWaiting()
+	}
+	if r.waitingSize > r.node.waitingBytes {
+		r.node.Log.Error("too many writes wait to be replicated: ending the term", "shard", r.shard, "bytes", r.waitingSize)
+		r.catchUpWithRaft()
+		r.depose()
+		if r.leading() {
+			r.renewTerm()
+		}
+	}
 }
 
-// proposeWaiting holds batches back between Raft's terms, and while the node has no room to apply them. The caller sees only a slow commit.
-func (r *replica) proposeWaiting() {
-	if len(r.waiting) == 0 || r.hard.Term != r.spent || r.node.state.Full() {
-		return
-	}
+// mayPropose holds batches back between Raft's terms, while too many are yet to be applied, and while
+// this node's flushes or a follower cannot keep up. The caller sees only a slow commit.
+func (r *replica) mayPropose() bool {
+	n := r.node
+	return len(r.waiting) > 0 && r.hard.Term == r.spent && r.leading() &&
+		r.unlogged+r.log.BytesAfter(r.applied.Index) < n.unappliedBytes && n.allows(&n.proposals) && n.allows(&r.throttle)
+}
+
+func (r *replica) proposeWaiting() (proposed bool) {
 	taken := 0
-	for taken < len(r.waiting) && r.raft.Propose(r.waiting[taken]) == nil {
-		r.touched = true
+	for taken < len(r.waiting) && r.mayPropose() && r.raft.Propose(r.waiting[taken]) == nil {
+		size := uint64(len(r.waiting[taken]))
+		r.touched, r.waitingSize, r.unlogged = true, r.waitingSize-size, r.unlogged+size
+		r.node.proposals.spend(size)
+		r.throttle.spend(size)
 		taken++
 	}
 	r.waiting = slices.Delete(r.waiting, 0, taken)
+	return taken > 0
 }
 
 // claimTerm makes a leader Elected once it has applied its whole log, with any loss on record in it.
@@ -94,5 +114,5 @@ func (r *replica) depose() {
 	if r.elected != 0 {
 		r.emit(Deposed)
 	}
-	r.elected, r.waiting = 0, nil
+	r.elected, r.waiting, r.waitingSize = 0, nil, 0
 }

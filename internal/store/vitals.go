@@ -11,20 +11,43 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Lag counts the committed entries that a peer has not acknowledged, over the shards that this node leads, as of the last tick.
-func (s *Store) Lag(peer wire.Addr) uint64 {
-	if lags := s.lags.Load(); lags != nil {
-		return (*lags)[peer]
-	}
-	return 0
+// Lag is what a peer has not acknowledged of the committed entries, over the shards that this node leads.
+type Lag struct {
+	Entries uint64
+	Bytes   uint64 // of the log, and of the data of each shard for which it needs a snapshot
 }
 
-func (n *node) lags() map[wire.Addr]uint64 {
-	lags := map[wire.Addr]uint64{}
+// SnapshotCounts are totals since the store was opened.
+type SnapshotCounts struct {
+	Sent, Installed          uint64 // a snapshot counts as sent when it begins
+	SentBytes, ReceivedBytes uint64
+}
+
+// vitals is what the loop publishes at each tick.
+type vitals struct {
+	lags      map[wire.Addr]Lag
+	snapshots SnapshotCounts
+}
+
+// Lag returns a peer's, as of the last tick.
+func (s *Store) Lag(peer wire.Addr) Lag { return s.vitals.Load().lags[peer] }
+
+// Snapshots returns the counts as of the last tick.
+func (s *Store) Snapshots() SnapshotCounts { return s.vitals.Load().snapshots }
+
+func (n *node) lags() map[wire.Addr]Lag {
+	lags := map[wire.Addr]Lag{}
 	for _, r := range n.replicas {
 		if r.leading() {
 			r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-				lags[wire.Addr(id)] += r.commit - min(r.commit, pr.Match)
+				lag, match := lags[wire.Addr(id)], min(r.commit, pr.Match)
+				lag.Entries += r.commit - match
+				if pr.State == tracker.StateSnapshot {
+					lag.Bytes += r.size
+				} else {
+					lag.Bytes += r.log.BytesAfter(match) - r.log.BytesAfter(r.commit)
+				}
+				lags[wire.Addr(id)] = lag
 			})
 		}
 	}

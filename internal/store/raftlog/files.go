@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,7 +13,7 @@ import (
 const (
 	// A sync that only overwrites is much cheaper than one that must also journal a new length.
 	// So old segments are reused, and a new one is grown with zeros well ahead of its frames.
-	spareSegments = 12
+	spareSegments = 2
 	growBytes     = 256 << 10
 
 	segmentName = "%010d.log"
@@ -22,8 +23,11 @@ const (
 type files struct {
 	disk         *disk.Disk
 	segmentBytes int
-	segments     []uint32 // on disk, in order
-	oldest       uint32   // those before it may be reused
+
+	mu       sync.Mutex // never held while waiting for the disk
+	segments []uint32   // on disk, in order
+	oldest   uint32     // those before it may be reused
+	taking   bool       // the first is being renamed or deleted
 
 	file vfs.File // the last segment, once it has been written to
 	size int
@@ -58,16 +62,18 @@ func (f *files) begin(segment uint32) (err error) {
 	}
 	var file vfs.File
 	path := segmentPath(f.disk, segment)
-	if f.spare(0) {
-		file, err = f.disk.FS.ReuseForWrite(segmentPath(f.disk, f.segments[0]), path, vfs.WriteCategoryUnspecified)
-		f.segments = f.segments[1:]
+	if spare, ok := f.takeFirst(func() bool { return f.spare(0) }); ok {
+		defer f.taken()
+		file, err = f.disk.FS.ReuseForWrite(spare, path, vfs.WriteCategoryUnspecified)
 	} else {
 		file, err = f.disk.FS.Create(path, vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		return err
 	}
+	f.mu.Lock()
 	f.file, f.segments = file, append(f.segments, segment)
+	f.mu.Unlock()
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -80,15 +86,51 @@ func (f *files) begin(segment uint32) (err error) {
 
 func (f *files) spare(i int) bool { return i < len(f.segments) && f.segments[i] < f.oldest }
 
-// release allows the segments before oldest to be reused. It deletes at most one
-// that is surplus, and durably, so that no crash leaves a hole in the row.
-func (f *files) release(oldest uint32) error {
+// release allows the segments before oldest to be reused.
+func (f *files) release(oldest uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.oldest = oldest
-	if !f.spare(spareSegments) {
+}
+
+// takeFirst takes the first segment out of the row, if allowed says so. The caller calls taken once that is durable.
+// Until then no other can be taken, so that no crash leaves a hole in the row.
+func (f *files) takeFirst(allowed func() bool) (path string, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.taking || !allowed() {
+		return "", false
+	}
+	path = segmentPath(f.disk, f.segments[0])
+	f.segments, f.taking = f.segments[1:], true
+	return path, true
+}
+
+func (f *files) taken() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.taking = false
+}
+
+func (f *files) surplus(usual int) bool {
+	return f.spare(spareSegments) && len(f.segments) > usual+spareSegments
+}
+
+// HasSurplus reports whether there are more files than a log of the usual number of segments can reuse.
+func (l *Log) HasSurplus(usual int) bool {
+	l.files.mu.Lock()
+	defer l.files.mu.Unlock()
+	return l.files.surplus(usual)
+}
+
+// RemoveSurplus deletes one such file.
+func (l *Log) RemoveSurplus(usual int) error {
+	f := &l.files
+	path, ok := f.takeFirst(func() bool { return f.surplus(usual) })
+	if !ok {
 		return nil
 	}
-	path := segmentPath(f.disk, f.segments[0])
-	f.segments = f.segments[1:]
+	defer f.taken()
 	return errors.Join(f.disk.FS.Remove(path), f.syncDir())
 }
 

@@ -6,7 +6,7 @@
 // next is begun. So a crash can tear only the last, and a bad frame anywhere else is
 // corruption. Memory holds where each entry is, and the entries not yet applied.
 //
-// A Log belongs to one goroutine. Only Write.Run waits for the disk, and may run on another.
+// A Log belongs to one goroutine. Write.Run, Read.Run and RemoveSurplus wait for the disk, and may run on others.
 package raftlog
 
 import (
@@ -143,7 +143,8 @@ func (w *Write) Run() error {
 		}
 	}
 	// Not before now: it may be this frame that supersedes what the old segments hold.
-	return w.files.release(w.oldest)
+	w.files.release(w.oldest)
+	return nil
 }
 
 // Done notes that a write has Run.

@@ -138,7 +138,8 @@ func (s *Shard) replayEntry(index uint64, p place) {
 	if index <= s.base.Index || index > s.End().Index+1 {
 		s.base = Position{Index: index - 1} // what came before was trimmed, and its term with it
 	}
-	s.places = append(s.places[:index-s.base.Index-1], p)
+	s.places = s.places[:index-s.base.Index-1]
+	s.add(p)
 }
 
 // Resume fits the log to the position that the shard's data has durably reached.

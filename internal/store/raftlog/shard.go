@@ -46,12 +46,14 @@ type Shard struct {
 	base    Position    // of the entry before the first
 	places  []place     // of every entry after base
 	recent  []*pb.Entry // the last few, until they are applied
+	trimmed uint64      // the running total, as of the last trim
 	written uint64
 	carried uint64 // the write to which Carry last moved entries
 }
 
 type place struct {
 	term                            uint64
+	before                          uint64 // a running total of the sizes of the shard's earlier entries
 	segment, offset, size, checksum uint32
 }
 
@@ -98,13 +100,49 @@ func (s *Shard) Append(entries []*pb.Entry) {
 	l := s.log
 	for _, e := range entries {
 		l.record(entryRecord, s, e.GetTerm(), e.GetIndex(), uint64(len(e.Data)))
-		s.places = append(s.places, placeOf(e.GetTerm(), l.segment, l.offset+len(l.frame), e.Data))
+		s.add(placeOf(e.GetTerm(), l.segment, l.offset+len(l.frame), e.Data))
 		l.frame = append(l.frame, e.Data...)
 	}
 }
 
 func placeOf(term uint64, segment uint32, offset int, data []byte) place {
-	return place{term, segment, uint32(offset), uint32(len(data)), crc32.Checksum(data, castagnoli)}
+	return place{term, 0, segment, uint32(offset), uint32(len(data)), crc32.Checksum(data, castagnoli)}
+}
+
+func (s *Shard) add(p place) {
+	p.before = s.Total()
+	s.places = append(s.places, p)
+}
+
+// Total is a running total of the entries' sizes, which trimming does not change.
+func (s *Shard) Total() uint64 {
+	if len(s.places) == 0 {
+		return s.trimmed
+	}
+	last := s.places[len(s.places)-1]
+	return last.before + uint64(last.size) + entryOverhead
+}
+
+// Base returns the index of the entry before the first.
+func (s *Shard) Base() uint64 { return s.base.Index }
+
+// BytesAfter returns the size of the entries after index that the log still has.
+func (s *Shard) BytesAfter(index uint64) uint64 {
+	if i := max(index, s.base.Index) - s.base.Index; i < uint64(len(s.places)) {
+		return s.Total() - s.places[i].before
+	}
+	return 0
+}
+
+// LastBytes returns the lowest index after which the log has at most so many bytes.
+func (s *Shard) LastBytes(bytes uint64) uint64 {
+	total := s.Total()
+	return s.base.Index + uint64(sort.Search(len(s.places), func(i int) bool { return total-s.places[i].before <= bytes }))
+}
+
+// Forget drops the entries up to index, which a restart must not need.
+func (s *Shard) Forget(index uint64) {
+	s.forget(int(min(max(index, s.base.Index), s.End().Index) - s.base.Index))
 }
 
 // Carry writes the entries after index again, so that they no longer keep old segments alive.
@@ -142,8 +180,12 @@ func (s *Shard) trim(oldest uint32) {
 
 func (s *Shard) forget(n int) {
 	if n > 0 {
+		s.trimmed = s.Total()
 		s.base = Position{s.places[n-1].term, s.base.Index + uint64(n)}
-		s.places = slices.Clone(s.places[n:])
+		s.places = s.places[n:]
+		if n > len(s.places) { // or else a later append frees them
+			s.places = slices.Clone(s.places)
+		}
 	}
 }
 

@@ -21,11 +21,17 @@ func keyRange(shard wire.Shard) pebble.KeyRange {
 	return pebble.KeyRange{Start: []byte{shard, markSpace}, End: []byte{shard, endSpace}}
 }
 
+// Size estimates the bytes that a shard has on the disk, or is 0 if it cannot. It may wait for the disk.
+func (db *DB) Size(shard wire.Shard) uint64 {
+	keys := keyRange(shard)
+	size, _ := db.pebble.EstimateDiskUsage(keys.Start, keys.End) // a failing disk shows elsewhere
+	return size
+}
+
 // Export is a shard as it was at one moment, to be read in chunks of Pebble's own keys.
 type Export struct {
 	view  *view
 	first kv.Batch // the mark, until it has been read
-	relax func()
 }
 
 // Export captures a shard, whose last Apply had the given mark.
@@ -34,14 +40,14 @@ func (db *DB) Export(shard wire.Shard, mark Mark) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Export{view: v, relax: db.fs.hurry()}
+	e := &Export{view: v}
 	e.first.Add(kv.Put, markKey(shard), mark.encode())
 	return e, nil
 }
 
-// Next reads the next chunk, which exceeds size by at most one value.
+// Next reads the next chunk, which exceeds size by at most one value. After the last, chunks are empty.
 func (e *Export) Next(size int) (chunk kv.Batch, last bool, err error) {
-	chunk, e.first = e.first, nil
+	chunk, e.first = append(make(kv.Batch, 0, size+size/8), e.first...), nil
 	var full []byte
 	last, err = e.view.each(func(key, value []byte) bool {
 		if len(chunk) >= size {
@@ -55,15 +61,13 @@ func (e *Export) Next(size int) (chunk kv.Batch, last bool, err error) {
 }
 
 // Close releases the files that the export has kept alive.
-func (e *Export) Close() error {
-	e.relax()
-	return classify(e.view.it.Close())
-}
+func (e *Export) Close() error { return classify(e.view.it.Close()) }
 
 // Import gathers the chunks of an Export in tables beside the data, which it leaves alone until Install.
 type Import struct {
 	db         *DB
 	shard      wire.Shard
+	serial     uint64 // keeps its files apart from those of an earlier one that is still closing
 	tableBytes int
 	paths      []string
 
@@ -72,9 +76,9 @@ type Import struct {
 	relax  func()
 }
 
-// Import prepares for a snapshot. A shard's earlier Import must be closed before this one is written to.
+// Import prepares for a snapshot. Write and Close may run beside a Flush, and beside those of other Imports.
 func (db *DB) Import(shard wire.Shard, tableBytes int) *Import {
-	return &Import{db: db, shard: shard, tableBytes: tableBytes, relax: db.fs.hurry()}
+	return &Import{db: db, shard: shard, serial: db.imports.Add(1), tableBytes: tableBytes, relax: db.fs.hurry()}
 }
 
 // Write adds the next chunk.
@@ -98,7 +102,7 @@ func (im *Import) Write(chunk kv.Batch, last bool) error {
 
 func (im *Import) beginTable() error {
 	d := im.db.disk
-	path := d.Path(disk.Incoming, fmt.Sprintf("%d-%d.sst", im.shard, len(im.paths)))
+	path := d.Path(disk.Incoming, fmt.Sprintf("%d-%d-%d.sst", im.shard, im.serial, len(im.paths)))
 	f, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -65,7 +65,7 @@ type Config struct {
 	Fail func(error)
 }
 
-// DB is the data of all shards. Flush, Erase and an Import's methods, must be called one at a time.
+// DB is the data of all shards. Flush, Erase and an Import's Install must be called one at a time.
 type DB struct {
 	disk    *disk.Disk
 	options *pebble.Options
@@ -79,6 +79,7 @@ type DB struct {
 	broken      error        // why a flush failed, after which another would leave a hole
 
 	cursors sync.Map // those that are open, as keys
+	imports atomic.Uint64
 
 	stopping  atomic.Bool
 	noRoom    chan error // a write has found the disk full, and the node is stopping

@@ -1,0 +1,261 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"berth.dev/berth/internal/kv"
+)
+
+// pad proposes a value that is no part of the ledger, unless the shard has no leader or too many batches in flight.
+func (l *ledger) pad(key string, size, inFlight int) (proposed bool) {
+	if len(l.terms) != 1 || len(l.terms[0].pending) >= inFlight {
+		return false
+	}
+	var padding kv.Batch
+	padding.Add(kv.Put, []byte(key), make([]byte, size))
+	t := l.terms[0]
+	t.pending = append(t.pending, proposal{latest: l.latest})
+	t.machine.node.propose(l.shard, t.number, padding)
+	return true
+}
+
+// grow gives a shard so many keys, each of which fills a chunk of a snapshot.
+func (l *ledger) grow(keys int) {
+	l.sim.until("the shard has grown", func() bool {
+		if keys > 0 && l.pad(fmt.Sprint("padding", keys), tinyLimits.chunkBytes, 4) {
+			keys--
+		}
+		return keys == 0 && len(l.terms) == 1 && len(l.terms[0].pending) == 0
+	})
+}
+
+func (s *sim) wantSnapshots(want int) {
+	s.t.Helper()
+	if sent := s.marks["sending a snapshot"]; sent != want {
+		s.t.Fatalf("%d snapshots were sent, not %d", sent, want)
+	}
+}
+
+// The log grows by several times retainSegments during each snapshot.
+func TestEmptyDiskCatchesUpUnderContinuousWrites(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 5)
+	s.converge()
+	for _, l := range s.ledgers {
+		l.grow(200)
+	}
+	clear(s.marks)
+	s.replaceDisk(c, nil)
+	s.writing = true
+	s.run(2 * absentTicks)
+	s.start(c)
+	s.afterStep = func() {
+		if open := s.marks["sending a snapshot"] - s.marks["installed a snapshot"]; open > 2 {
+			t.Errorf("%d snapshots are under way at once", open)
+			s.afterStep = nil
+		}
+	}
+	s.until("c has caught up", s.allReady)
+	s.wantSnapshots(len(s.ledgers))
+	s.converge()
+}
+
+func TestSnapshotOutlastsAChangeOfLeader(t *testing.T) {
+	s, l := settled(t)
+	l.grow(400)
+	clear(s.marks)
+	s.replaceDisk(c, nil)
+	s.writing = true
+	s.start(c)
+	s.until("a sends a snapshot", func() bool { return s.marks["sending a snapshot"] > 0 })
+	s.run(2)
+	s.machines[a].node.stop()
+	s.until("b leads", func() bool { return l.leader() == b })
+	if s.marks["installed a snapshot"] > 0 {
+		t.Fatal("the snapshot was too short for this test")
+	}
+	s.until("c has caught up", func() bool { return s.ready(c) })
+	s.wantSnapshots(1)
+	s.converge()
+}
+
+func TestSnapshotDoesNotWaitForItsSendersFlush(t *testing.T) {
+	s, l := settled(t)
+	l.grow(200)
+	s.run(10)
+	s.replaceDisk(c, nil)
+	s.machines[a].stall[bulkLane] = math.MaxInt
+	s.start(c)
+	s.until("c has caught up", func() bool { return s.ready(c) })
+}
+
+func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 2)
+	s.converge()
+	s.ledgers[1].grow(400)
+	s.bandwidth[[2]int{b, a}] = 512
+	s.replaceDisk(a, nil)
+	s.start(a)
+	s.until("another leads", func() bool { return s.ledgers[0].leader() > a })
+	ticks := s.until("a has caught up", func() bool { return s.ready(a) || s.ledgers[0].leader() == a })
+	if !s.ready(a) || ticks < 2*steadyTicks {
+		t.Fatalf("after %d ticks, a leads or is ready, and says %v", ticks, s.machines[a].node.readiness())
+	}
+	s.until("a leads", func() bool { return s.ledgers[0].leader() == a })
+}
+
+func TestOldLogIsNotReadOnTheLoop(t *testing.T) {
+	s, l := settled(t)
+	s.crash(c)
+	l.write(10)
+	s.machines[a].stall[replayLane] = math.MaxInt
+	s.start(c)
+	s.run(20)
+	if l.write(1); s.ready(c) {
+		t.Fatal("c caught up while a could not read its log")
+	}
+	s.machines[a].stall[replayLane] = 0
+	s.converge()
+	s.wantSnapshots(0)
+}
+
+func TestLogIsKeptWhileItIsCheaperThanASnapshot(t *testing.T) {
+	for name, test := range map[string]struct {
+		size      uint64
+		nearFull  bool
+		snapshots int
+	}{"large shard": {1 << 30, false, 0}, "small shard": {1 << 10, false, 1}, "no room": {1 << 30, true, 1}} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			for _, m := range s.machines {
+				m.node.replicas[0].size = test.size
+				if usage := fullDisk; test.nearFull {
+					usage.AvailBytes = resumeFree
+					m.fs.TestingSetDiskUsage(usage)
+				}
+			}
+			s.crash(c)
+			l.write(200)
+			s.start(c)
+			s.converge()
+			s.wantSnapshots(test.snapshots)
+			s.run(40)
+			if files, err := s.machines[a].fs.List("data/store/log"); err != nil || len(files) > 6 {
+				t.Fatalf("a keeps %d segments when all are current (%v)", len(files), err)
+			}
+		})
+	}
+}
+
+func TestAppendsWaitForAFollowerWithNoRoom(t *testing.T) {
+	s, l := settled(t)
+	s.fill(l, b)
+	link := [2]int{a, b}
+	before := s.carried[link]
+	for range 20 {
+		l.pad("padding", 1<<10, 1)
+		s.run(1)
+	}
+	if sent := s.carried[link] - before; sent > 4<<10 {
+		t.Fatalf("%d bytes were sent to a follower that has no room for them", sent)
+	}
+	s.machines[b].stall[bulkLane] = 0
+	s.converge()
+}
+
+// Each of a's shards may have inflightBytes on a link, which together would take it over a second.
+func TestBurstOnASlowLinkCausesNoElection(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 24)
+	s.converge()
+	s.run(2 * steadyTicks)
+	elections := 0
+	for _, l := range s.ledgers {
+		elections -= l.elections
+	}
+	s.bandwidth[[2]int{a, b}], s.bandwidth[[2]int{a, c}] = 1<<10, 1<<10
+	s.flushAtOnce()
+	for range 60 * stepsPerTick {
+		for _, l := range s.ledgers {
+			for l.leader() == a && l.pad("padding", 2<<10, 16) {
+			}
+		}
+		s.step()
+	}
+	for _, l := range s.ledgers {
+		elections += l.elections
+	}
+	if elections > 0 || s.marks["carried a term over"] > len(s.ledgers)*len(s.machines) {
+		t.Fatalf("there were %d elections", elections)
+	}
+}
+
+// flushAtOnce makes flushes take no time, so that only links limit the rate.
+func (s *sim) flushAtOnce() {
+	s.afterStep = func() {
+		for _, m := range s.machines {
+			for _, l := range s.ledgers {
+				if m.node != nil && m.node.state.Crowded() != nil {
+					must(s.t, m.node.state.Flush(l.shard))
+				}
+			}
+		}
+	}
+}
+
+// The leader is offered 1 KiB at each step.
+func TestLeaderSlowsOnlyForAFollowerThatCanAlmostKeepUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		bandwidth, frozenSteps int
+		slows                  bool
+	}{"almost": {900, 0, true}, "faulty": {300, 0, false}, "stalling": {0, 3 * stepsPerTick, false}, "frozen": {0, math.MaxInt, false}} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			s.bandwidth[[2]int{a, c}] = test.bandwidth
+			s.flushAtOnce()
+			refused := 0
+			for step := range 150 * stepsPerTick {
+				s.machines[c].frozen = step%(10*stepsPerTick) < test.frozenSteps
+				if !l.pad("padding", 1<<10, 16) {
+					refused++
+				}
+				s.step()
+			}
+			if slowed := refused > 0; slowed != test.slows {
+				t.Fatalf("%d batches found too many in flight", refused)
+			}
+			if test.slows {
+				s.wantSnapshots(0)
+				if lag := s.machines[a].node.lags()[addr(c)].Bytes; lag > 3*tinyLimits.inflightBytes {
+					t.Fatalf("c is %d bytes behind", lag)
+				}
+			}
+		})
+	}
+}
+
+func TestBatchesThatCannotCommitAreBounded(t *testing.T) {
+	s, l := settled(t)
+	n := s.machines[a].node
+	n.unappliedBytes, n.waitingBytes = 8<<10, 32<<10
+	for _, m := range s.machines {
+		m.stall[logLane] = s.now + 4*stepsPerTick
+	}
+	r, term := n.replicas[0], l.latest
+	for range 30 {
+		l.pad("padding", 1<<10, math.MaxInt)
+		s.step()
+	}
+	if taken := r.log.BytesAfter(r.applied.Index); taken > 10<<10 || l.leader() != a {
+		t.Fatalf("Raft took %d bytes, and %d leads", taken, l.leader())
+	}
+	for range 20 {
+		l.pad("padding", 1<<10, math.MaxInt)
+	}
+	if s.converge(); l.latest == term {
+		t.Fatal("the term outlasted a queue that was over its limit")
+	}
+}

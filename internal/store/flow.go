@@ -1,0 +1,237 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// Entries go from one node to another only as fast as the link delivers them and the receiver can flush them.
+// Every packet ends with a flowReport, which covers all the shards that the two nodes share.
+//
+// What may not be sent yet waits in its peer's queue, which Raft bounds by limits.inflightBytes. Heartbeats, votes
+// and acknowledgements never wait there. A slow follower thus holds up only its own appends, and a shard's
+// commits slow down only if the leader or both followers are slow. (retain.go has the one exception.)
+
+const (
+	// windowShare is the part of a tick's deliveries that may be on the link, and so ahead of a heartbeat.
+	windowShare = 4
+	// paceRetry is how soon the driver calls settle again while something waits for a pacer.
+	paceRetry = 2 * time.Millisecond
+)
+
+// pace is a limit on the bytes of entries. The zero value is no limit.
+type pace struct {
+	limited   bool
+	perSecond uint64
+}
+
+// pacer is a token bucket that may go into debt, so that an entry of any size can pass.
+type pacer struct {
+	pace
+	tokens float64
+	at     time.Duration
+}
+
+func (p *pacer) spend(bytes uint64) {
+	if p.limited {
+		p.tokens -= float64(bytes)
+	}
+}
+
+// allows reports whether a pacer is out of debt. If time alone will pay the debt, it asks the driver to come back.
+func (n *node) allows(p *pacer) bool {
+	if !p.limited {
+		p.tokens = 0
+		return true
+	}
+	now, rate := n.Now(), float64(p.perSecond)
+	p.tokens, p.at = min(p.tokens+rate*(now-p.at).Seconds(), rate*tickInterval.Seconds()), now
+	n.paced = n.paced || p.tokens <= 0 && rate > 0
+	return p.tokens > 0
+}
+
+// intake is the pace at which the node takes entries from each leader, itself included.
+// It falls from no limit to nothing as the buffers fill, and so settles at what the flushes can take.
+func (n *node) intake() pace {
+	switch pressure := n.state.Pressure(); {
+	case pressure <= 0:
+		return pace{}
+	case pressure >= 1:
+		return pace{limited: true}
+	default:
+		// The eighth lets the buffers fill if a flush hangs, which is how the node notices that.
+		return pace{true, uint64(float64(n.bufferBytes()) * (1/pressure - 1 + 1.0/8))}
+	}
+}
+
+// flowReport has running totals, so that any later packet makes up for a lost one.
+type flowReport struct {
+	sent       uint64 // bytes of entries, up to the end of this packet
+	received   uint64 // the last such total that came the other way
+	intake     pace
+	catchingUp bool
+}
+
+// flow is the state of the appends between this node and another.
+type flow struct {
+	sent, delivered uint64
+	deliveredAtTick uint64
+	window          uint64 // what a fast link has earned, beyond limits.windowBytes
+	pacer           pacer  // at the other node's intake
+	queued          bool   // some replica may have appends waiting
+	turn            int    // the shard that sends first when there is room
+
+	received   uint64
+	reported   flowReport // the last that this node sent
+	catchingUp bool       // the other node is
+}
+
+func (f *flow) hear(report flowReport) {
+	// A node that has just restarted is told a total from its earlier process.
+	f.delivered = max(f.delivered, min(report.received, f.sent))
+	f.received, f.pacer.pace, f.catchingUp = report.sent, report.intake, report.catchingUp
+}
+
+func (f *flow) tick() {
+	f.window, f.deliveredAtTick = (f.delivered-f.deliveredAtTick)/windowShare, f.delivered
+}
+
+func (n *node) hasRoom(f *flow) bool {
+	return f.sent-f.delivered < max(n.windowBytes, f.window) && n.allows(&f.pacer)
+}
+
+// owesReport reports whether the other node may be waiting for news, which then must not wait for a sync or a tick.
+func (n *node) owesReport(f *flow) bool {
+	stopped := pace{limited: true}
+	return f.received-f.reported.received >= n.windowBytes/4 || f.reported.intake == stopped && n.proposals.pace != stopped
+}
+
+// outgoing is an append that waits for its turn, or for its entries to be read.
+type outgoing struct {
+	*pb.Message
+	unread bool
+}
+
+func (o *outgoing) end() uint64 { return o.GetIndex() + uint64(len(o.Entries)) }
+
+// blank stands in for the data of applied entries. Raft looks only at its length, so its pages are never touched.
+var blank [wire.MaxFrame]byte
+
+// Entries does not read applied entries, which would block the loop. Raft asks for those only in order to
+// send them, and sendAppend has them read on another goroutine first.
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	if lo > s.r.applied.Index {
+		return s.Shard.Entries(lo, hi, maxSize)
+	}
+	return s.Outline(lo, min(hi, s.r.applied.Index+1), maxSize, blank[:])
+}
+
+func (r *replica) sendAppend(p *peer, m *pb.Message) {
+	f := &p.packet.flow
+	if len(m.Entries) == 0 {
+		// Raft spends a round of messages on each new commit index, which the next append or heartbeat carries anyway.
+		// An empty append matters only after a heartbeat, when it looks for lost entries. It must not overtake any.
+		if p.probe && len(p.queue) == 0 {
+			r.transmit(p, m)
+		}
+		return
+	}
+	unread := m.GetIndex() < r.applied.Index
+	if !unread && len(p.queue) == 0 && !f.queued && r.node.hasRoom(f) {
+		r.transmit(p, m)
+		return
+	}
+	switch {
+	case len(p.queue) == 0 || m.GetIndex() == p.queue[len(p.queue)-1].end() && m.GetTerm() == p.queue[0].GetTerm():
+		p.queue = append(p.queue, &outgoing{m, unread})
+	case m.GetIndex() == p.queue[0].GetIndex() && m.GetTerm() == p.queue[0].GetTerm() && p.probe:
+		// Raft repeats a probe at each heartbeat. If that replaced the first, a read that takes longer would never be sent.
+	default: // Raft has gone back
+		p.queue = []*outgoing{{m, unread}}
+	}
+	f.queued = true
+	r.readQueued(p)
+}
+
+// readQueued reads the applied entries in a peer's queue back from the log. Each peer has one such task at a time.
+func (r *replica) readQueued(p *peer) {
+	if p.reading {
+		return
+	}
+	var appends []*outgoing
+	read := r.log.NewRead()
+	for _, o := range p.queue {
+		if o.unread {
+			appends = append(appends, o)
+			o.Entries = read.Add(o.Entries, r.applied.Index)
+		}
+	}
+	if len(appends) == 0 {
+		return
+	}
+	p.reading = true
+	r.node.start(replayLane, task{run: read.Run, done: func() {
+		ok, err := read.Done()
+		r.node.check(err)
+		if !ok {
+			p.queue = nil // Raft will find that they did not arrive, and that the log has been trimmed
+		}
+		for _, o := range appends {
+			o.unread = false
+		}
+		p.reading, p.packet.flow.queued = false, true
+		r.readQueued(p)
+	}})
+}
+
+// sendQueued lets the shards send one append each in turn, until the flow has no room or none is left.
+func (n *node) sendQueued(to *packet) {
+	f := &to.flow
+	for passed := 0; f.queued && n.hasRoom(f); f.turn = (f.turn + 1) % len(n.replicas) {
+		passed++
+		if n.replicas[f.turn].sendNext(to.to) {
+			passed = 0
+		}
+		f.queued = passed < len(n.replicas)
+	}
+}
+
+func (r *replica) sendNext(to wire.Addr) (sent bool) {
+	p := r.peer(to)
+	if p == nil || len(p.queue) == 0 || p.queue[0].unread {
+		return false
+	}
+	m := p.queue[0].Message
+	if !r.joined || !r.leading() || m.GetTerm() != r.hard.Term {
+		p.queue = nil
+		return false
+	}
+	p.queue = slices.Delete(p.queue, 0, 1)
+	r.transmit(p, m)
+	return true
+}
+
+func (r *replica) transmit(p *peer, m *pb.Message) {
+	r.tell(p.packet, raftItem).addRaft(m, r.node.willing() && !r.node.state.Full())
+	f := &p.packet.flow
+	for _, e := range m.Entries {
+		f.sent += uint64(len(e.Data))
+		f.pacer.spend(uint64(len(e.Data)))
+	}
+}
+
+// proposeWaiting lets the shards take turns, so that under a limited intake none starves.
+func (n *node) proposeWaiting() {
+	n.proposals.pace = n.intake()
+	first := n.turn
+	for i := range n.replicas {
+		shard := (first + i) % len(n.replicas)
+		if n.replicas[shard].proposeWaiting() {
+			n.turn = shard + 1
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// Beyond what a restart needs, the log is kept only for peers that lack it:
+//
+//   - For any such peer, while replaying it would be cheaper than a snapshot.
+//   - For a peer that is making progress, with a snapshot or with the log, even beyond that. Otherwise
+//     the log after a snapshot could be gone when it has been installed, and the next snapshot would fare no better.
+//
+// All shards share the log's segments, so what one keeps costs the disk all that the others wrote meanwhile. trim bounds that.
+
+const (
+	// replayCost is how much more a byte of log costs its receiver than a byte of snapshot: it is logged, flushed and compacted.
+	replayCost = 2
+	// throttleTicks is the period over which a follower's rate is measured. It is long, so that short stalls average out.
+	throttleTicks = 20
+)
+
+// retention is what a replica keeps its log for.
+type retention struct {
+	size       uint64 // of its data on the disk, as last measured
+	everywhere uint64 // no replica can use the log up to this entry
+
+	// A leader's limit on proposals, for a follower that is losing ground.
+	throttle    pacer
+	demand      uint64 // bytes a period that were proposed before the throttle began
+	periodTotal uint64 // the log's running total when the period began
+	periodTick  int
+}
+
+// headway is how a peer is getting on with this replica's log.
+type headway struct {
+	reached uint64 // the entry that it has acknowledged, or that its snapshot ends at
+	pinFor  int    // ticks for which the log after that is kept, unless it makes more progress
+	// The log's running total that it had acknowledged when the throttle's period began, or 0 if it was not taking appends.
+	periodTotal uint64
+}
+
+func (p *peer) advanceTo(index uint64) { p.reached, p.pinFor = index, abandonTicks }
+
+// replayWorth is the most log that is cheaper to replay than a snapshot.
+func (r *replica) replayWorth() uint64 {
+	return max(r.size/replayCost, uint64(r.node.retainSegments)*uint64(r.node.segmentBytes)/4)
+}
+
+// pinned returns the entry after which peers that are making progress need the log.
+func (r *replica) pinned() uint64 {
+	pinned := uint64(math.MaxUint64)
+	for _, p := range r.peers {
+		if p.pinFor > 0 && p.silent < absentTicks && p.reached >= r.log.Base() {
+			pinned = min(pinned, p.reached)
+		}
+	}
+	return pinned
+}
+
+// tickRetention is for a leader. Its heartbeats tell the followers what to keep, in case one of them takes over.
+func (r *replica) tickRetention() {
+	if m := r.hard.Members; m.Absent == 0 || m.Absent == m.Learner { // or else the log is kept for its return
+		r.everywhere = r.commit
+	}
+	probing := false
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		r.everywhere = min(r.everywhere, pr.Match)
+		if p := r.peer(wire.Addr(id)); p != nil {
+			if pr.State == tracker.StateReplicate && pr.Match != p.reached {
+				p.advanceTo(pr.Match)
+			}
+			probing = probing || pr.State == tracker.StateProbe && pr.Match == 0 && p.silent < absentTicks
+		}
+	})
+	if !probing { // a new leader does not yet know who is catching up
+		r.log.Forget(min(r.log.LastBytes(r.replayWorth()), r.flushed, r.pinned()))
+	}
+	r.everywhere = max(r.everywhere, r.log.Base())
+	r.tickThrottle()
+}
+
+// tickThrottle slows proposals for a follower that is too far behind for the log to be worth replaying, and still losing
+// ground. It would never catch up otherwise. The limit is a rate, so a commit never waits for that follower itself.
+// One that manages less than half of the demand is left behind: it is faulty, and callers must not pay for that.
+func (r *replica) tickThrottle() {
+	r.periodTick++
+	if r.periodTick < throttleTicks {
+		return
+	}
+	total := r.log.Total()
+	proposed := total - min(total, r.periodTotal)
+	if !r.throttle.limited {
+		r.demand = proposed
+	}
+	var limit pace
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		p := r.peer(wire.Addr(id))
+		if p == nil {
+			return
+		}
+		before := p.periodTotal
+		p.periodTotal = 0
+		if !p.fit(pr) {
+			return
+		}
+		lag := r.log.BytesAfter(pr.Match)
+		p.periodTotal = total - lag
+		gained := p.periodTotal - min(before, p.periodTotal)
+		losing := lag > r.replayWorth() && gained < proposed || r.throttle.limited && lag > r.node.inflightBytes
+		rate := uint64(0.8 * float64(gained) / (throttleTicks * tickInterval).Seconds())
+		if before != 0 && losing && gained > r.demand/2 && (!limit.limited || rate < limit.perSecond) {
+			limit = pace{true, rate}
+		}
+	})
+	if limit.limited && !r.throttle.limited {
+		r.node.Log.Info("slowing writes for a follower that is falling behind", "shard", r.shard, "bytes_per_second", limit.perSecond)
+	}
+	r.throttle.pace, r.periodTotal, r.periodTick = limit, total, 0
+}
+
+// trim keeps the segments that a restart would need and, within limits, those that peers lack.
+func (n *node) trim() {
+	newest := n.log.Newest()
+	needed, wanted, pinned := newest, newest, newest
+	var size uint64
+	for _, r := range n.replicas {
+		// A shard that cannot commit has nothing to flush, and its last entries would keep all that the others have written since.
+		if r.applied.Index == r.flushed && !r.installing && !n.full && r.log.SegmentAfter(r.flushed)+n.flushSegments <= newest {
+			n.Log.Debug("carried entries forward", "shard", r.shard)
+			n.check(r.log.Carry(r.flushed))
+		}
+		end := r.log.End().Index
+		r.log.Forget(min(r.flushed, end-min(end, n.retainEntries)))
+		needed = min(needed, r.log.SegmentAfter(r.flushed))
+		wanted = min(wanted, r.log.SegmentAfter(r.everywhere))
+		pinned = min(pinned, r.log.SegmentAfter(r.pinned()))
+		size += r.size
+	}
+	mostWanted, mostPinned := n.retainSegments, n.retainSegments
+	if n.roomForLog(size) {
+		data := uint32(size / uint64(n.segmentBytes))
+		mostWanted, mostPinned = max(data, n.retainSegments), 2*data+16*n.retainSegments
+	}
+	n.log.Trim(min(needed, max(wanted, newest-min(newest, mostWanted)), max(pinned, newest-min(newest, mostPinned))))
+
+	// Deleting one file a tick keeps the log's syncs from waiting behind many.
+	if files := int(n.flushSegments); !n.removing && n.log.HasSurplus(files) {
+		n.removing = true
+		n.start(replayLane, task{func() error { return n.log.RemoveSurplus(files) }, func() { n.removing = false }})
+	}
+}
