@@ -1,3 +1,5 @@
+//go:build linux
+
 package store
 
 import (
@@ -19,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/pki/pkitest"
 	"berth.dev/berth/internal/transport"
@@ -29,6 +33,7 @@ var (
 	stateMiB = flags.Int("state-mib", 600, "BenchmarkCatchUp: the state on each node")
 	writeMiB = flags.Int("write-mib", 20, "BenchmarkCatchUp: the writes each second")
 	outage   = flags.Duration("outage", 8*time.Second, "BenchmarkCatchUp: how long the follower is away")
+	cold     = flags.Bool("cold", false, "BenchmarkCatchUp: drop the files from the page cache before the follower returns")
 	linkMiB  = flags.Int("link-mib", 0, "BenchmarkCatchUp: what each connection carries a second, or 0 for no limit")
 )
 
@@ -56,6 +61,9 @@ func BenchmarkCatchUp(b *testing.B) {
 			time.Sleep(*outage / 2)
 			b.ReportMetric(c.takeLatencies(), "p99-before-ms")
 
+			if *cold {
+				c.dropPageCache()
+			}
 			c.snapshots.Store(0)
 			c.start(2)
 			began, heap := time.Now(), uint64(0)
@@ -250,6 +258,17 @@ func (c *benchCluster) takeLatencies() float64 {
 	c.mu.Unlock()
 	slices.Sort(all)
 	return all[len(all)*99/100].Seconds() * 1000
+}
+
+func (c *benchCluster) dropPageCache() {
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(c.configs[0].Dir), "*", "store", "*", "*"))
+	must(c.t, err)
+	for _, path := range paths {
+		if f, err := os.Open(path); err == nil { // files come and go meanwhile
+			must(c.t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+			must(c.t, f.Close())
+		}
+	}
 }
 
 func (c *benchCluster) caughtUp(i int) bool {

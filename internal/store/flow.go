@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -234,4 +235,46 @@ func (n *node) proposeWaiting() {
 			n.turn = shard + 1
 		}
 	}
+}
+
+const (
+	// queueTarget is how long a queue snapshots may keep standing on the network. Calls and appends share it.
+	queueTarget = 5 * time.Millisecond
+	leastChunks = 2
+	roundChunks = 8 // at least
+)
+
+// chunkWindow is how many chunks each snapshot may have on the way to one node. It shrinks when even the fastest chunk
+// of a round was delayed, which shows a standing queue. Reacting to single chunks would mistake a busy thread for one.
+//
+// It outlives a snapshot, or else the next would take the queue of one that is under way for the length of the path.
+type chunkWindow struct {
+	size           uint64
+	fastest        time.Duration // from sending a chunk to its receipt
+	fastestInRound time.Duration
+	observed       uint64 // chunks in this round
+	lastUsed       time.Duration
+}
+
+func (w *chunkWindow) begin(now time.Duration) {
+	if w.size == 0 || now-w.lastUsed > abandonTicks*tickInterval {
+		*w = chunkWindow{size: leastChunks, fastest: math.MaxInt64, lastUsed: now}
+	}
+}
+
+func (w *chunkWindow) observe(took, now time.Duration, most uint64) {
+	if w.observed == 0 || took < w.fastestInRound {
+		w.fastestInRound = took
+	}
+	w.fastest, w.observed, w.lastUsed = min(w.fastest, took), w.observed+1, now
+	if w.observed < max(w.size, roundChunks) {
+		return
+	}
+	step := max(1, w.size/4)
+	if w.fastestInRound-w.fastest > queueTarget {
+		w.size = max(w.size-step, leastChunks)
+	} else {
+		w.size = min(w.size+step, most/2)
+	}
+	w.observed = 0
 }

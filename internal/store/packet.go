@@ -25,9 +25,10 @@ const (
 
 // packet gathers what all shards have to say to one peer.
 type packet struct {
-	to      wire.Addr
-	message wire.Replication
-	flow    flow
+	to          wire.Addr
+	message     wire.Replication
+	flow        flow
+	chunkWindow chunkWindow
 }
 
 func (n *node) packetTo(addr wire.Addr) *packet {

@@ -35,10 +35,6 @@ const (
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
 	abandonTicks = 100 // without progress, before either side gives up
 
-	// A sender lets fewer chunks be on the network while they take queueTarget longer than the fastest did.
-	// Calls and appends share those queues.
-	queueTarget = 5 * time.Millisecond
-	leastChunks = 2
 )
 
 // transferID names a transfer. A replica's later transfers have higher IDs, since it restarts in a later term.
@@ -87,9 +83,9 @@ type export struct {
 	chunks                             []chunk // read, and not yet received
 	exhausted                          bool    // the last has been read
 
-	window  uint64        // chunks that may be on the network
-	fastest time.Duration // from sending a chunk to its receipt
-	idle    int
+	window *chunkWindow
+	resent uint64 // the chunks before this one may have been sent twice, so their receipts time nothing
+	idle   int
 }
 
 // incoming is a snapshot on its way here.
@@ -169,8 +165,9 @@ func (r *replica) beginExport(p *peer) {
 	}
 	p.export = &export{
 		source: source, lane: exportLane + lane(p.receipt.slot%snapshotSlots),
-		id: p.receipt.id, at: r.applied.Position, window: leastChunks,
+		id: p.receipt.id, at: r.applied.Position, window: &p.packet.chunkWindow,
 	}
+	p.export.window.begin(r.node.Now())
 	p.advanceTo(r.applied.Index)
 	r.node.snapshots.Sent++
 	r.node.Log.Info("sending a snapshot", "shard", r.shard, "peer", r.node.Name(p.addr), "entry", r.applied.Index)
@@ -180,7 +177,7 @@ func (r *replica) beginExport(p *peer) {
 // driveExport sends the chunks that the network has room for, and reads those that the receiver's memory has room for.
 func (r *replica) driveExport(p *peer) {
 	e := p.export
-	for ; e.sent-e.received < min(e.window, uint64(len(e.chunks))); e.sent++ {
+	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))); e.sent++ {
 		c := &e.chunks[e.sent-e.received]
 		c.sentAt = r.node.Now()
 		r.sendChunk(p.addr, *c)
@@ -209,14 +206,8 @@ func (e *export) acknowledge(got receipt, now time.Duration, mostChunks uint64) 
 	if arrived == 0 {
 		return
 	}
-	took := now - e.chunks[arrived-1].sentAt
-	if e.received == 0 || took < e.fastest {
-		e.fastest = took
-	}
-	if took <= e.fastest+queueTarget {
-		e.window = min(e.window+1, mostChunks)
-	} else {
-		e.window = max(e.window-1, leastChunks)
+	if got.received > e.resent {
+		e.window.observe(now-e.chunks[arrived-1].sentAt, now, mostChunks)
 	}
 	e.chunks = slices.Delete(e.chunks, 0, int(arrived))
 	e.received += arrived
@@ -233,7 +224,7 @@ func (r *replica) tickExport(p *peer) {
 	if e.idle >= abandonTicks {
 		r.endExport(p)
 	} else if e.idle%resendTicks == 0 {
-		e.sent, e.window = e.received, leastChunks
+		e.resent, e.sent, e.window.size = max(e.resent, e.sent), e.received, leastChunks
 		r.driveExport(p)
 	}
 }
