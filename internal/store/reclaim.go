@@ -95,8 +95,8 @@ func (s *Store) reclaim(ctx context.Context) {
 	}
 }
 
-// measure keeps the size of the store's files up to date. It does so less often if they are many.
-func (s *Store) measure(ctx context.Context) {
+// measureFiles keeps the size of the store's files up to date. It does so less often if they are many.
+func (s *Store) measureFiles(ctx context.Context) {
 	every := time.Second
 	if s.node.MaxBytes > 0 {
 		every = tickInterval

@@ -9,6 +9,9 @@ import (
 	"berth.dev/berth/internal/store/disk"
 )
 
+// measureEvery is how often the shards' sizes are estimated.
+const measureEvery = 2 * time.Second
+
 // Run drives the store until ctx ends, and then calls HandOver. It returns early if the disk fails.
 // Either way every term has been Deposed by then. Call it once.
 func (s *Store) Run(ctx context.Context) error {
@@ -20,6 +23,7 @@ func (s *Store) Run(ctx context.Context) error {
 	})()
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.reclaim(background) })
+	s.workers.Go(func() { s.measureFiles(background) })
 	s.workers.Go(func() { s.measure(background) })
 	s.keepTime()
 	stopBackground()
@@ -106,6 +110,10 @@ func (s *Store) takeTurn() {
 	if n.log.Due() {
 		s.sync()
 	}
+	if n.paced {
+		n.paced = false
+		s.retryLater()
+	}
 	if n.regrouped {
 		n.regrouped = false
 		s.members.Store(new(n.members()))
@@ -114,11 +122,36 @@ func (s *Store) takeTurn() {
 		s.ready.Store(new(n.readiness()))
 		s.willing.Store(n.willing())
 		s.spaces.Store(n.spaces())
-		s.lags.Store(new(n.lags()))
+		s.vitals.Store(&vitals{n.lags(), n.snapshots})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
 	if n.stopped() {
 		s.noteHandedOver()
+	}
+}
+
+func (s *Store) retryLater() {
+	if s.retry == nil {
+		s.retry = time.AfterFunc(paceRetry, s.wake)
+	} else {
+		s.retry.Reset(paceRetry)
+	}
+}
+
+// measure tells the node how large each shard is, until ctx ends. It has its own goroutine because it may wait for the disk.
+func (s *Store) measure(ctx context.Context) {
+	ticker := time.NewTicker(measureEvery)
+	defer ticker.Stop()
+	for {
+		for _, r := range s.node.replicas {
+			size := s.node.state.Size(r.shard)
+			s.post(input{call: func() { r.size = size }})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

@@ -89,7 +89,6 @@ func (n *node) checkSpace() {
 		n.quietUntil = n.Now() + time.Minute
 	}
 	n.full = full
-	n.log.KeepSpares(!n.space.short())
 }
 
 // retainable returns how many segments of log the node may keep for peers that are behind, of those that it would like to.
