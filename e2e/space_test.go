@@ -69,17 +69,16 @@ func newFilling(t *testing.T, diskMB ...int) *filling {
 
 // send repeats a request until it has succeeded, or is known not to have.
 func (f *filling) send(method, path, body string) (a answer) {
-	key, doubted := unique(), false
+	key := unique()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		node := f.nodes[rand.IntN(len(f.nodes))]
 		a = fetch(method, node.URL+"/v1/namespaces/default/actors/"+f.kind+"/"+path, body, "Idempotency-Key", key)
-		// A repeat of a call that was saved is answered from its receipt, so this refusal settles earlier attempts too.
-		if !a.Retryable || a.Code == wire.CodeDiskFull {
+		// A repeat of a call that was saved is answered from its receipt, so a plain no settles earlier attempts too.
+		if !a.Retryable || a.Code == wire.CodeDiskFull && a.Executed == "no" {
 			break
 		}
-		doubted = true
 	}
-	if a.Code == wire.CodeDiskFull && (a.Status != http.StatusInsufficientStorage || !a.Retryable || a.Executed != "no" && !doubted ||
+	if a.Code == wire.CodeDiskFull && (a.Status != http.StatusInsufficientStorage || !a.Retryable || a.Executed != "no" ||
 		!strings.Contains(a.Body, "the disk of "+usEast) || !strings.Contains(a.Body, "destroy actors")) {
 		f.Errorf("a refusal is unclear: %d %s", a.Status, a.Body)
 	}
@@ -241,6 +240,7 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 	delete(f.actors[0].entries, "new1")
 	before, began := f.diskMB(), time.Now()
 	f.destroy(4)
+	defer func() { f.Logf("the disks end with %v MiB", f.diskMB()) }()
 	f.until("the space is free again, with no further writes", func() bool {
 		now := f.diskMB()
 		return now[0] < before[0]/2 && now[1] < before[1]/2 && now[2] < before[2]/2

@@ -127,7 +127,7 @@ func (l *Log) Cut() *Write {
 	w.unmarked, l.marked = !l.marked, true
 	w.spares = spareSegments
 	if l.noSpares {
-		w.spares, l.released = 1, l.oldest
+		w.spares, l.released = 0, l.oldest
 	}
 	l.offset += wholeBlocks(len(l.frame))
 	l.sequence++
@@ -176,7 +176,7 @@ func (l *Log) Trim(oldest uint32) {
 // Segments counts those that are still needed.
 func (l *Log) Segments() uint32 { return l.segment - l.oldest + 1 }
 
-// KeepSpares says whether to keep the files of trimmed segments for reuse, or to delete all but one for their space.
+// KeepSpares says whether to keep the files of trimmed segments for reuse, or to delete them for their space.
 func (l *Log) KeepSpares(keep bool) {
 	l.noSpares = !keep
 	// Only a write deletes files, and a node whose disk is full may have nothing else to write.
