@@ -57,12 +57,14 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 **Speed**
 
 - [How `berth bench` measures](bench.md), and [the delay proxy](dev-proxy.md)
+- [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
 - [The baseline](baseline.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
 - [Writing less, and more evenly](disk-writes.md), and then [buffers in front of Pebble](state-engine.md)
 - [Fewer round trips to a host](host-round-trips.md)
 - [What a create costs](create-cost.md), and [why it waits for three commits](three-commits.md)
 - [Losing a node quickly](failover.md)
+- [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
 - [A disk that fills](full-disk.md)
 - [Overload, and a hot actor's neighbours](overload.md)
@@ -70,6 +72,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)
 - [Calls and alarms that kill hosts](poison.md)
 - [Backing up a large actor](large-backups.md)
+- [What a large write costs](heavy-writes.md)
 - [What grows in a node and a host](memory-bounds.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)

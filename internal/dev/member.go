@@ -36,7 +36,8 @@ type member struct {
 
 func (c *Cluster) newMember(p Process, args ...string) *member {
 	env := append(environment(len(datacenters)*(c.layout.nodesPerDC+c.layout.hostsPerDC)), c.options.Env...)
-	m := &member{Process: p, command: command{binary: c.options.Binary, args: args, env: env, log: c.folder.log(p.Name)}}
+	p.Log = c.folder.log(p.Name)
+	m := &member{Process: p, command: command{binary: c.options.Binary, args: args, env: env, log: p.Log}}
 	m.versionFile = c.folder.version(p.Name)
 	m.changed = func(run *child) {
 		if why := run.surprise(); why != nil && !m.leaving.Load() {
@@ -153,6 +154,18 @@ func (m *member) pause() error {
 	return nil
 }
 
+func (m *member) slow(freeze time.Duration) error {
+	run := m.live()
+	switch {
+	case run == nil:
+		return errors.New("it is not running")
+	case freeze < time.Millisecond:
+		return fmt.Errorf("a freeze of %v: want at least 1ms", freeze)
+	}
+	run.slow(freeze)
+	return nil
+}
+
 func (m *member) resume() error {
 	if run := m.live(); run != nil {
 		run.setPaused(false)
@@ -176,7 +189,7 @@ func (m *member) snapshot() error {
 	if err := os.RemoveAll(m.snapshotPath()); err != nil { // slow, so not while frozen
 		return err
 	}
-	if run := m.child.Load(); run.state() == provision.StateRunning {
+	if run := m.child.Load(); run.state() == provision.StateRunning || run.state() == provision.StateSlow {
 		run.setPaused(true)
 		defer run.setPaused(false)
 	}
