@@ -39,8 +39,8 @@ var (
 
 const (
 	benchShards     = 12
-	benchValueBytes = 4 << 10
-	benchBatchBytes = 4 * benchValueBytes
+	benchValueBytes = 1 << 10
+	benchBatchBytes = 16 * benchValueBytes
 )
 
 // BenchmarkCatchUp takes one of three stores away under a steady load, and times its return.
@@ -190,7 +190,7 @@ func (c *benchCluster) notify(e rackEvent) {
 
 // write proposes random values for some consecutive keys, unless the shard has no leader or 16 MiB are in flight.
 func (c *benchCluster) write(shard int, random *rand.ChaCha8, firstKey uint64) bool {
-	batch, value := make(kv.Batch, 0, benchBatchBytes+128), make([]byte, benchValueBytes)
+	batch, value := make(kv.Batch, 0, benchBatchBytes+512), make([]byte, benchValueBytes)
 	for i := range uint64(benchBatchBytes / benchValueBytes) {
 		_, _ = random.Read(value)
 		batch.Add(kv.Put, binary.BigEndian.AppendUint64([]byte{kv.Bulk}, firstKey+i), value)

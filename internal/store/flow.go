@@ -18,8 +18,9 @@ import (
 // commits slow down only if the leader or both followers are slow. (retain.go has the one exception.)
 
 const (
-	// windowShare is the part of a tick's deliveries that may be on the link, and so ahead of a heartbeat.
-	windowShare = 4
+	// A link may hold as many entries as it has lately delivered in linkDelay, so a heartbeat waits no longer than that.
+	// A node that is catching up would keep the link full, and gets only queueTarget.
+	linkDelay = 25 * time.Millisecond
 	// paceRetry is how soon the driver calls settle again while something waits for a pacer.
 	paceRetry = 2 * time.Millisecond
 )
@@ -98,7 +99,11 @@ func (f *flow) hear(report flowReport) {
 }
 
 func (f *flow) tick() {
-	f.window, f.deliveredAtTick = (f.delivered-f.deliveredAtTick)/windowShare, f.delivered
+	delay := linkDelay
+	if f.catchingUp {
+		delay = queueTarget
+	}
+	f.window, f.deliveredAtTick = (f.delivered-f.deliveredAtTick)/uint64(tickInterval/delay), f.delivered
 }
 
 func (n *node) hasRoom(f *flow) bool {
@@ -238,7 +243,7 @@ func (n *node) proposeWaiting() {
 }
 
 const (
-	// queueTarget is how long a queue snapshots may keep standing on the network. Calls and appends share it.
+	// queueTarget is how long a queue a catch-up may keep standing on the network. Calls and appends share it.
 	queueTarget = 5 * time.Millisecond
 	leastChunks = 2
 	roundChunks = 8 // at least

@@ -351,8 +351,10 @@ func (r *replica) apply(entries []*pb.Entry) {
 	r.log.Applied(r.applied.Index)
 }
 
-// catchingUp reports whether the replica is being sent a snapshot, or the log that it missed while it was away.
-func (r *replica) catchingUp() bool { return r.incoming != nil || r.behind() && r.leader != 0 }
+// catchingUp reports whether the replica is being sent a snapshot, or log that it missed.
+func (r *replica) catchingUp() bool {
+	return r.incoming != nil || r.leader != 0 && r.member() && (r.behind() || !r.votes())
+}
 
 // waitsFor says why the replica is not ready, or nothing if it is.
 func (r *replica) waitsFor() string {

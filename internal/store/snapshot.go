@@ -274,9 +274,13 @@ func (in *incoming) superseded(o offer) bool {
 // assignSlots asks for the snapshots that have been offered, as far as there are slots for them.
 func (n *node) assignSlots() {
 	for _, r := range n.replicas {
-		in, slot := r.incoming, slices.Index(n.slots[:], nil)
-		if in == nil || in.sink != nil || slot < 0 {
+		in := r.incoming
+		if in == nil || in.sink != nil {
 			continue
+		}
+		slot := slices.Index(n.slots[:], nil)
+		if slot < 0 {
+			return
 		}
 		n.slots[slot], in.slot, in.lane = in, uint64(slot), importLane+lane(slot)
 		in.sink, in.early = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
@@ -373,7 +377,7 @@ func (r *replica) tickImport() {
 	if in.sink != nil {
 		in.idle++
 	}
-	unwanted := in.received == 0 && in.unoffered >= lapseTicks || in.received > 0 && in.at.Index <= r.commit
+	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
 	switch {
 	case unwanted || in.idle >= abandonTicks:
 		r.endImport()

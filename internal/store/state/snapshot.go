@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,10 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-const bottomLevel = 6
+const (
+	bottomLevel      = 6
+	importWriteBytes = 256 << 10
+)
 
 func keyRange(shard wire.Shard) pebble.KeyRange {
 	return pebble.KeyRange{Start: []byte{shard, markSpace}, End: []byte{shard, endSpace}}
@@ -109,6 +113,7 @@ func (im *Import) beginTable() error {
 	}
 	// Syncing as it goes keeps one great sync from holding up the log's.
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: im.db.options.BytesPerSync})
+	f = gatheringFile{f, bufio.NewWriterSize(f, importWriteBytes)}
 	options := im.db.options.MakeWriterOptions(bottomLevel, im.db.pebble.TableFormat())
 	im.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), options)
 	im.paths, im.filled = append(im.paths, path), 0
