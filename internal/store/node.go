@@ -27,7 +27,7 @@ const (
 type limits struct {
 	segmentBytes   int
 	flushSegments  uint32 // a shard is flushed once the log has grown by this many, if not before
-	retainSegments uint32 // kept for a peer that lacks them, however small the data or full the disk
+	retainSegments uint32 // kept for a peer that lacks them, however small the data
 	retainEntries  uint64 // the most that one shard keeps for its peers; each takes 32 bytes of memory
 
 	chunkBytes     int    // of a snapshot on the wire
@@ -113,6 +113,7 @@ type node struct {
 	askedAt      map[wire.Addr]time.Duration // when each other node's last question came
 	inReach      bool                        // see Store.SetInReach
 	vouched      int                         // ticks left of an operator's word
+	slowNodes    []wire.Addr                 // see Store.SetSlow
 }
 
 // check stops the node if err is not nil.

@@ -34,10 +34,12 @@ func (n *node) checkSpace() {
 	n.full = full
 }
 
-// roomForLog reports whether the disk can spare room for log that only peers need, beside data of the given size.
-func (n *node) roomForLog(dataBytes uint64) bool {
-	free, known := n.disk.Free()
-	return !known || free >= 2*resumeFree+dataBytes/4
+// retainable returns how many segments of log the node may keep for peers that are behind, of those that it would like to.
+func (n *node) retainable(segments uint32) uint32 {
+	if free, known := n.disk.Free(); known && free < 4*resumeFree {
+		return min(segments, n.retainSegments)
+	}
+	return segments
 }
 
 // Debt says how far compactions are behind. It may wait for the disk.
