@@ -70,6 +70,14 @@ func (n *node) intake() pace {
 	}
 }
 
+// intakeFromPeers spares the network the entries that a full disk would have to drop.
+func (n *node) intakeFromPeers() pace {
+	if n.full {
+		return pace{limited: true}
+	}
+	return n.intake()
+}
+
 // flowReport has running totals, so that any later packet makes up for a lost one.
 type flowReport struct {
 	sent       uint64 // bytes of entries, up to the end of this packet
@@ -113,7 +121,7 @@ func (n *node) hasRoom(f *flow) bool {
 // owesReport reports whether the other node may be waiting for news, which then must not wait for a sync or a tick.
 func (n *node) owesReport(f *flow) bool {
 	stopped := pace{limited: true}
-	return f.received-f.reported.received >= n.windowBytes/4 || f.reported.intake == stopped && n.proposals.pace != stopped
+	return f.received-f.reported.received >= n.windowBytes/4 || f.reported.intake == stopped && n.intakeFromPeers() != stopped
 }
 
 // outgoing is an append that waits for its turn, or for its entries to be read.

@@ -55,7 +55,7 @@ func (r *replica) tell(p *packet, kind uint64) *packet {
 // send ignores a refusal, which is only one more way to lose a packet.
 func (n *node) send(p *packet) {
 	if f := &p.flow; !p.message.Bulk && (len(p.message.Data) > 0 || n.owesReport(f)) {
-		f.reported = flowReport{sent: f.sent, received: f.received, intake: n.intake(), catchingUp: n.catchingUp}
+		f.reported = flowReport{sent: f.sent, received: f.received, intake: n.intakeFromPeers(), catchingUp: n.catchingUp}
 		p.addFlow(f.reported)
 	}
 	if len(p.message.Data) > 0 && !n.broken {
