@@ -94,6 +94,7 @@ type flow struct {
 	pacer           pacer  // at the other node's intake
 	queued          bool   // some replica may have appends waiting
 	turn            int    // the shard that sends first when there is room
+	turnBegan       uint64 // what had been sent when it got its turn
 
 	received   uint64
 	reported   flowReport // the last that this node sent
@@ -202,13 +203,19 @@ func (r *replica) readQueued(p *peer) {
 	}})
 }
 
-// sendQueued lets the shards send one append each in turn, until the flow has no room or none is left.
+// sendQueued lets the shards take turns, until the flow has no room or nothing is left. A turn is measured in bytes,
+// or else a shard that sends each entry as it comes would starve beside one that has a backlog to send in large appends.
 func (n *node) sendQueued(to *packet) {
 	f := &to.flow
-	for passed := 0; f.queued && n.hasRoom(f); f.turn = (f.turn + 1) % len(n.replicas) {
-		passed++
-		if n.replicas[f.turn].sendNext(to.to) {
+	for passed := 0; f.queued && n.hasRoom(f); {
+		sent := n.replicas[f.turn].sendNext(to.to)
+		if sent {
 			passed = 0
+		} else {
+			passed++
+		}
+		if !sent || f.sent-f.turnBegan >= n.appendBytes() {
+			f.turn, f.turnBegan = (f.turn+1)%len(n.replicas), f.sent
 		}
 		f.queued = passed < len(n.replicas)
 	}

@@ -51,6 +51,9 @@ var defaultLimits = limits{
 // Buffers are then half full on average, so a round takes twice their size in log.
 func (l limits) bufferBytes() int64 { return int64(l.segmentBytes) * int64(l.flushSegments) / 3 }
 
+// appendBytes is the most entries that one message has, unless a single one is larger.
+func (l limits) appendBytes() uint64 { return l.inflightBytes / 8 }
+
 // A task is work that waits for the disk. Its run is called away from the loop, in order
 // with the others of its lane; and if that succeeds, its done, if any, on the loop.
 type task struct {

@@ -114,7 +114,7 @@ func (r *replica) startRaft() (err error) {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             r.node.inflightBytes / 8,
+		MaxSizePerMsg:             r.node.appendBytes(),
 		MaxInflightBytes:          r.node.inflightBytes,
 		MaxInflightMsgs:           256,
 		Logger:                    raftLogger{r.node.Log, r.shard},
