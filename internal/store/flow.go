@@ -18,8 +18,9 @@ import (
 // commits slow down only if the leader or both followers are slow. (retain.go has the one exception.)
 
 const (
-	// windowShare is the part of a tick's deliveries that may be on the link, and so ahead of a heartbeat.
-	windowShare = 4
+	// A link may hold as many entries as it has lately delivered in linkDelay, so a heartbeat waits no longer than that.
+	// A node that is catching up would keep the link full, and gets only queueTarget.
+	linkDelay = 25 * time.Millisecond
 	// paceRetry is how soon the driver calls settle again while something waits for a pacer.
 	paceRetry = 2 * time.Millisecond
 )
@@ -69,6 +70,14 @@ func (n *node) intake() pace {
 	}
 }
 
+// intakeFromPeers spares the network the entries that a full disk would have to drop.
+func (n *node) intakeFromPeers() pace {
+	if n.full {
+		return pace{limited: true}
+	}
+	return n.intake()
+}
+
 // flowReport has running totals, so that any later packet makes up for a lost one.
 type flowReport struct {
 	sent       uint64 // bytes of entries, up to the end of this packet
@@ -85,6 +94,7 @@ type flow struct {
 	pacer           pacer  // at the other node's intake
 	queued          bool   // some replica may have appends waiting
 	turn            int    // the shard that sends first when there is room
+	turnBegan       uint64 // what had been sent when it got its turn
 
 	received   uint64
 	reported   flowReport // the last that this node sent
@@ -98,7 +108,11 @@ func (f *flow) hear(report flowReport) {
 }
 
 func (f *flow) tick() {
-	f.window, f.deliveredAtTick = (f.delivered-f.deliveredAtTick)/windowShare, f.delivered
+	delay := linkDelay
+	if f.catchingUp {
+		delay = queueTarget
+	}
+	f.window, f.deliveredAtTick = (f.delivered-f.deliveredAtTick)/uint64(tickInterval/delay), f.delivered
 }
 
 func (n *node) hasRoom(f *flow) bool {
@@ -108,7 +122,7 @@ func (n *node) hasRoom(f *flow) bool {
 // owesReport reports whether the other node may be waiting for news, which then must not wait for a sync or a tick.
 func (n *node) owesReport(f *flow) bool {
 	stopped := pace{limited: true}
-	return f.received-f.reported.received >= n.windowBytes/4 || f.reported.intake == stopped && n.proposals.pace != stopped
+	return f.received-f.reported.received >= n.windowBytes/4 || f.reported.intake == stopped && n.intakeFromPeers() != stopped
 }
 
 // outgoing is an append that waits for its turn, or for its entries to be read.
@@ -189,13 +203,19 @@ func (r *replica) readQueued(p *peer) {
 	}})
 }
 
-// sendQueued lets the shards send one append each in turn, until the flow has no room or none is left.
+// sendQueued lets the shards take turns, until the flow has no room or nothing is left. A turn is measured in bytes,
+// or else a shard that sends each entry as it comes would starve beside one that has a backlog to send in large appends.
 func (n *node) sendQueued(to *packet) {
 	f := &to.flow
-	for passed := 0; f.queued && n.hasRoom(f); f.turn = (f.turn + 1) % len(n.replicas) {
-		passed++
-		if n.replicas[f.turn].sendNext(to.to) {
+	for passed := 0; f.queued && n.hasRoom(f); {
+		sent := n.replicas[f.turn].sendNext(to.to)
+		if sent {
 			passed = 0
+		} else {
+			passed++
+		}
+		if !sent || f.sent-f.turnBegan >= n.appendBytes() {
+			f.turn, f.turnBegan = (f.turn+1)%len(n.replicas), f.sent
 		}
 		f.queued = passed < len(n.replicas)
 	}
@@ -238,7 +258,7 @@ func (n *node) proposeWaiting() {
 }
 
 const (
-	// queueTarget is how long a queue snapshots may keep standing on the network. Calls and appends share it.
+	// queueTarget is how long a queue a catch-up may keep standing on the network. Calls and appends share it.
 	queueTarget = 5 * time.Millisecond
 	leastChunks = 2
 	roundChunks = 8 // at least

@@ -116,7 +116,7 @@ func (r *replica) startRaft() (err error) {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             r.node.inflightBytes / 8,
+		MaxSizePerMsg:             r.node.appendBytes(),
 		MaxInflightBytes:          r.node.inflightBytes,
 		MaxInflightMsgs:           256,
 		Logger:                    raftLogger{r.node.Log, r.shard},
@@ -354,8 +354,10 @@ func (r *replica) apply(entries []*pb.Entry) {
 	r.log.Applied(r.applied.Index)
 }
 
-// catchingUp reports whether the replica is being sent a snapshot, or the log that it missed while it was away.
-func (r *replica) catchingUp() bool { return r.incoming != nil || r.behind() && r.leader != 0 }
+// catchingUp reports whether the replica is being sent a snapshot, or log that it missed.
+func (r *replica) catchingUp() bool {
+	return r.incoming != nil || r.leader != 0 && r.member() && (r.behind() || !r.votes())
+}
 
 // waitsFor says why the replica is not ready, or nothing if it is.
 func (r *replica) waitsFor() string {

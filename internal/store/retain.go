@@ -51,6 +51,11 @@ func (r *replica) replayWorth() uint64 {
 	return max(r.size/replayCost, uint64(r.node.retainSegments)*uint64(r.node.segmentBytes)/4)
 }
 
+// lagBytes returns the size of the committed entries that the log has after a peer's last.
+func (r *replica) lagBytes(match uint64) uint64 {
+	return r.log.BytesAfter(match) - r.log.BytesAfter(max(match, r.commit))
+}
+
 // pinned returns the entry after which peers that are making progress need the log.
 func (r *replica) pinned() uint64 {
 	pinned := uint64(math.MaxUint64)
@@ -86,7 +91,7 @@ func (r *replica) tickRetention() {
 
 // tickThrottle slows proposals for a follower that is too far behind for the log to be worth replaying, and still losing
 // ground. It would never catch up otherwise. The limit is a rate, so a commit never waits for that follower itself.
-// One that manages less than half of the demand is left behind: it is faulty, and callers must not pay for that.
+// One that manages less than half of the demand, or is known to be slow, is left behind: it is faulty, and callers must not pay for that.
 func (r *replica) tickThrottle() {
 	r.periodTick++
 	if r.periodTick < throttleTicks {
@@ -105,7 +110,7 @@ func (r *replica) tickThrottle() {
 		}
 		before := p.periodTotal
 		p.periodTotal = 0
-		if !p.fit(pr) {
+		if !p.fit(pr) || r.node.slow(p.addr) {
 			return
 		}
 		lag := r.log.BytesAfter(pr.Match)

@@ -9,8 +9,8 @@ import (
 	"berth.dev/berth/internal/store/disk"
 )
 
-// measureEvery is how often the shards' sizes are estimated.
-const measureEvery = 2 * time.Second
+// sizeEvery is how often the shards' sizes are estimated.
+const sizeEvery = 2 * time.Second
 
 // Run drives the store until ctx ends, and then calls HandOver. It returns early if the disk fails.
 // Either way every term has been Deposed by then. Call it once.
@@ -24,7 +24,7 @@ func (s *Store) Run(ctx context.Context) error {
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.reclaim(background) })
 	s.workers.Go(func() { s.measureFiles(background) })
-	s.workers.Go(func() { s.measure(background) })
+	s.workers.Go(func() { s.sizeShards(background) })
 	s.keepTime()
 	stopBackground()
 
@@ -138,9 +138,9 @@ func (s *Store) retryLater() {
 	}
 }
 
-// measure tells the node how large each shard is, until ctx ends. It has its own goroutine because it may wait for the disk.
-func (s *Store) measure(ctx context.Context) {
-	ticker := time.NewTicker(measureEvery)
+// sizeShards tells the node how large each shard is, until ctx ends. It has its own goroutine because it may wait for the disk.
+func (s *Store) sizeShards(ctx context.Context) {
+	ticker := time.NewTicker(sizeEvery)
 	defer ticker.Stop()
 	for {
 		for _, r := range s.node.replicas {

@@ -45,7 +45,7 @@ func (n *node) lags() map[wire.Addr]Lag {
 				if pr.State == tracker.StateSnapshot {
 					lag.Bytes += r.size
 				} else {
-					lag.Bytes += r.log.BytesAfter(match) - r.log.BytesAfter(r.commit)
+					lag.Bytes += r.lagBytes(match)
 				}
 				lags[wire.Addr(id)] = lag
 			})
