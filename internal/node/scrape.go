@@ -183,12 +183,22 @@ func (s scraper) actors(p page) {
 func (s scraper) network(p page) {
 	up := p.metric("berth_peer_up", "Whether this node and another of its datacenter hear each other.", "peer")
 	lag := p.metric("berth_replica_lag_entries", "Committed entries that a peer has not acknowledged, in the shards that this node leads.", "peer")
+	lagBytes := p.metric("berth_replica_lag_bytes", "The size of those entries, or of a shard's data if the peer needs a snapshot.", "peer")
+	snapshots := s.store.Snapshots()
+	count := p.metric("berth_snapshots_total", "Snapshots that this node has begun to send, and that it has received and installed.", "direction")
+	count(float64(snapshots.Sent), "sent")
+	count(float64(snapshots.Installed), "received")
+	size := p.metric("berth_snapshot_bytes_total", "Bytes of snapshots that it has sent and received.", "direction")
+	size(float64(snapshots.SentBytes), "sent")
+	size(float64(snapshots.ReceivedBytes), "received")
 	trips := map[wire.DC]float64{} // the shortest, since a busy node only ever adds to one
 	for other := range s.links() {
 		linked, trip := s.linked(other)
 		if name := s.name(other); other.DC() == s.self.DC() {
 			up(one(linked), name)
-			lag(float64(s.store.Lag(other)), name)
+			behind := s.store.Lag(other)
+			lag(float64(behind.Entries), name)
+			lagBytes(float64(behind.Bytes), name)
 		} else if least, met := trips[other.DC()]; linked && (!met || trip.Seconds() < least) {
 			trips[other.DC()] = trip.Seconds()
 		}
@@ -214,11 +224,15 @@ func (s scraper) machine(p page) {
 	p.metric("berth_ready", "Whether /readyz succeeds.")(one(s.Ready() == nil))
 	p.metric("berth_slow", "Whether this node is avoided for being much slower than the others of its datacenter.")(one(s.Slow()))
 	p.metric("berth_stalled_seconds_total", "Time for which this process was kept from running.")(arrival.Stalled().Seconds())
-	p.metric("berth_disk_full", "Whether this node refuses writes for lack of room.")(one(errors.Is(s.store.Ready(), store.ErrFull)))
+	p.metric("berth_disk_full", "Whether this node takes no entries for lack of room, so that its shards go on without it.")(one(errors.Is(s.store.Ready(), store.ErrFull)))
 	p.metric("berth_disk_bytes", "The size of this node's files.")(float64(s.store.DiskBytes()))
 	if free, known := s.store.FreeBytes(); known {
 		p.metric("berth_disk_free_bytes", "The room that is left on their disk.")(float64(free))
 	}
+	if own := s.store.OwnSpace(); own != nil {
+		p.metric("berth_disk_reserve_bytes", "How much of that room it keeps for compactions and deletes.")(float64(own.Reserve))
+	}
+	p.metric("berth_disk_refusing", "Whether a shard that it leads refuses to create or grow actors for lack of room.")(one(s.leastSpace().RefusesGrowth()))
 	debt := s.store.Debt()
 	p.metric("berth_compaction_debt_bytes", "What compactions have yet to rewrite.")(float64(debt.Bytes))
 	p.metric("berth_compactions_running", "Flushes and compactions under way.")(float64(debt.Running))

@@ -65,7 +65,7 @@ type Config struct {
 	Fail func(error)
 }
 
-// DB is the data of all shards. Flush, Erase and an Import's methods, must be called one at a time.
+// DB is the data of all shards. Flush, Erase and an Import's Install must be called one at a time.
 type DB struct {
 	disk    *disk.Disk
 	options *pebble.Options
@@ -79,7 +79,9 @@ type DB struct {
 	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush
 	broken      error        // why a flush failed, after which another would leave a hole
 
+	garbage garbageLimit
 	cursors sync.Map // those that are open, as keys
+	imports atomic.Uint64
 
 	stopping  atomic.Bool
 	noRoom    chan error // a write has found the disk full, and the node is stopping
@@ -121,6 +123,7 @@ func Open(d *disk.Disk, cfg Config) (*DB, error) {
 	db.noRoom, db.closing = make(chan error, 1), make(chan struct{})
 	db.fs = newPacedFS(d.FS, db.behind)
 	db.options = db.tune(cfg)
+	db.garbage.govern(db.options)
 	if db.pebble, err = pebble.Open(d.Path(disk.State), db.options); err != nil {
 		return nil, classify(err)
 	}
