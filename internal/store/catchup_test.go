@@ -193,6 +193,29 @@ func TestBurstOnASlowLinkCausesNoElection(t *testing.T) {
 	}
 }
 
+// Each node's reports wait behind its own appends.
+func TestTwoLeadersKeepASlowLinkBusyBothWays(t *testing.T) {
+	t.Parallel()
+	const bandwidth, steps = 256, 100 * stepsPerTick
+	s := newSim(t, 1, 3, 6)
+	s.converge()
+	s.crash(c)
+	s.run(2 * absentTicks)
+	there, back := [2]int{a, b}, [2]int{b, a}
+	s.bandwidth[there], s.bandwidth[back] = bandwidth, bandwidth
+	clear(s.carried)
+	s.flushAtOnce()
+	for range steps {
+		for _, l := range s.ledgers {
+			l.pad("padding", 2<<10, 32)
+		}
+		s.step()
+	}
+	if carried := min(s.carried[there], s.carried[back]); carried < bandwidth*steps*8/10 {
+		t.Fatalf("a link carried %d bytes, and could carry %d", carried, bandwidth*steps)
+	}
+}
+
 // flushAtOnce makes flushes take no time, so that only links limit the rate.
 func (s *sim) flushAtOnce() {
 	s.afterStep = func() {

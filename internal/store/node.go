@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// packetBytes is the size at which a packet is sent without waiting for more.
+	// packetBytes is the most that a packet holds before its last item.
 	packetBytes = 1 << 20
 	// stallTicks is how long one write of the log may take before the node would rather not lead.
 	stallTicks = 5
@@ -44,7 +44,7 @@ type limits struct {
 var defaultLimits = limits{
 	segmentBytes: 16 << 20, flushSegments: 12, retainSegments: 16, retainEntries: 1 << 18,
 	chunkBytes: 128 << 10, snapshotChunks: 64, tableBytes: 64 << 20,
-	waitingBytes: 128 << 20, unappliedBytes: 8 << 20, inflightBytes: 2 << 20, windowBytes: 1 << 20, receivedBytes: 64 << 20,
+	waitingBytes: 128 << 20, unappliedBytes: 4 << 20, inflightBytes: 2 << 20, windowBytes: 1 << 20, receivedBytes: 64 << 20,
 }
 
 // bufferBytes is such that under load shards are flushed in turn, for room, and not all together for the log's sake.

@@ -42,9 +42,9 @@ func (n *node) packetTo(addr wire.Addr) *packet {
 	return p
 }
 
-// tell starts an item, having sent the packet if it might not hold another.
+// tell starts an item, having sent the packet if it is large enough.
 func (r *replica) tell(p *packet, kind uint64) *packet {
-	if len(p.message.Data) >= packetBytes {
+	if len(p.message.Data) >= int(min(packetBytes, r.node.reportBytes())) {
 		r.node.send(p)
 	}
 	p.add(kind, uint64(r.shard))
