@@ -193,27 +193,24 @@ func TestBurstOnASlowLinkCausesNoElection(t *testing.T) {
 	}
 }
 
-// Each node's reports wait behind its own appends.
-func TestTwoLeadersKeepASlowLinkBusyBothWays(t *testing.T) {
-	t.Parallel()
-	const bandwidth, steps = 256, 100 * stepsPerTick
-	s := newSim(t, 1, 3, 6)
-	s.converge()
-	s.crash(c)
-	s.run(2 * absentTicks)
-	there, back := [2]int{a, b}, [2]int{b, a}
-	s.bandwidth[there], s.bandwidth[back] = bandwidth, bandwidth
-	clear(s.carried)
+// Both links are full, so c stays as far behind as it was when it returned.
+func TestLeaderSlowsForALearnerThatGainsNoGround(t *testing.T) {
+	s, l := settled(t)
+	for _, m := range s.machines {
+		m.node.replicas[0].size = 1 << 30
+	}
+	s.bandwidth[[2]int{a, b}], s.bandwidth[[2]int{a, c}] = 256, 256
 	s.flushAtOnce()
-	for range steps {
-		for _, l := range s.ledgers {
-			l.pad("padding", 2<<10, 32)
-		}
-		s.step()
+	flush := s.afterStep
+	s.afterStep = func() {
+		flush()
+		l.pad("padding", 2<<10, 8)
 	}
-	if carried := min(s.carried[there], s.carried[back]); carried < bandwidth*steps*8/10 {
-		t.Fatalf("a link carried %d bytes, and could carry %d", carried, bandwidth*steps)
-	}
+	s.crash(c)
+	s.run(absentTicks + 10)
+	s.start(c)
+	s.until("c votes again", func() bool { return s.machines[a].node.replicas[0].hard.Members.Absent == 0 })
+	s.wantSnapshots(0)
 }
 
 // flushAtOnce makes flushes take no time, so that only links limit the rate.

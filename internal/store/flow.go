@@ -280,8 +280,12 @@ type chunkWindow struct {
 	lastUsed       time.Duration
 }
 
+func (w *chunkWindow) inUse(now time.Duration) bool {
+	return w.size > 0 && now-w.lastUsed <= abandonTicks*tickInterval
+}
+
 func (w *chunkWindow) begin(now time.Duration) {
-	if w.size == 0 || now-w.lastUsed > abandonTicks*tickInterval {
+	if !w.inUse(now) {
 		*w = chunkWindow{size: leastChunks, fastest: math.MaxInt64, lastUsed: now}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	replayCost = 2
 	// throttleTicks is the period over which a follower's rate is measured. It is long, so that short stalls average out.
 	throttleTicks = 20
+	// learnerPeriods is for how many of those a learner may gain no ground before its leader slows down.
+	learnerPeriods = 8
 )
 
 // retention is what a replica keeps its log for.
@@ -42,9 +44,19 @@ type headway struct {
 	pinFor  int    // ticks for which the log after that is kept, unless it makes more progress
 	// The log's running total that it had acknowledged when the throttle's period began, or 0 if it was not taking appends.
 	periodTotal uint64
+	leastLag    uint64 // in bytes, as of when it last gained ground
+	stuckFor    int    // periods since then
 }
 
 func (p *peer) advanceTo(index uint64) { p.reached, p.pinFor = index, abandonTicks }
+
+// noteLag counts the periods in which the lag has not shrunk by a tenth. With an excuse, such as snapshots on the link, it starts again.
+func (h *headway) noteLag(lag uint64, excused bool) {
+	h.stuckFor++
+	if excused || lag < h.leastLag-h.leastLag/10 {
+		h.leastLag, h.stuckFor = lag, 0
+	}
+}
 
 // replayWorth is the most log that is cheaper to replay than a snapshot.
 func (r *replica) replayWorth() uint64 {
@@ -89,8 +101,9 @@ func (r *replica) tickRetention() {
 	r.tickThrottle()
 }
 
-// tickThrottle slows proposals for a follower that is too far behind for the log to be worth replaying, and still losing
-// ground. It would never catch up otherwise. The limit is a rate, so a commit never waits for that follower itself.
+// tickThrottle slows proposals for a follower that would otherwise never catch up: one that is losing ground although the log
+// is no longer worth replaying, or a learner that has long gained none.
+// The limit is a rate, so a commit never waits for that follower itself.
 // One that manages less than half of the demand, or is known to be slow, is left behind: it is faulty, and callers must not pay for that.
 func (r *replica) tickThrottle() {
 	r.periodTick++
@@ -116,7 +129,10 @@ func (r *replica) tickThrottle() {
 		lag := r.log.BytesAfter(pr.Match)
 		p.periodTotal = total - lag
 		gained := p.periodTotal - min(before, p.periodTotal)
-		losing := lag > r.replayWorth() && gained < proposed || r.throttle.limited && lag > r.node.inflightBytes
+		p.noteLag(lag, before == 0 || p.packet.chunkWindow.inUse(r.node.Now()))
+		hopeless := lag > r.replayWorth() && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
+		// Once begun, it lasts until the follower has caught up. A learner must get closer than a voter, to be promoted.
+		losing := hopeless || r.throttle.limited && (pr.IsLearner || lag > r.node.inflightBytes)
 		rate := uint64(0.8 * float64(gained) / (throttleTicks * tickInterval).Seconds())
 		if before != 0 && losing && gained > r.demand/2 && (!limit.limited || rate < limit.perSecond) {
 			limit = pace{true, rate}
