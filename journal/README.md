@@ -72,6 +72,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Calls and alarms that kill hosts](poison.md)
 - [Backing up a large actor](large-backups.md)
 - [What a large write costs](heavy-writes.md)
+- [Catching up, and flow control between replicas](catching-up.md)
 - [What grows in a node and a host](memory-bounds.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)

@@ -534,3 +534,7 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
 **A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
 It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).
+
+**A follower never caught up under continuous writes.** The log after its snapshot was trimmed before that was installed, and any election threw the transfer away. Found by a run on 35 machines:
+`TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
+**A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).

@@ -23,7 +23,7 @@ const (
 	// throttleTicks is the period over which a follower's rate is measured. It is long, so that short stalls average out.
 	throttleTicks = 20
 	// learnerPeriods is for how many of those a learner may gain no ground before its leader slows down.
-	learnerPeriods = 8
+	learnerPeriods = 5
 )
 
 // retention is what a replica keeps its log for.
@@ -44,6 +44,7 @@ type headway struct {
 	pinFor  int    // ticks for which the log after that is kept, unless it makes more progress
 	// The log's running total that it had acknowledged when the throttle's period began, or 0 if it was not taking appends.
 	periodTotal uint64
+	standingLag uint64 // the least in this period, in bytes. That of a follower which only stalls now and then is small.
 	leastLag    uint64 // in bytes, as of when it last gained ground
 	stuckFor    int    // periods since then
 }
@@ -91,6 +92,7 @@ func (r *replica) tickRetention() {
 			if pr.State == tracker.StateReplicate && pr.Match != p.reached {
 				p.advanceTo(pr.Match)
 			}
+			p.standingLag = min(p.standingLag, r.log.BytesAfter(pr.Match))
 			probing = probing || pr.State == tracker.StateProbe && pr.Match == 0 && p.silent < absentTicks
 		}
 	})
@@ -121,8 +123,8 @@ func (r *replica) tickThrottle() {
 		if p == nil {
 			return
 		}
-		before := p.periodTotal
-		p.periodTotal = 0
+		before, standing := p.periodTotal, p.standingLag
+		p.periodTotal, p.standingLag = 0, math.MaxUint64
 		if !p.fit(pr) || r.node.slow(p.addr) {
 			return
 		}
@@ -130,10 +132,10 @@ func (r *replica) tickThrottle() {
 		p.periodTotal = total - lag
 		gained := p.periodTotal - min(before, p.periodTotal)
 		p.noteLag(lag, before == 0 || p.packet.chunkWindow.inUse(r.node.Now()))
-		hopeless := lag > r.replayWorth() && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
+		hopeless := standing > r.replayWorth() && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
 		// Once begun, it lasts until the follower has caught up. A learner must get closer than a voter, to be promoted.
-		losing := hopeless || r.throttle.limited && (pr.IsLearner || lag > r.node.inflightBytes)
-		rate := uint64(0.8 * float64(gained) / (throttleTicks * tickInterval).Seconds())
+		losing := hopeless || r.throttle.limited && (pr.IsLearner || standing > r.node.inflightBytes)
+		rate := uint64(0.75 * float64(gained) / (throttleTicks * tickInterval).Seconds())
 		if before != 0 && losing && gained > r.demand/2 && (!limit.limited || rate < limit.perSecond) {
 			limit = pace{true, rate}
 		}

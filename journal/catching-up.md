@@ -1,0 +1,76 @@
+# Catching up, and flow control between replicas
+
+Under heavy writes on 35 machines, followers fell behind and were still receiving snapshots minutes later.
+
+**How far to trust the figures.** They are single runs of `BenchmarkCatchUp` in `internal/store`: three stores of 12 shards in one process, with TLS sockets, one disk and one loop.
+The machine was shared, with a load average of 50 to 220 on 32 cores, so p99 varied threefold between identical runs. They show collapses. They cannot show whether callers' p99 at most doubles.
+
+## The causes
+
+Each was first shown by a test in `catchup_test.go` that failed, in the store's simulator.
+
+| Cause | What the test saw |
+|---|---|
+| The log was trimmed at a fixed size, even while a snapshot was on its way. All shards were sent at once, so each took longest. | An empty disk never caught up under continuous writes. |
+| Any election ended every transfer, and every node that rejoins causes one. | Three snapshots for one shard. |
+| Snapshots were read on the goroutine that flushes. | None was sent while a flush hung. |
+| A shard went back to its preferred leader while that was still being sent the others. | The hand-over came after 3 s, in the middle of a snapshot. |
+| A follower with full buffers dropped appends, and Raft sent them again. | 22 KB were sent to it in vain, while 20 KB were written. |
+| Each shard could have 2 MiB on a link, ahead of all shards' heartbeats. | A burst on a slow link caused 16 elections. |
+
+Old entries were also read from the disk on the store's loop, which stopped every shard meanwhile.
+
+**The memory was not found here.** Those nodes held 12 to 24 GB. With five times the writes that the links could carry, and an empty follower, the three old stores together held 756 MiB of live heap.
+That is with each leader's caller keeping at most 16 MiB in flight, as `lead.Term` roughly does. So Raft's entries, reads of old log and the queues between three stores do not explain it.
+The store did trust its caller for that bound, and now has its own.
+
+## What was built
+
+**Flow control** (`flow.go`). Each packet ends with running totals of the entry bytes sent and received, and with the rate at which its sender can take more. Totals need no retransmission.
+A link holds 1 MiB, or what it lately delivered in 25 ms. The rate is unlimited until flushes fall behind, and then falls continuously to zero at full buffers. A leader applies its own rate to its proposals.
+
+- *Delaying acknowledgements at the follower* lost: the follower would have to hold what it had delayed, 2 MiB for each shard, and the link would still be full.
+- *Tokens returned for each Raft entry,* as in CockroachDB, lost: one shard that drops appends would keep the tokens of all, and each change of term must return them.
+- *A third connection for heartbeats* lost: it bounds nothing else.
+
+**Old log** is read on another goroutine. Raft is given entries of the right length with no data, and they are filled in while they wait in the peer's queue.
+Returning no entries until a cache was ready lost, since Raft then sends only one message for each prompt.
+
+**Retention** (`retain.go`). A shard keeps up to half its size in log for a peer that lacks it, and more for one that has made progress in the last 10 s.
+The factor of two is an estimate: replay and snapshots ran at about the same rate here, but replay also costs flushes and compactions.
+Having the receiver take live appends during a transfer lost: it needs a second log beside Raft's. With all peers current, a node keeps about 14 files, not 24, and deletes the surplus away from the log's writes.
+
+**Snapshots** (`snapshot.go`). The receiver asks for two at a time, and the shard is captured only then. Four at a time was no faster (5.8 s against 4.4).
+The transfer outlasts elections, and the present leader confirms it before it is installed.
+
+**A leader slows down** to three quarters of a follower's rate only if that follower would never catch up, and manages at least half of the demand. It is a rate, so no commit waits for that follower.
+
+## Before and after
+
+20 MiB/s of writes, and an outage of 8 s. Latencies are p99 of a commit, before the return and during the catch-up.
+
+| Case | | Catch-up | File copy of the state | Before | During |
+|---|---|---|---|---|---|
+| Old disk, 400 MiB, connections of 40 MiB/s | old | 51.9 s | 13.7 s | 25 ms | 10,453 ms |
+| | new | 6.5 s | 11.0 s | 26 ms | 34 ms |
+| Empty disk, the same | old | 9.3 s | 10.7 s | 52 ms | 45 ms |
+| | new | 8.4 s | 10.7 s | 19 ms | 34 ms |
+| Empty disk, 600 MiB, no limit, files in memory | old | 11.3 s | 1.3 s | 24 ms | 324 ms |
+| | new | 4.4 s | 1.2 s | 13 ms | 38 ms |
+
+With a limited network, two senders beat one copy. **On loopback the catch-up is at about 30% of a plain copy,** and p99 rose three to fivefold, on a real disk too.
+There the limit is CPU: reading a shard through Pebble took 3.7 ms a MiB, most of it to put blocks in the cache, and writing it 1.4 ms. Sending Pebble's files as they are would avoid both, but blob files mix shards and cannot be ingested.
+
+## Wrong guesses
+
+- The first window of chunks shrank whenever one chunk was late. On a busy machine it kept falling to its minimum. It now looks at the fastest chunk of a round.
+- A whole window of appends went as one packet. Two leaders then took turns on their link, which carried 4.6 of its 10 MiB/s. With packets of an eighth of the window it carries 9.9. The simulator does not show this.
+- With the links full, a learner stayed 90 MiB behind for good: it lost no ground, so nothing slowed its leader. A learner that gains none for 10 s now does.
+- The first throttle sampled the lag once a period, and slowed down for a follower that stalled for 300 ms. It now uses the period's least lag.
+- After an election nothing commits until a follower has the leader's whole log, which on a full link took 8 s. So Raft is given at most 4 MiB for each shard.
+
+## Not done
+
+- A snapshot's tables hold their values inline, so the first compaction into them rewrites those values once.
+- A transfer does not resume after its sender or receiver restarts.
+- The rate follows flushes. It sees compactions only once they hold up a flush.
