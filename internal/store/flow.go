@@ -119,14 +119,10 @@ func (n *node) hasRoom(f *flow) bool {
 	return f.sent-f.delivered < max(n.windowBytes, f.window) && n.allows(&f.pacer)
 }
 
-// reportBytes is how often a link's progress is reported, and how large a packet grows. If a whole window were one packet,
-// two nodes that both have appends would take turns, each waiting for a report at the end of the other's.
-func (l limits) reportBytes() uint64 { return l.windowBytes / 8 }
-
 // owesReport reports whether the other node may be waiting for news, which then must not wait for a sync or a tick.
 func (n *node) owesReport(f *flow) bool {
 	stopped := pace{limited: true}
-	return f.received-f.reported.received >= n.reportBytes() || f.reported.intake == stopped && n.intakeFromPeers() != stopped
+	return f.received-f.reported.received >= n.windowBytes/8 || f.reported.intake == stopped && n.intakeFromPeers() != stopped
 }
 
 // outgoing is an append that waits for its turn, or for its entries to be read.

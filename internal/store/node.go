@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// packetBytes is the most that a packet holds before its last item.
-	packetBytes = 1 << 20
+	// packetBytes is the size at which a packet is sent without waiting for more. It is well under limits.windowBytes.
+	// If a window were one packet, two nodes with appends for each other would take turns, each waiting for the other's flowReport.
+	packetBytes = 128 << 10
 	// stallTicks is how long one write of the log may take before the node would rather not lead.
 	stallTicks = 5
 	// crampTicks is the same for one flush, once batches are being held back for it.

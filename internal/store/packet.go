@@ -23,6 +23,9 @@ const (
 	flowItem // has no shard or members, and ends every packet that is not bulk
 )
 
+// maxIdlePacket keeps one huge entry from holding its memory for good.
+const maxIdlePacket = 2 << 20
+
 // packet gathers what all shards have to say to one peer.
 type packet struct {
 	to          wire.Addr
@@ -44,7 +47,7 @@ func (n *node) packetTo(addr wire.Addr) *packet {
 
 // tell starts an item, having sent the packet if it is large enough.
 func (r *replica) tell(p *packet, kind uint64) *packet {
-	if len(p.message.Data) >= int(min(packetBytes, r.node.reportBytes())) {
+	if len(p.message.Data) >= packetBytes {
 		r.node.send(p)
 	}
 	p.add(kind, uint64(r.shard))
@@ -61,7 +64,7 @@ func (n *node) send(p *packet) {
 	if len(p.message.Data) > 0 && !n.broken {
 		n.Send(p.to, &p.message)
 	}
-	if p.message.Data = p.message.Data[:0]; cap(p.message.Data) > 2*packetBytes {
+	if p.message.Data = p.message.Data[:0]; cap(p.message.Data) > maxIdlePacket {
 		p.message.Data = nil
 	}
 }

@@ -41,7 +41,7 @@ import (
 
 const (
 	// MaxBatch bounds the size of a batch, which must fit a frame with room to spare.
-	MaxBatch = wire.MaxFrame - 2*packetBytes
+	MaxBatch = wire.MaxFrame - 2<<20
 
 	tickInterval = 100 * time.Millisecond
 	stopTimeout  = (handoverTicks + 2) * tickInterval
