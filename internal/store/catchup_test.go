@@ -193,6 +193,26 @@ func TestBurstOnASlowLinkCausesNoElection(t *testing.T) {
 	}
 }
 
+// Both links are full, so c stays as far behind as it was when it returned.
+func TestLeaderSlowsForALearnerThatGainsNoGround(t *testing.T) {
+	s, l := settled(t)
+	for _, m := range s.machines {
+		m.node.replicas[0].size = 1 << 30
+	}
+	s.bandwidth[[2]int{a, b}], s.bandwidth[[2]int{a, c}] = 256, 256
+	s.flushAtOnce()
+	flush := s.afterStep
+	s.afterStep = func() {
+		flush()
+		l.pad("padding", 2<<10, 8)
+	}
+	s.crash(c)
+	s.run(absentTicks + 10)
+	s.start(c)
+	s.until("c votes again", func() bool { return s.machines[a].node.replicas[0].hard.Members.Absent == 0 })
+	s.wantSnapshots(0)
+}
+
 // flushAtOnce makes flushes take no time, so that only links limit the rate.
 func (s *sim) flushAtOnce() {
 	s.afterStep = func() {

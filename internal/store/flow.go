@@ -122,7 +122,7 @@ func (n *node) hasRoom(f *flow) bool {
 // owesReport reports whether the other node may be waiting for news, which then must not wait for a sync or a tick.
 func (n *node) owesReport(f *flow) bool {
 	stopped := pace{limited: true}
-	return f.received-f.reported.received >= n.windowBytes/4 || f.reported.intake == stopped && n.intakeFromPeers() != stopped
+	return f.received-f.reported.received >= n.windowBytes/8 || f.reported.intake == stopped && n.intakeFromPeers() != stopped
 }
 
 // outgoing is an append that waits for its turn, or for its entries to be read.
@@ -276,8 +276,12 @@ type chunkWindow struct {
 	lastUsed       time.Duration
 }
 
+func (w *chunkWindow) inUse(now time.Duration) bool {
+	return w.size > 0 && now-w.lastUsed <= abandonTicks*tickInterval
+}
+
 func (w *chunkWindow) begin(now time.Duration) {
-	if w.size == 0 || now-w.lastUsed > abandonTicks*tickInterval {
+	if !w.inUse(now) {
 		*w = chunkWindow{size: leastChunks, fastest: math.MaxInt64, lastUsed: now}
 	}
 }

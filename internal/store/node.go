@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// packetBytes is the size at which a packet is sent without waiting for more.
-	packetBytes = 1 << 20
+	// packetBytes is the size at which a packet is sent without waiting for more. It is well under limits.windowBytes.
+	// If a window were one packet, two nodes with appends for each other would take turns, each waiting for the other's flowReport.
+	packetBytes = 128 << 10
 	// stallTicks is how long one write of the log may take before the node would rather not lead.
 	stallTicks = 5
 	// crampTicks is the same for one flush, once batches are being held back for it.
@@ -44,7 +45,7 @@ type limits struct {
 var defaultLimits = limits{
 	segmentBytes: 16 << 20, flushSegments: 12, retainSegments: 16, retainEntries: 1 << 18,
 	chunkBytes: 128 << 10, snapshotChunks: 64, tableBytes: 64 << 20,
-	waitingBytes: 128 << 20, unappliedBytes: 8 << 20, inflightBytes: 2 << 20, windowBytes: 1 << 20, receivedBytes: 64 << 20,
+	waitingBytes: 128 << 20, unappliedBytes: 4 << 20, inflightBytes: 2 << 20, windowBytes: 1 << 20, receivedBytes: 64 << 20,
 }
 
 // bufferBytes is such that under load shards are flushed in turn, for room, and not all together for the log's sake.
