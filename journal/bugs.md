@@ -203,6 +203,9 @@ each peer. Now a page is compared with one scan, which takes 3 s of CPU where it
 **A full disk ended the node** (known for the log; `TestAFullDiskRefusesWritesAndRecovers` then found that Pebble panics if it starts on one). Now a write that finds
 no room waits for it, a node waits for room to start, and errors name the disk.
 
+**A datacenter whose disks all filled never recovered** (a run of heavy writes on separate machines). Its nodes took no entries, so nothing could be read or deleted.
+Now callers' writes are refused first: see `full-disk.md`. Mutants: `space_*`.
+
 **A leader whose sync hung went on leading** (found by reading). Its heartbeats need no disk. Now it hands over after half a second: `TestLeaderWhoseSyncHangsStepsAside`.
 
 **So did a leader whose flush hung** (found by reading, once batches went to buffers). With its buffers full it proposed nothing, so it had no sync to be slow, and it said that it was ready.
@@ -544,3 +547,6 @@ A node that is not slow is now preferred only if it keeps up: `TestAFollowerThat
 **A loaded node took itself for slow when its peers had just started** (found by review), since a node with no samples reported perfect health. It now reports none for its first 2 s: `TestPeersThatHaveJustStartedAreNoStandard`.
 
 **The bench's space amplification could be too low** (found by review). It counted an actor as live if its destroy went unanswered, a large state as whole after its first write, and a folder that it never read as empty, with no warning.
+**A follower never caught up under continuous writes.** The log after its snapshot was trimmed before that was installed, and any election threw the transfer away. Found by a run on 35 machines:
+`TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
+**A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).
