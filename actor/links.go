@@ -176,6 +176,7 @@ func (s *server) send(f wire.Frame) {
 // beat makes a heartbeat, and reports whether any actor is busy. The caller holds s.mu.
 func (s *server) beat() (beat *wire.Heartbeat, busy bool) {
 	beat = &wire.Heartbeat{AskedAt: int64(clock.Now()), Draining: s.stage >= draining, Gone: s.stage == gone, Patient: true}
+	beat.Full = s.memoryIsFull()
 	s.eachShard(func(core *host.Shard, now time.Duration) {
 		beat.Load += uint64(core.Awake())
 		beat.Patient, busy = beat.Patient && core.Patient(now), busy || core.Busy()

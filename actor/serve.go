@@ -42,6 +42,13 @@ type Config struct {
 	Version uint64
 	// Grace bounds how long the host takes to hand over its actors. If 0 it is $BERTH_HOST_GRACE, such as "20s", or else 10 s.
 	Grace time.Duration
+	// Memory is the budget of the whole process, in bytes. As it nears that, the host puts its least recently used actors to
+	// sleep, then takes no new actors, and then refuses calls. If 0 it is $BERTH_HOST_MEMORY, such as "4GiB", or else three
+	// quarters of the cgroup's limit or of the machine's memory.
+	Memory int64
+	// TuneCollector lets the host set the garbage collector's soft limit and pace from Memory, which saves CPU time.
+	// GOMEMLIMIT and GOGC still take precedence. Without it the host changes no setting, and only starts a collection near the budget.
+	TuneCollector bool
 	// Ready, if set, is called once every shard can place actors here. A rolling deploy should wait for that. It must not block.
 	Ready func()
 	// Log hears of connections and of panics in handlers. If nil it is slog.Default().
@@ -64,6 +71,7 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 	if err != nil {
 		return fmt.Errorf("actor: %w", err)
 	}
+	defer s.monitor.Release()
 	slow := time.AfterFunc(slowStart, func() {
 		s.log.Warn("not hosting yet; still trying", "reached_a_node", s.allShards() != nil)
 	})
@@ -101,6 +109,7 @@ type server struct {
 	receipts int // in all shards, at the last tick
 	beatNow  chan struct{}
 	links
+	relief
 }
 
 func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error) {
@@ -116,6 +125,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.tokens = bearer.Keep(cfg.Token)
+	s.watchMemory(cfg)
 	s.connect(cfg.Nodes, cfg.TLS)
 	return s, nil
 }
@@ -159,6 +169,9 @@ func (c *Config) complete() (err error) {
 		}
 	}
 	c.Grace = cmp.Or(c.Grace, defaultGrace)
+	if err := c.completeMemory(); err != nil {
+		return err
+	}
 	if len(c.Nodes) == 0 {
 		c.Nodes = strings.FieldsFunc(os.Getenv("BERTH_NODES"), func(r rune) bool { return r == ',' || r == ' ' })
 	}
@@ -203,6 +216,7 @@ func (s *server) run(ctx context.Context, done func() bool) {
 }
 
 func (s *server) tick() {
+	s.relieveMemory()
 	receipts := 0
 	s.eachShard(func(core *host.Shard, now time.Duration) {
 		core.Tick(now)

@@ -873,6 +873,7 @@ components:
               version: {type: integer, description: "That it declared, or 0."}
               kinds: {type: array, items: {type: string}, description: Each is `namespace/name`.}
               awake: {type: integer, description: How many actors it has awake.}
+              full: {type: boolean, description: "It is near its memory budget, and gets no new actors."}
               draining: {type: boolean}
               silent: {type: boolean, description: "It has missed its heartbeats, and is about to lose its actors."}
         traffic:
@@ -915,6 +916,22 @@ components:
         version: {type: string}
         started: {type: string, format: date-time}
         disk_bytes: {type: integer}
+        memory:
+          description: Its memory budget, what it holds, and the same for each share of the budget.
+          type: object
+          required: [budget_bytes, resident_bytes, shares]
+          properties:
+            budget_bytes: {type: integer}
+            resident_bytes: {type: integer}
+            shares:
+              type: array
+              items:
+                type: object
+                required: [name, bytes, used_bytes]
+                properties:
+                  name: {type: string}
+                  bytes: {type: integer}
+                  used_bytes: {type: integer}
         decisions:
           description: Creates, destroys and moves that this node saw through, by whether one wide-area round was enough.
           type: object

@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/bench"
 	"berth.dev/berth/internal/bench/workload"
 	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/memory"
 )
 
 type benchCmd struct {
@@ -31,6 +32,9 @@ type benchRunCmd struct {
 	Shards     int    `group:"A fresh cluster" placeholder:"N" help:"The default is four for each node of a datacenter."`
 	HostsPerDC int    `group:"A fresh cluster" name:"hosts-per-dc" placeholder:"2" help:"Host processes in each datacenter."`
 
+	NodeMemory memory.Size `group:"A fresh cluster" placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
+	HostMemory memory.Size `group:"A fresh cluster" placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
+
 	Name    string        `group:"One of several generators" name:"run" placeholder:"NAME" help:"The run's name, new to the cluster and the same for all."`
 	StartAt time.Time     `group:"One of several generators" placeholder:"TIME" help:"Time 0, in RFC 3339. It must leave room for everyone's setup."`
 	Origins []workload.DC `group:"One of several generators" placeholder:"DC" help:"The datacenters whose load this one sends. The default is all."`
@@ -40,7 +44,7 @@ type benchRunCmd struct {
 func (c *benchRunCmd) Run(ctx context.Context) error {
 	return bench.Run(ctx, bench.Options{
 		File: c.File, Scale: c.Scale, HTTP: c.HTTP, Concurrency: c.Concurrency, Cluster: c.Cluster,
-		Fresh: dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC},
+		Fresh: dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC, NodeMemory: c.NodeMemory, HostMemory: c.HostMemory},
 		Name:  c.Name, StartAt: c.StartAt, PartDir: c.Part, Slice: bench.Slice{Origins: c.Origins, Share: c.Share},
 		Output: benchOutput(c.JSON),
 	})

@@ -15,6 +15,7 @@ import (
 
 	"berth.dev/berth/examples/whiteboard"
 	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/provision"
 	"berth.dev/berth/internal/punctual"
 )
@@ -26,6 +27,8 @@ type devCmd struct {
 	Shards       int           `placeholder:"N" help:"The default is four for each node of a datacenter. A resumed cluster keeps its number."`
 	HostsPerDC   int           `name:"hosts-per-dc" default:"${hosts}" help:"Host processes in each datacenter."`
 	RebuildAfter time.Duration `placeholder:"15s" help:"How long a node may be silent before its replicas are rebuilt on others."`
+	NodeMemory   memory.Size   `placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
+	HostMemory   memory.Size   `placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
 
 	Guest devRunCmd `cmd:"" name:"run" help:"Run your own host in the cluster that is up."`
 }
@@ -42,6 +45,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 		return c.Guest.run(ctx, c.Dir)
 	}
 	options := dev.Options{Dir: c.Dir, Port: c.Port, Shards: c.Shards, HostsPerDC: c.HostsPerDC, RebuildAfter: c.RebuildAfter, Log: slog.Default()}
+	options.NodeMemory, options.HostMemory = c.NodeMemory, c.HostMemory
 	options.Examples = map[string]fs.FS{"whiteboard": whiteboard.Page()}
 	if c.NodesPerDC != nil {
 		options.NodesPerDC = *c.NodesPerDC

@@ -19,16 +19,18 @@ import (
 	"berth.dev/berth/examples/reminder"
 	"berth.dev/berth/examples/whiteboard"
 	"berth.dev/berth/internal/bench/testactor"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/telemetry"
 )
 
 type hostCmd struct {
-	Name    string   `required:"" env:"BERTH_HOST_NAME" help:"Unique in its datacenter."`
-	Nodes   []string `required:"" env:"BERTH_NODES" placeholder:"HOST:PORT" help:"TLS addresses of its datacenter's nodes."`
-	CA      string   `required:"" env:"BERTH_CA" placeholder:"FILE" help:"The cluster's ca.pem."`
-	Version uint64   `env:"BERTH_HOST_VERSION" help:"Higher with each deploy."`
-	Count   int      `default:"1" help:"Run this many separate hosts, named NAME-1 and so on."`
-	Metrics string   `placeholder:"[HOST]:PORT" help:"Serve /metrics and /readyz here; on loopback if no host is given, and only then /debug/pprof too."`
+	Name    string      `required:"" env:"BERTH_HOST_NAME" help:"Unique in its datacenter."`
+	Nodes   []string    `required:"" env:"BERTH_NODES" placeholder:"HOST:PORT" help:"TLS addresses of its datacenter's nodes."`
+	CA      string      `required:"" env:"BERTH_CA" placeholder:"FILE" help:"The cluster's ca.pem."`
+	Version uint64      `env:"BERTH_HOST_VERSION" help:"Higher with each deploy."`
+	Count   int         `default:"1" help:"Run this many separate hosts, named NAME-1 and so on."`
+	Memory  memory.Size `env:"BERTH_HOST_MEMORY" placeholder:"4GiB" help:"The memory budget of the process. The default is three quarters of its cgroup's or machine's memory."`
+	Metrics string      `placeholder:"[HOST]:PORT" help:"Serve /metrics and /readyz here; on loopback if no host is given, and only then /debug/pprof too."`
 }
 
 func (c *hostCmd) Validate() error {
@@ -53,6 +55,7 @@ func (c *hostCmd) Run(ctx context.Context) error {
 	hosts, serving := errgroup.WithContext(ctx)
 	for n := range c.Count {
 		config := actor.Config{Name: c.Name, Nodes: c.Nodes, CAFile: c.CA, Version: c.Version, Ready: func() { ready.Add(1) }}
+		config.Memory, config.TuneCollector = int64(c.Memory), true
 		if c.Count > 1 {
 			config.Name = fmt.Sprintf("%s-%d", c.Name, n+1)
 		}

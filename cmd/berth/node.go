@@ -9,6 +9,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/node"
 	"berth.dev/berth/internal/provision"
 	"berth.dev/berth/internal/telemetry"
@@ -22,9 +23,10 @@ type nodeCmd struct {
 }
 
 type nodeRunCmd struct {
-	Config string `required:"" placeholder:"FILE" help:"The node's file, from 'berth init'."`
-	Data   string `placeholder:"DIR" help:"Its disk folder, in place of the one that the file names."`
-	Create bool   `help:"Format the disk of a founding node, and exit. Never for a node that replaces one."`
+	Config string      `required:"" placeholder:"FILE" help:"The node's file, from 'berth init'."`
+	Data   string      `placeholder:"DIR" help:"Its disk folder, in place of the one that the file names."`
+	Memory memory.Size `env:"BERTH_NODE_MEMORY" placeholder:"4GiB" help:"Its memory budget, in place of the one that the file names. The default is three quarters of its cgroup's or machine's memory."`
+	Create bool        `help:"Format the disk of a founding node, and exit. Never for a node that replaces one."`
 }
 
 func (c *nodeRunCmd) Run(ctx context.Context) error {
@@ -33,6 +35,7 @@ func (c *nodeRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	config.Data = cmp.Or(c.Data, config.Data)
+	config.Memory = cmp.Or(c.Memory, config.Memory)
 	if c.Create {
 		return node.Create(config)
 	}

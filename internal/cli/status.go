@@ -40,7 +40,7 @@ func (s *Session) Status(ctx context.Context, d Detail) error {
 	} else if err == nil {
 		t := slices.Concat(datacenters(&cluster), table{nil}, links(&cluster), table{nil})
 		if d.Nodes {
-			t = slices.Concat(t, nodes(&cluster), table{nil})
+			t = slices.Concat(t, nodes(&cluster), table{nil}, memoryUse(&cluster))
 		}
 		if d.Shards {
 			t = slices.Concat(t, shards(&cluster), table{nil})
@@ -127,6 +127,29 @@ func nodes(s *status.Status) table {
 	return t
 }
 
+// memoryUse has a row of MiB for each node that answered, and ends with an empty row unless there are none.
+func memoryUse(s *status.Status) (t table) {
+	for _, n := range s.Nodes {
+		if n.Memory == nil {
+			continue
+		}
+		heading := []string{"MEMORY, MiB", "IN ALL"}
+		row := []any{n.Name, fmt.Sprintf("%d/%d", n.Memory.ResidentBytes>>20, n.Memory.BudgetBytes>>20)}
+		for _, share := range n.Memory.Shares {
+			heading = append(heading, strings.ToUpper(strings.ReplaceAll(share.Name, "_", " ")))
+			row = append(row, fmt.Sprintf("%d/%d", share.UsedBytes>>20, share.Bytes>>20))
+		}
+		if t == nil {
+			t = table{heading}
+		}
+		t.add(row...)
+	}
+	if t != nil {
+		t = append(t, nil)
+	}
+	return t
+}
+
 func shards(s *status.Status) table {
 	t := table{{"DATACENTER", "SHARD", "STATE", "LEADER", "TERM", "REPLICAS", "WAITING"}}
 	for _, shard := range s.Shards {
@@ -147,6 +170,8 @@ func hosts(s *status.Status) table {
 			state = "silent"
 		} else if h.Draining {
 			state = "draining"
+		} else if h.Full {
+			state = "full"
 		}
 		t.add(h.Name, h.DC, h.Version, state, h.Awake, strings.Join(h.Kinds, ","))
 	}

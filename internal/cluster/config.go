@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"berth.dev/berth/internal/memory"
 )
 
 // Format is the version of a node's file. It rises when a field changes its meaning, or goes.
@@ -23,10 +25,11 @@ type Config struct {
 	CA      string  `json:"ca"`
 	Cert    string  `json:"cert"`
 	Key     string  `json:"key"`
-	CacheMB int     `json:"cache_mb,omitempty"` // the store's block cache; 0 picks a default
 	Auth    Auth    `json:"auth"`
 	Cluster Cluster `json:"cluster"`
 
+	// Memory is the node's memory budget, such as "4GiB". The default follows its cgroup or its machine.
+	Memory memory.Size `json:"memory,omitempty"`
 	// TracesPerSecond bounds how many requests the node lets be traced; 0 picks a default.
 	TracesPerSecond int `json:"traces_per_second,omitempty"`
 	// NoticeMS is how long a node that is told to stop first serves on with /readyz off, for a load balancer to see that.
@@ -70,8 +73,8 @@ func LoadConfig(path string) (*Config, error) {
 	if !json.Valid(text) {
 		return nil, fmt.Errorf("%s goes on after its closing brace", path)
 	}
-	if numbers := []int{c.CacheMB, c.TracesPerSecond, c.NoticeMS, c.MaxConnections}; slices.Min(numbers) < 0 || slices.Max(numbers) > math.MaxInt32 {
-		return nil, fmt.Errorf("%s: cache_mb, traces_per_second, notice_ms and max_connections are from 0 to %d", path, math.MaxInt32)
+	if numbers := []int{c.TracesPerSecond, c.NoticeMS, c.MaxConnections}; slices.Min(numbers) < 0 || slices.Max(numbers) > math.MaxInt32 {
+		return nil, fmt.Errorf("%s: traces_per_second, notice_ms and max_connections are from 0 to %d", path, math.MaxInt32)
 	}
 	if err := c.Cluster.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -36,7 +36,7 @@ func FuzzConfig(f *testing.F) {
 	c, _ = c.Add(0, &wire.Enlisted{Name: "a4", Address: "a4:1"})
 	c, _ = c.Demote(wire.NodeAddr(0, 0), Removed)
 	c.RebuildAfterS = 1.5e3
-	text, _ := json.Marshal(Config{Name: "b1", Data: "d", CA: "c", Cert: "c", Key: "k", CacheMB: 1000, NoticeMS: 1000, TracesPerSecond: 10, Cluster: *c})
+	text, _ := json.Marshal(Config{Name: "b1", Data: "d", CA: "c", Cert: "c", Key: "k", Memory: 1 << 30, NoticeMS: 1000, TracesPerSecond: 10, Cluster: *c})
 	f.Add(text)
 	f.Add(append(text, '}'))
 	f.Add(bytes.Replace(text, []byte("1500"), []byte("1e10"), 1))
@@ -53,7 +53,7 @@ func FuzzConfig(f *testing.F) {
 		if !json.Valid(text) {
 			t.Fatal("some of the file was ignored")
 		}
-		if config.CacheMB<<20 < 0 || time.Duration(config.NoticeMS)*time.Millisecond < 0 || config.TracesPerSecond < 0 || config.MaxConnections < 0 {
+		if config.Memory < 0 || time.Duration(config.NoticeMS)*time.Millisecond < 0 || config.TracesPerSecond < 0 || config.MaxConnections < 0 {
 			t.Fatalf("something is negative in %+v", config)
 		}
 		wantUsable(t, &config.Cluster)

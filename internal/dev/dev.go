@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/provision"
 )
 
@@ -52,6 +53,8 @@ type Options struct {
 	NodesPerDC int // default: as many as Dir was made with
 	Shards     int // of a new cluster; default: by the nodes
 	HostsPerDC int
+	// These are the memory budgets of each node and each host. By default nodes share half of the machine, and hosts a quarter.
+	NodeMemory, HostMemory memory.Size
 	// RebuildAfter is how long a node may be silent before its replicas are rebuilt on others.
 	RebuildAfter time.Duration
 	Binary       string           // the berth command; default: this executable
@@ -112,6 +115,12 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 
 func (o *Options) complete() (err error) {
 	o.Port, o.HostsPerDC = cmp.Or(o.Port, DefaultPort), cmp.Or(o.HostsPerDC, DefaultHostsPerDC)
+	if _, err := memory.Choose(o.NodeMemory, memory.MinNode); err != nil {
+		return fmt.Errorf("--node-memory: %w", err)
+	}
+	if _, err := memory.Choose(o.HostMemory, memory.MinHost); err != nil {
+		return fmt.Errorf("--host-memory: %w", err)
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {

@@ -36,6 +36,7 @@ type member struct {
 
 func (c *Cluster) newMember(p Process, args ...string) *member {
 	env := append(environment(len(datacenters)*(c.layout.nodesPerDC+c.layout.hostsPerDC)), c.options.Env...)
+	env = append(env, c.memoryBudgets()...)
 	m := &member{Process: p, command: command{binary: c.options.Binary, args: args, env: env, log: c.folder.log(p.Name)}}
 	m.versionFile = c.folder.version(p.Name)
 	m.changed = func(run *child) {

@@ -1,13 +1,23 @@
 package directory
 
-import "berth.dev/berth/internal/wire"
+import (
+	"cmp"
 
-// cacheBytes is half the most that a leader keeps of keys and records: about 100,000 of them.
+	"berth.dev/berth/internal/wire"
+)
+
+// cacheBytes is the default size of a shelf, which holds about 100,000 keys and records.
 const cacheBytes = 8 << 20
 
 // cache holds the records that were read of late, since a read of the store costs as much as a whole call.
 // It keeps them encoded, with no pointer for the garbage collector to follow.
-type cache struct{ fresh, old shelf }
+type cache struct {
+	fresh, old shelf
+	shelfBytes int // 0 picks the default
+}
+
+// newCache returns one that takes about so many bytes: two shelves, and half as much again for their maps.
+func newCache(bytes int) cache { return cache{shelfBytes: min(bytes/3, 1<<30)} }
 
 // A shelf is filled once, and then thrown away whole.
 type shelf struct {
@@ -46,7 +56,7 @@ func (s *shelf) get(hash uint64, key string) []byte {
 
 func (c *cache) put(key string, record []byte) {
 	s := &c.fresh
-	if s.spans == nil || len(s.bytes) >= cacheBytes {
+	if s.spans == nil || len(s.bytes) >= cmp.Or(c.shelfBytes, cacheBytes) {
 		c.fresh, c.old = shelf{spans: map[uint64]span{}}, c.fresh
 	}
 	s.spans[wire.HashKey(key)] = span{uint32(len(s.bytes)), uint16(len(key)), uint16(len(record))}

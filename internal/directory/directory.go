@@ -78,6 +78,7 @@ type Directory struct {
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
+	d.cache = newCache(t.CacheBytes)
 	d.consensus.Self = t.DC()
 	for i, datacenter := range t.Cluster.Datacenters {
 		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)

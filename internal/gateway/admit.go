@@ -48,7 +48,7 @@ func newValves() valves {
 // overloaded says why a new request is refused, if it is.
 func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
 	switch load := g.weighLoad(own, g.load(), own.load()); {
-	case g.weigh(g.requests, own.requests) >= maxPending || g.weigh(g.pendingBytes, own.pendingBytes) >= maxPendingBytes:
+	case g.weigh(g.requests, own.requests) >= maxPending || g.weigh(g.pendingBytes, own.pendingBytes) >= g.MaxPendingBytes:
 		return g.full(tooManyRequests, "too many requests are waiting at this node")
 	case m.Stream && (g.weigh(g.streams, own.streams) >= maxRelays || g.weigh(g.unread, own.unread) >= maxUnread):
 		return g.refusal(tooManyStreams, "too many streams are open at this node")

@@ -13,6 +13,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -58,6 +59,10 @@ type Config struct {
 	StoreReady func() error
 	// Trace is optional. It may start a span for a valid request that has a Trace, and replace that with the span's own.
 	Trace func(*wire.Request) Span
+	// MaxPendingBytes bounds the bodies of the requests under way. The gateway's owner may change it between events.
+	MaxPendingBytes int
+	// RouteBytes bounds the cache of routes. For either, 0 at the start picks a default.
+	RouteBytes int
 }
 
 // Gateway serves the requests for one shard's keys that arrive at one node.
@@ -133,6 +138,8 @@ func New(cfg Config) *Gateway {
 		tenants:    tenants{byNamespace: map[string]*tenant{}, counts: map[string]*Counts{}},
 		relays:     relays{bySource: map[uint64]*relay{}, byCaller: map[hop]*relay{}},
 	}
+	g.MaxPendingBytes = cmp.Or(g.MaxPendingBytes, maxPendingBytes)
+	g.routes.bytes = g.RouteBytes
 	g.sockets = g.newSockets()
 	return g
 }
@@ -276,6 +283,12 @@ func (g *Gateway) Reconsider(now time.Duration) {
 
 // Pending returns how many requests and streams are under way.
 func (g *Gateway) Pending() int { return len(g.pending) + len(g.bySource) }
+
+// Bytes returns the size of the bodies of the requests under way, and about how much memory those and the streams take in all.
+func (g *Gateway) Bytes() (bodies, all int) {
+	const requestOverhead = 1 << 10
+	return g.pendingBytes, g.pendingBytes + g.unread + requestOverhead*g.Pending()
+}
 
 // path says who stands behind an address, if it is a leader's, and who is handed its frames.
 func (g *Gateway) path(to wire.Addr) (leader, via wire.Addr) {

@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"berth.dev/berth/internal/wire"
 )
 
 const (
-	maxRoutes = 1 << 17
+	// A route takes about this much in each of the two maps, which are partly empty.
+	bytesPerRoute     = 2 * 128
+	defaultRouteBytes = 32 << 20
 	// An unused route is kept for one or two of these. By then its actor is probably asleep.
 	routeLife = 45 * time.Second
 )
@@ -29,6 +32,7 @@ type routes struct {
 	fresh, old map[uint64]route
 	dead       map[wire.Addr]bool // hosts whose routes are not to be followed
 	turnAt     time.Duration
+	bytes      int // see Config.RouteBytes
 }
 
 func (c *routes) get(key string) (route, bool) {
@@ -49,7 +53,7 @@ func (c *routes) put(key string, r route) {
 }
 
 func (c *routes) keep(hash uint64, r route) {
-	if c.fresh == nil || len(c.fresh) >= maxRoutes {
+	if c.fresh == nil || len(c.fresh) >= cmp.Or(c.bytes, defaultRouteBytes)/bytesPerRoute {
 		c.turn()
 	}
 	c.fresh[hash] = r

@@ -99,6 +99,10 @@ func (h *Home) place(key string, last past, avoid *session) (*session, *wire.Err
 	if s := h.choose(all.from(last.hostVersion), avoid); s != nil {
 		return s, nil
 	}
+	if slices.ContainsFunc(all.from(last.hostVersion), func(s *session) bool { return s.full && h.fit(s) }) {
+		h.t.Note("found every host short of memory")
+		return nil, wire.Errorf(wire.CodeOverloaded, "every host of %s in %s is short of memory", kind, here)
+	}
 	if len(all) > 0 && all[0].version < last.hostVersion {
 		h.t.Note("kept an actor from an older host")
 		return nil, wire.NoNewerHost(here, kind, last.hostVersion)
@@ -120,11 +124,11 @@ func (h *Home) choose(among hosts, avoid *session) *session {
 	return first
 }
 
-// draw returns a host that is fit, other than two, or nil.
+// draw returns a host that is fit and has memory to spare, other than two, or nil.
 func (h *Home) draw(among hosts, not, nor *session) *session {
 	start := int(h.t.Random() >> 33)
 	for i := range among {
-		if s := among[(start+i)%len(among)]; s != not && s != nor && h.fit(s) {
+		if s := among[(start+i)%len(among)]; s != not && s != nor && h.fit(s) && !s.full {
 			return s
 		}
 	}

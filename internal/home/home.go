@@ -164,6 +164,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
+		if h.t.OutOfMemory != nil && h.t.OutOfMemory() {
+			return Route{}, wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
+		}
 		s, err := h.place(b.Key, last, avoid)
 		if err != nil {
 			return Route{}, err

@@ -29,6 +29,7 @@ type session struct {
 	heardAt  time.Duration
 	draining bool
 	load     uint64
+	full     bool // its memory is
 	expiry   timer.Timer
 	actors   []*actor // those of Home.awake that are placed on it, in no order
 	used     bool     // an actor may have been placed on it, in this term or an earlier one
@@ -106,6 +107,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.noteDraining(s)
 	}
 	s.load = m.Load
+	s.full = m.Full
 	h.heard(s)
 	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}
 	if !h.dir.Serving() {

@@ -104,7 +104,7 @@ func (s *Shard) meet(key, id string, generation uint64) *actor {
 	s.actors[id] = a
 	s.awake++
 	w := s.engage(a)
-	if s.drain != nil || a.kind == nil {
+	if s.drain != nil || a.kind == nil || s.outOfMemory() {
 		a.phase = stopped
 	}
 	if a.phase == loading {

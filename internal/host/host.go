@@ -14,6 +14,7 @@
 //
 // A frame comes in at shard.go. run.go queues a call, runs it and releases its result; state.go loads and saves;
 // actor.go is one generation's life. receipts.go, slots.go and recall.go are how a repeat gets the first answer.
+// memory.go puts actors to sleep when memory is short.
 // trial.go runs, one at a time, the actors that may have killed their last host.
 //
 // docs/host-protocol.md gives the same rules in prose.
@@ -77,6 +78,8 @@ type Config struct {
 	Wall func() time.Time
 	// Trials is optional. Without it, suspects run like any other actor, and so are never quarantined.
 	Trials *TrialSlot
+	// OutOfMemory is optional. While it reports true, new calls are refused and no actor is loaded.
+	OutOfMemory func() bool
 }
 
 // Kind describes the actors of one name.

@@ -79,6 +79,8 @@ func (s *Shard) refuse(a *actor) *wire.Error {
 		return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting for this actor")
 	case s.admitted.reaches(maxShardCalls, maxShardBytes):
 		return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting on this actor's host")
+	case s.outOfMemory():
+		return wire.Errorf(wire.CodeOverloaded, "this actor's host is short of memory")
 	}
 	return nil
 }

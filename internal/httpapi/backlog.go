@@ -18,8 +18,9 @@ const (
 
 // These serve the whole process, whose memory it is.
 var (
-	backlogPool = limit.NewPool(maxBacklog)
-	backlogs    sync.Map // namespace → *backlog
+	// SocketBacklogs is the memory of all backlogs. A node resizes it to its budget.
+	SocketBacklogs = limit.NewPool(maxBacklog)
+	backlogs       sync.Map // namespace → *backlog
 )
 
 // backlog is the messages that wait for one namespace's slow sockets. Each counts once, however many it is for.
@@ -37,7 +38,7 @@ func newBacklog(pool *limit.Pool) *backlog {
 func backlogOf(namespace string) *backlog {
 	b, ok := backlogs.Load(namespace)
 	if !ok {
-		b, _ = backlogs.LoadOrStore(namespace, newBacklog(backlogPool))
+		b, _ = backlogs.LoadOrStore(namespace, newBacklog(SocketBacklogs))
 	}
 	return b.(*backlog)
 }

@@ -73,6 +73,10 @@ type Config struct {
 	Note func(event string)
 	// Refused is optional. It counts a host's frame that was dropped because its namespace was over a budget.
 	Refused func(namespace string)
+	// CacheBytes bounds the cache of bindings. 0 picks a default.
+	CacheBytes int
+	// OutOfMemory is optional. While it reports true no actor is woken, since each one that is awake takes some of the node's memory.
+	OutOfMemory func() bool
 }
 
 // Term is a leader's view of its shard's data and of the time, and the messages that wait for its writes.

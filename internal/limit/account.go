@@ -19,7 +19,8 @@ const (
 
 // These serve the whole process, whose memory and cores they are.
 var (
-	readPool     = NewPool(maxReserved)
+	// Reads is the memory of all accounts. A node resizes it to its budget.
+	Reads        = NewPool(maxReserved)
 	tenantBudget = sync.OnceValue(quarterOfTheCores)
 	accounts     sync.Map // Party → *Account
 )
@@ -39,7 +40,7 @@ type Account struct {
 func AccountOf(p Party) *Account {
 	a, ok := accounts.Load(p)
 	if !ok {
-		a, _ = accounts.LoadOrStore(p, NewAccount(readPool, tenantBudget()))
+		a, _ = accounts.LoadOrStore(p, NewAccount(Reads, tenantBudget()))
 	}
 	return a.(*Account)
 }
@@ -82,7 +83,7 @@ func (a *Account) Reserve(ctx context.Context, bytes int) error {
 // take never refuses an account that holds nothing, so that no number of other parties can stop it altogether.
 func (a *Account) take(bytes int) bool {
 	if a.memory.held.Load() == 0 {
-		a.memory.add(bytes)
+		a.memory.Add(bytes)
 		return true
 	}
 	return a.memory.Take(bytes)
@@ -96,7 +97,4 @@ func (a *Account) Release(bytes int) {
 }
 
 // Tight reports whether the account has used up half of its room. Its connections should then stop reading ahead.
-func (a *Account) Tight() bool {
-	held := a.memory.held.Load()
-	return held > 0 && held >= a.memory.pool.size-a.memory.pool.used.Load()
-}
+func (a *Account) Tight() bool { return a.memory.Tight() }

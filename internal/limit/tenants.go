@@ -15,6 +15,8 @@ const (
 	burst = time.Second
 
 	maxConnections = 200_000
+	// A party may have this many however short memory is, so that probes, scrapes and operators get in.
+	fewConnections = 16
 )
 
 // Party is whose connections count together. A namespace's hosts count apart, so that its clients cannot lock them out.
@@ -25,6 +27,9 @@ type Party struct {
 
 // Tenants applies each namespace's limits. It is safe for concurrent use.
 type Tenants struct {
+	// OutOfMemory is optional, and must be set before any other use. While it reports true, a party gets only fewConnections.
+	OutOfMemory func(Party) bool
+
 	limits func(namespace string) *wire.Limits
 	// paid has, for each namespace with a rate, the time up to which its requests have used that.
 	paid sync.Map // string → *atomic.Int64
@@ -75,6 +80,8 @@ func (t *Tenants) room(p Party) *wire.Error {
 	switch held, limit := t.held[p], int(t.limits(p.Namespace).GetConnections()); {
 	case limit != 0 && held >= limit:
 		return wire.Errorf(wire.CodeOverloaded, "the namespace has all its %d connections to this node", limit)
+	case held >= fewConnections && t.OutOfMemory != nil && t.OutOfMemory(p):
+		return wire.Errorf(wire.CodeOverloaded, "the node is short of memory, and takes no more connections for now")
 	case !fair(int64(held+1), int64(t.free)):
 		return wire.Errorf(wire.CodeOverloaded, "the node is short of connections, and the namespace has its share of them")
 	}

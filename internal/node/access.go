@@ -63,6 +63,7 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 	}
 	defer n.tenants.Disconnect(partyOf(pass, hello))
 	conn.ChargeTo(limit.AccountOf(partyOf(pass, hello)))
+	conn.ChargeQueueTo(n.memory.sendsOf(partyOf(pass, hello)))
 	g := &guest{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()
 	if g.host {

@@ -12,7 +12,7 @@ const (
 	maxWaiting = 1 << 15
 	// Nobody's frame waits behind more than this many of any other sender's.
 	maxAhead = 4 * maxTurn
-	// maxWaitingBytes bounds one namespace's hosts' frames at all of a node's leaders together.
+	// maxWaitingBytes bounds one namespace's hosts' frames at all of a node's leaders together, until the node's budget replaces it.
 	maxWaitingBytes = 256 << 20
 	// A frame takes about this much more memory than its Size.
 	frameOverhead = 256
@@ -21,8 +21,8 @@ const (
 // sender is whose frames count together at a node: those of one namespace's hosts, or those of all nodes.
 type sender struct {
 	lines []line // by shard, each under that leader's lock
-	// These are nil for nodes, which are trusted.
-	work, heartbeats *limit.Share
+	// Hosts have the first two. Nodes have only the last, so that no vote is dropped for lack of memory.
+	work, heartbeats, bulk *limit.Share
 }
 
 // senders has each namespace that has had a host here.
@@ -33,11 +33,12 @@ type senders struct {
 }
 
 func newSenders(shards int) *senders {
-	return &senders{nodes: sender{lines: make([]line, shards)}, pool: limit.NewPool(maxWaitingBytes)}
+	pool := limit.NewPool(maxWaitingBytes)
+	return &senders{nodes: sender{lines: make([]line, shards), bulk: pool.NewShare()}, pool: pool}
 }
 
 func (s *senders) hostsOf(namespace string) *sender {
-	from, _ := s.hosts.LoadOrStore(namespace, &sender{make([]line, len(s.nodes.lines)), s.pool.NewShare(), s.pool.NewShare()})
+	from, _ := s.hosts.LoadOrStore(namespace, &sender{lines: make([]line, len(s.nodes.lines)), work: s.pool.NewShare(), heartbeats: s.pool.NewShare()})
 	return from.(*sender)
 }
 
@@ -64,6 +65,9 @@ func (in *inbox) put(from *sender, m letter) bool {
 	room := maxWaiting
 	if _, ok := m.Body.(*wire.Heartbeat); ok {
 		room, m.share = 2*maxWaiting, from.heartbeats
+	}
+	if from.bulk != nil && m.Bulk() {
+		m.share, m.Size = from.bulk, uint32(m.Body.SizeVT())
 	}
 	if m.line.ahead+m.line.behind.len() >= room {
 		return false

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -13,15 +14,18 @@ import (
 type lane struct {
 	mu      sync.Mutex
 	gateway *gateway.Gateway
+	memory  *limit.Share // of the requests' pool, as of the last tick
 }
 
 func newLane(n *node, shard wire.Shard) *lane {
-	return &lane{gateway: gateway.New(gateway.Config{
+	return &lane{memory: n.memory.requests.NewShare(), gateway: gateway.New(gateway.Config{
 		Cluster: n.cluster, Self: n.self, Shard: shard,
 		View: n.view.Load, Transmit: n.transmit, Random: rand.Uint64, Note: n.metrics.note, Trace: n.tracer.Start,
-		Allow:      n.tenants.Allow,
-		StoreReady: func() error { return n.store.Ready() }, // the store is opened after the lanes are made
-		Connected:  func(host wire.Addr) bool { return n.host(host) != nil },
+		MaxPendingBytes: n.memory.roomForRequests(0, n.cluster.Shards),
+		RouteBytes:      int(n.memory.Routes) / n.cluster.Shards,
+		Allow:           n.tenants.Allow,
+		StoreReady:      func() error { return n.store.Ready() }, // the store is opened after the lanes are made
+		Connected:       func(host wire.Addr) bool { return n.host(host) != nil },
 	})}
 }
 
@@ -39,10 +43,13 @@ func (l *lane) receive(f wire.Frame) {
 	l.gateway.Receive(now, f)
 }
 
-func (l *lane) tick() {
+func (l *lane) tick(b *budget, lanes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.gateway.Tick(clock.Now())
+	bodies, all := l.gateway.Bytes()
+	l.memory.Add(all - l.memory.Held())
+	l.gateway.MaxPendingBytes = b.roomForRequests(bodies, lanes)
 }
 
 func (l *lane) reconsider() {

@@ -54,6 +54,12 @@ func (m letter) stale(now time.Duration) bool {
 	}
 }
 
+// proposal is a batch in flight.
+type proposal struct {
+	at    time.Duration
+	bytes int
+}
+
 // leader runs one shard's leader whenever the store says that this node is it.
 type leader struct {
 	node  *node
@@ -80,8 +86,9 @@ type leader struct {
 	broken bool
 	// turn is held while the task runs, and for good once the node has stopped.
 	turn        sync.Mutex
-	proposed    []time.Duration // when each batch in flight was proposed
-	taken       []letter        // from the inbox
+	proposed    []proposal   // the batches in flight
+	uncommitted *limit.Share // their memory
+	taken       []letter     // from the inbox
 	spentEvents []store.Event
 
 	mu     sync.Mutex
@@ -90,7 +97,7 @@ type leader struct {
 }
 
 func newLeader(n *node, s wire.Shard) *leader {
-	l := &leader{node: n, shard: s, inbox: inbox{shard: s}}
+	l := &leader{node: n, shard: s, inbox: inbox{shard: s}, uncommitted: n.memory.commits.NewShare()}
 	l.task.Do, l.alarm = l.takeTurn, time.AfterFunc(time.Hour, l.task.Wake)
 	return l
 }
@@ -158,7 +165,7 @@ func (l *leader) takeTurn() {
 			l.prefetch(now, letters)
 		}
 		for _, m := range letters {
-			if !m.stale(now) {
+			if !m.stale(now) && l.affords(m.Frame) {
 				l.core.Receive(now, m.Frame)
 			}
 		}
@@ -171,6 +178,16 @@ func (l *leader) takeTurn() {
 	l.publishWaiting()
 	l.publishUsage()
 	l.publishVitals(now)
+}
+
+// affords reports whether there is memory for what a frame may write. If not, its sender repeats it. A leader with nothing in
+// flight always has room, so the other shards cannot stop this one.
+func (l *leader) affords(f wire.Frame) bool {
+	if l.uncommitted.Full() && f.Payload() {
+		l.node.metrics.note(shed)
+		return false
+	}
+	return true
 }
 
 func (l *leader) prefetch(now time.Duration, letters []letter) {
@@ -212,7 +229,8 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 	n := l.node
 	switch e.Kind {
 	case store.Committed:
-		n.metrics.commits.Observe((now - l.proposed[0]).Seconds())
+		n.metrics.commits.Observe((now - l.proposed[0].at).Seconds())
+		l.uncommitted.Return(l.proposed[0].bytes)
 		l.proposed = slices.Delete(l.proposed, 0, 1)
 		l.core.Committed(now)
 	case store.Elected:
@@ -222,12 +240,14 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, Epoch: e.Epoch,
 			Reader: n.store.Reader(l.shard),
 			Propose: func(b kv.Batch) {
-				l.proposed = append(l.proposed, clock.Now())
+				l.proposed = append(l.proposed, proposal{clock.Now(), commitCopies * len(b)})
+				l.uncommitted.Add(commitCopies * len(b))
 				n.store.Propose(l.shard, e.Term, b)
 			},
 			Transmit: func(f wire.Frame) { n.transmit(f) },
 			Random:   rand.Uint64, Secret: []byte(secure.Text()[:24]), Wall: time.Now, Note: l.note,
 			Aside: n.aside.add, Parallel: loop.Parallel, Refused: n.gate.CountRefusal,
+			CacheBytes: int(n.memory.Bindings) / n.mostShardsLed(), OutOfMemory: n.memory.tight,
 			Elsewhere: func(namespace string) wire.Standing { return n.ledger.Elsewhere(namespace, l.shard) },
 		}, now)
 		l.term.Store(e.Term)
@@ -235,6 +255,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 	case store.Deposed:
 		n.log.Info("no longer leading", "shard", l.shard, "term", e.Term)
 		l.core, l.proposed = nil, nil
+		l.uncommitted.Return(l.uncommitted.Held())
 		n.ledger.Resign(l.shard)
 		l.term.Store(0)
 		n.tellMesh(func(m *mesh.Mesh) { m.Lead(l.shard, 0) })

@@ -67,6 +67,7 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, bulk bool) {
 	if other.DC() == n.self.DC() {
 		conn.Send(wire.Frame{Body: n.origins.Load()}) // before the store can send anything
 	}
+	conn.ChargeQueueTo(n.memory.links.NewShare())
 	slot := l.slot(bulk)
 	if old := slot.Swap(conn); old != nil {
 		old.Close()

@@ -6,7 +6,7 @@
 // are tasks of package loop, so one thread takes a frame the whole way. Nothing on these paths blocks; a full queue drops,
 // and the sender repeats.
 //
-//   - Starting and stopping: run.go, drain.go, origins.go.
+//   - Starting and stopping: run.go, drain.go, origins.go. memory.go shares out the memory budget.
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
@@ -32,6 +32,7 @@ import (
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/pki"
@@ -54,6 +55,7 @@ type node struct {
 	traffic atomic.Pointer[[]*wire.NamespaceTraffic] // the last sample
 	tracer  *telemetry.Tracer
 	store   *store.Store
+	memory  *budget
 
 	origins  atomic.Pointer[wire.Origins] // of its disk; what it points to never changes
 	replaced atomic.Bool                  // a link has shown that its disk is a lost datacenter's
@@ -98,6 +100,8 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.self, _ = n.cluster.Find(cfg.Name)
 	n.namespaces = namespace.NewSet(n.cluster.Namespaces)
 	n.tenants = limit.NewTenants(cfg.MaxConnections, func(name string) *wire.Limits { return n.namespaces.Get(name).GetLimits() })
+	n.memory = newBudget(max(cfg.Memory, memory.MinNode))
+	n.tenants.OutOfMemory = n.memory.refuses
 	n.ledger = quota.NewLedger(n.self.DC(), n.namespaces)
 	n.notice = time.Duration(cfg.NoticeMS) * time.Millisecond
 	n.metrics = newMetrics(n)
@@ -109,6 +113,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 		Namespaces: n.namespaces, Vouch: n.takeVouch,
 	})
 	n.senders = newSenders(n.cluster.Shards)
+	n.senders.pool.Resize(n.memory.Inboxes)
 	for shard := range n.cluster.Shards {
 		n.lanes = append(n.lanes, newLane(n, wire.Shard(shard)))
 		n.leaders = append(n.leaders, newLeader(n, wire.Shard(shard)))

@@ -34,6 +34,7 @@ func (n *node) report() *wire.Report {
 		Members:       n.store.Members(),
 		FastDecisions: n.metrics.count(decidedFast), SlowDecisions: n.metrics.count(decidedSlowly), Omens: n.reportOmens(),
 	}
+	r.Memory = n.reportMemory()
 	if err := n.Ready(); err != nil {
 		r.Waiting, r.StoreWaits, r.DiskFull = err.Error(), n.store.Ready() != nil && !n.stopping.Load(), errors.Is(err, store.ErrFull)
 	}
@@ -80,6 +81,7 @@ func (n *node) reportHosts() (hosts []*wire.HostReport) {
 			Host: uint64(addr.(wire.Addr)), Name: beat.Name, HostVersion: beat.HostVersion, Awake: beat.Load, Draining: beat.Draining,
 			Silent: conn.(*transport.Conn).Silence() > silentAfter,
 		}
+		h.Full = beat.Full
 		for _, method := range beat.Methods {
 			h.Kinds = append(h.Kinds, wire.KindOf(method))
 		}

@@ -18,14 +18,14 @@ import (
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/loop"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/transport"
 )
 
 const (
-	tickEvery      = 20 * time.Millisecond
-	defaultCacheMB = 256
+	tickEvery = 20 * time.Millisecond
 	// reopenEvery is how often a node tries a disk that was too full to use.
 	reopenEvery = 2 * time.Second
 )
@@ -40,12 +40,9 @@ func Create(cfg *cluster.Config) error {
 
 func storeConfig(cfg *cluster.Config, log *slog.Logger) store.Config {
 	self, _ := cfg.Cluster.Find(cfg.Name)
-	c := store.Config{Dir: cfg.Data, ClusterID: cfg.Cluster.ID, Self: self, Log: log, CacheBytes: defaultCacheMB << 20}
+	c := store.Config{Dir: cfg.Data, ClusterID: cfg.Cluster.ID, Self: self, Log: log}
 	c.Nodes, c.Replicas = cfg.Cluster.NodesOf(self.DC()), replicas(&cfg.Cluster, self.DC())
 	c.Founders = cfg.Cluster.Datacenters[self.DC()].Founders()
-	if cfg.CacheMB > 0 {
-		c.CacheBytes = int64(cfg.CacheMB) << 20
-	}
 	return c
 }
 
@@ -92,7 +89,12 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if cfg.Memory, err = memory.Choose(cfg.Memory, memory.MinNode); err != nil {
+		return err
+	}
 	n := newNode(cfg, credentials, log)
+	stopMonitor := n.memory.enforce()
+	defer stopMonitor()
 	if err := n.loadOrigins(cfg.Data); err != nil {
 		return err
 	}
@@ -103,6 +105,7 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	storage := storeConfig(cfg, log)
+	storage.CacheBytes, storage.BufferBytes = n.memory.BlockCache, n.memory.WriteBuffer
 	storage.Send, storage.Name = n.replicate, n.name
 	storage.Synced = func(took time.Duration) { n.metrics.syncs.Observe(took.Seconds()) }
 	storage.Notify = func(e store.Event) { n.leaders[e.Shard].notify(e) }
@@ -134,7 +137,7 @@ func (n *node) listenAndRun(ctx context.Context, cfg *cluster.Config) error {
 	if err := n.checkExposure(frames, web); err != nil {
 		return err
 	}
-	n.log.Info("started", "version", version(), "listen", cfg.Listen, "http", cfg.HTTP)
+	n.log.Info("started", "version", version(), "listen", cfg.Listen, "http", cfg.HTTP, "memory", cfg.Memory)
 	ctx, quit := context.WithCancelCause(ctx)
 	defer quit(nil)
 	var keeping sync.WaitGroup
@@ -219,7 +222,7 @@ func (n *node) tick(ctx context.Context) {
 			n.reconsider()
 		}
 		for _, l := range n.lanes {
-			l.tick()
+			l.tick(n.memory, len(n.lanes))
 		}
 		n.reportUsage(false)
 		if ticks%ticksPerUsageRound == 0 {

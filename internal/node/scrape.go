@@ -31,6 +31,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.usage(out)
 	s.network(out)
 	s.machine(out)
+	s.memoryUse(out)
 }
 
 // page takes the metrics of one scrape.

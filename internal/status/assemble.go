@@ -110,6 +110,7 @@ func (a *assembly) node(addr wire.Addr) Node {
 		n.State = Waiting
 	}
 	n.Version, n.Started, n.DiskBytes = report.Version, time.UnixMilli(report.StartedUnixMs).UTC(), report.DiskBytes
+	n.Memory = memoryOf(report.Memory)
 	n.Decisions, n.Operations = &Decisions{report.FastDecisions, report.SlowDecisions}, map[string]Operation{}
 	for _, tally := range report.Tallies {
 		op := Operation{Failed: tally.Failed, WaitSumMS: milliseconds(tally.WaitSumUs), Waits: tally.Waits}
@@ -157,6 +158,7 @@ func (a *assembly) hosts(dc wire.DC) (hosts []Host) {
 	for _, node := range a.cluster.NodesOf(dc) {
 		for _, h := range a.reports[node].GetHosts() {
 			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Draining: h.Draining, Silent: h.Silent}
+			host.Full = h.Full
 			if i, met := index[h.Host]; !met {
 				index[h.Host], hosts = len(hosts), append(hosts, host)
 			} else if hosts[i].Silent {

@@ -59,6 +59,7 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 // diagnoseOmens speaks once of all the nodes that have the same to say.
 func (a *assembly) diagnoseOmens(dc wire.DC) {
 	name := a.dcName(dc)
+	a.diagnoseMemory(dc)
 	refusing, noHost := map[string][]string{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
 		omens := a.reports[node].GetOmens()

@@ -76,8 +76,23 @@ type Node struct {
 	Version    string               `json:"version,omitempty"`
 	Started    time.Time            `json:"started,omitzero"`
 	DiskBytes  uint64               `json:"disk_bytes,omitempty"`
+	Memory     *Memory              `json:"memory,omitempty"`
 	Decisions  *Decisions           `json:"decisions,omitempty"`
 	Operations map[string]Operation `json:"operations,omitzero"`
+}
+
+// Memory is a node's memory budget, and what it holds.
+type Memory struct {
+	BudgetBytes   int64   `json:"budget_bytes"`
+	ResidentBytes int64   `json:"resident_bytes"`
+	Shares        []Share `json:"shares"`
+}
+
+// Share is one part of a node's memory budget.
+type Share struct {
+	Name      string `json:"name"`
+	Bytes     int64  `json:"bytes"`
+	UsedBytes int64  `json:"used_bytes"`
 }
 
 // Decisions counts versions by whether one wide-area round decided them.
@@ -119,4 +134,5 @@ type Host struct {
 	Awake    uint64   `json:"awake"`
 	Draining bool     `json:"draining"`
 	Silent   bool     `json:"silent"`
+	Full     bool     `json:"full,omitempty"`
 }

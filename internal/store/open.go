@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -106,7 +107,7 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		return nil, err
 	}
 	if n.state, err = state.Open(n.disk, state.Config{
-		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: lim.bufferBytes(), Log: cfg.Log, Fail: env.fail,
+		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: cmp.Or(cfg.BufferBytes, lim.bufferBytes()), Log: cfg.Log, Fail: env.fail,
 	}); err != nil {
 		return nil, err
 	}

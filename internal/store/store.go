@@ -68,7 +68,9 @@ type Config struct {
 	// Replicas lists the nodes on which each shard starts out, its preferred leader first. Self need not be among them.
 	Replicas   [][]wire.Addr
 	CacheBytes int64 // 0 picks a default
-	Log        *slog.Logger
+	// BufferBytes is the size of the write buffer, of which twice as much may be in use. 0 picks a default.
+	BufferBytes int64
+	Log         *slog.Logger
 	// Task makes a task, and returns how to wake it. If nil, it is one of the process's loop.
 	Task func(stage loop.Stage, do func()) (wake func())
 	// Now reads a clock that keeps running while the process is frozen. If nil, it is clock.Now.
@@ -207,6 +209,9 @@ func (s *Store) Propose(shard wire.Shard, term uint64, b kv.Batch) {
 
 // Reader reads what this node has applied of a shard. Only a leader's is up to date.
 func (s *Store) Reader(shard wire.Shard) kv.Reader { return s.node.state.Reader(shard) }
+
+// Memory returns the bytes that the block cache and the write buffers hold. It may wait for the disk.
+func (s *Store) Memory() (cached, buffered int64) { return s.node.state.Memory() }
 
 // Ready returns nil if every replica has rejoined and caught up, and otherwise says what one is waiting for.
 func (s *Store) Ready() error {

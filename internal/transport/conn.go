@@ -76,6 +76,7 @@ type Conn struct {
 
 	mu        sync.Mutex
 	queue     []byte // encoded frames that the driver has yet to take
+	account   queueAccount
 	woken     bool   // the driver has been asked to
 	lazySince uint64 // the sweep before the first of them, if that was lazy
 	lastPing  time.Duration
@@ -114,16 +115,19 @@ func (c *Conn) start(role wire.Hello_Role, dialled bool) (err error) {
 
 // Send queues a frame. It never blocks, may be called from any goroutine, and
 // keeps no reference to the message. It returns false, and the frame will never
-// arrive, if the connection has closed, its queue is full, or the frame exceeds wire.MaxFrame.
+// arrive, if the connection has closed, its queue is full (see also ChargeQueueTo), or the frame exceeds wire.MaxFrame.
 func (c *Conn) Send(f wire.Frame) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := len(c.queue)
-	if c.closed.Load() || before >= maxQueue {
+	if c.closed.Load() || before >= maxQueue || c.account.overdrawn && f.Payload() {
 		return false
 	}
 	queue := f.Append(c.queue)
 	if len(queue)-before > wire.LengthSize+wire.MaxFrame {
+		return false
+	}
+	if cap(queue) != cap(c.queue) && !c.account.afford(cap(queue), f) {
 		return false
 	}
 	c.queue = queue
@@ -147,8 +151,9 @@ func (c *Conn) seal(buf []byte, now time.Duration) (sealed []byte, last bool, er
 		}
 		c.queue, c.lastPing = wire.Frame{Body: &wire.Ping{SentAt: int64(now)}}.Append(c.queue), now
 	}
-	c.guest.sealed = len(c.queue)
 	c.spare, c.queue, c.woken = c.queue, c.spare[:0], false
+	c.account.spare, c.account.overdrawn = cap(c.spare), false
+	c.account.settle(cap(c.queue))
 	c.mu.Unlock()
 
 	sealed = c.socket.capture(buf, func() {
@@ -156,9 +161,6 @@ func (c *Conn) seal(buf []byte, now time.Duration) (sealed []byte, last bool, er
 			_ = c.tls.CloseWrite() // only a courtesy: the socket closes soon anyway
 		}
 	})
-	if c.used.wasteful(len(c.spare), cap(c.spare)) {
-		c.spare = nil
-	}
 	return sealed, last, err
 }
 
@@ -307,7 +309,7 @@ func (c *Conn) shut(cause error) bool {
 	}
 	c.cause = cause
 	c.kill()
-	c.guest.hold(0)
+	c.account.close()
 	c.pinger.Stop()
 	c.driver.wake()
 	return true

@@ -51,6 +51,7 @@ func (d *plainDriver) write() {
 		if err == nil && len(sealed) > 0 {
 			_, err = d.conn.socket.Conn.Write(sealed)
 		}
+		d.conn.recycle()
 		if err != nil {
 			d.conn.abort(err)
 		}

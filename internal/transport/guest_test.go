@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -31,16 +32,35 @@ func TestAClientsFrameIsNoLongerThanACall(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadShareOneBudget(t *testing.T) {
-	others := hoard.Add(maxHoard)
-	defer hoard.Add(-maxHoard)
-	ended := make(chan error)
-	listen(t, func(c *Conn, _ *wire.Hello) {
+	const size, clients = 64 << 20, 8
+	pool := limit.PoolOf(size)
+	share, queued, ended := pool.NewShare(), make(chan bool), make(chan error)
+	s := listen(t, func(c *Conn, _ *wire.Hello) {
+		c.ChargeQueueTo(share)
 		for range 32 { // more than the kernel takes
 			c.Send(request(1, 1<<20))
 		}
+		queued <- c.Send(wire.Frame{Body: &wire.Lease{Term: 1}})
 		ended <- c.Run(ignore)
-	}).client(t)
-	if err := <-ended; !errors.Is(err, errSlowReader) || hoard.Load() != others {
-		t.Errorf("it ended with %v, and left %d bytes counted", err, hoard.Load()-others)
+	})
+	for range clients {
+		s.client(t)
+		if !<-queued {
+			t.Error("a lease was refused for lack of memory")
+		}
+		if used := pool.Used(); used > size {
+			t.Errorf("%d bytes wait, in a pool of %d", used, size)
+		}
+	}
+	// Memory is short whatever has been closed so far, as if others held it.
+	others := pool.NewShare()
+	others.Add(size)
+	for range clients {
+		if err := <-ended; !errors.Is(err, errSlowReader) {
+			t.Errorf("one ended with %v", err)
+		}
+	}
+	if held := share.Held(); held != 0 {
+		t.Errorf("they left %d bytes counted", held)
 	}
 }

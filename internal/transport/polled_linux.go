@@ -159,8 +159,11 @@ func (d *polled) retryLater() {
 }
 
 func (d *polled) write() (err error) {
-	if d.unsent, err = d.send(d.unsent); err != nil || len(d.unsent) > 0 {
-		return err
+	if len(d.unsent) > 0 {
+		if d.unsent, err = d.send(d.unsent); err != nil || len(d.unsent) > 0 {
+			return err
+		}
+		d.conn.recycle()
 	}
 	if !d.last {
 		buf := buffers.Get().(*[maxTransfer]byte)
@@ -173,6 +176,7 @@ func (d *polled) write() (err error) {
 			d.unsent = slices.Clone(sealed)
 			return err
 		}
+		d.conn.recycle()
 	}
 	if d.last {
 		d.finish()

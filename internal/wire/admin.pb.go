@@ -544,8 +544,9 @@ type Report struct {
 	// The busiest namespaces.
 	Traffic []*NamespaceTraffic `protobuf:"bytes,80,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// By shard, for the reporter's datacenter.
-	Members       []*Members `protobuf:"bytes,90,rep,name=members,proto3" json:"members,omitempty"`
-	Omens         *Omens     `protobuf:"bytes,120,opt,name=omens,proto3" json:"omens,omitempty"`
+	Members       []*Members    `protobuf:"bytes,90,rep,name=members,proto3" json:"members,omitempty"`
+	Omens         *Omens        `protobuf:"bytes,120,opt,name=omens,proto3" json:"omens,omitempty"`
+	Memory        *MemoryReport `protobuf:"bytes,60,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +693,144 @@ func (x *Report) GetOmens() *Omens {
 	return nil
 }
 
+func (x *Report) GetMemory() *MemoryReport {
+	if x != nil {
+		return x.Memory
+	}
+	return nil
+}
+
+// MemoryReport is a node's memory budget and its use, in bytes.
+type MemoryReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Budget   int64                  `protobuf:"varint,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	Resident int64                  `protobuf:"varint,2,opt,name=resident,proto3" json:"resident,omitempty"`
+	// See memory.Pressure.
+	Pressure      uint32         `protobuf:"varint,3,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Shares        []*MemoryShare `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryReport) Reset() {
+	*x = MemoryReport{}
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryReport) ProtoMessage() {}
+
+func (x *MemoryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryReport.ProtoReflect.Descriptor instead.
+func (*MemoryReport) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MemoryReport) GetBudget() int64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetResident() int64 {
+	if x != nil {
+		return x.Resident
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetPressure() uint32 {
+	if x != nil {
+		return x.Pressure
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetShares() []*MemoryShare {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// MemoryShare is one share of a node's memory budget.
+type MemoryShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Used          int64                  `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryShare) Reset() {
+	*x = MemoryShare{}
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryShare) ProtoMessage() {}
+
+func (x *MemoryShare) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryShare.ProtoReflect.Descriptor instead.
+func (*MemoryShare) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MemoryShare) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemoryShare) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *MemoryShare) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
 // Traffic is what a namespace, or one of its subjects, has recently asked of a node.
 type Traffic struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +844,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +856,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[8]
+	mi := &file_berth_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +869,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Traffic) GetName() string {
@@ -765,7 +904,7 @@ type NamespaceTraffic struct {
 
 func (x *NamespaceTraffic) Reset() {
 	*x = NamespaceTraffic{}
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +916,7 @@ func (x *NamespaceTraffic) String() string {
 func (*NamespaceTraffic) ProtoMessage() {}
 
 func (x *NamespaceTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[9]
+	mi := &file_berth_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +929,7 @@ func (x *NamespaceTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceTraffic.ProtoReflect.Descriptor instead.
 func (*NamespaceTraffic) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NamespaceTraffic) GetTotal() *Traffic {
@@ -819,7 +958,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +970,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[10]
+	mi := &file_berth_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +983,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkReport) GetNode() uint32 {
@@ -882,7 +1021,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1033,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[11]
+	mi := &file_berth_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1046,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaderReport) GetShard() uint32 {
@@ -972,18 +1111,20 @@ type HostReport struct {
 	Host  uint64                 `protobuf:"fixed64,1,opt,name=host,proto3" json:"host,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// "namespace/name".
-	Kinds         []string `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	Awake         uint64   `protobuf:"varint,4,opt,name=awake,proto3" json:"awake,omitempty"`
-	Draining      bool     `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	Silent        bool     `protobuf:"varint,6,opt,name=silent,proto3" json:"silent,omitempty"`
-	HostVersion   uint64   `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Kinds    []string `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	Awake    uint64   `protobuf:"varint,4,opt,name=awake,proto3" json:"awake,omitempty"`
+	Draining bool     `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Silent   bool     `protobuf:"varint,6,opt,name=silent,proto3" json:"silent,omitempty"`
+	// As in Heartbeat.
+	Full          bool   `protobuf:"varint,60,opt,name=full,proto3" json:"full,omitempty"`
+	HostVersion   uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[12]
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1136,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[12]
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1149,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -1053,6 +1194,13 @@ func (x *HostReport) GetSilent() bool {
 	return false
 }
 
+func (x *HostReport) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 func (x *HostReport) GetHostVersion() uint64 {
 	if x != nil {
 		return x.HostVersion
@@ -1074,7 +1222,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[13]
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1234,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[13]
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1247,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tally) GetOp() Op {
@@ -1148,7 +1296,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1308,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1321,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1262,7 +1410,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
 	"\x05Vouch\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xe0\x04\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x90\x05\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1282,7 +1430,17 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x0eslow_decisions\x18\r \x01(\x04R\rslowDecisions\x124\n" +
 	"\atraffic\x18P \x03(\v2\x1a.berth.v1.NamespaceTrafficR\atraffic\x12+\n" +
 	"\amembers\x18Z \x03(\v2\x11.berth.v1.MembersR\amembers\x12%\n" +
-	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\"}\n" +
+	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\x12.\n" +
+	"\x06memory\x18< \x01(\v2\x16.berth.v1.MemoryReportR\x06memory\"\x8d\x01\n" +
+	"\fMemoryReport\x12\x16\n" +
+	"\x06budget\x18\x01 \x01(\x03R\x06budget\x12\x1a\n" +
+	"\bresident\x18\x02 \x01(\x03R\bresident\x12\x1a\n" +
+	"\bpressure\x18\x03 \x01(\rR\bpressure\x12-\n" +
+	"\x06shares\x18\x04 \x03(\v2\x15.berth.v1.MemoryShareR\x06shares\"I\n" +
+	"\vMemoryShare\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"}\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12.\n" +
@@ -1302,7 +1460,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
 	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x18\n" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
-	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xb7\x01\n" +
+	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xcb\x01\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1310,7 +1468,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05kinds\x18\x03 \x03(\tR\x05kinds\x12\x14\n" +
 	"\x05awake\x18\x04 \x01(\x04R\x05awake\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
-	"\x06silent\x18\x06 \x01(\bR\x06silent\x12!\n" +
+	"\x06silent\x18\x06 \x01(\bR\x06silent\x12\x12\n" +
+	"\x04full\x18< \x01(\bR\x04full\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\"s\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
@@ -1337,7 +1496,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),             // 0: berth.v1.List
 	(*Listed)(nil),           // 1: berth.v1.Listed
@@ -1347,42 +1506,46 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Poll)(nil),             // 5: berth.v1.Poll
 	(*Vouch)(nil),            // 6: berth.v1.Vouch
 	(*Report)(nil),           // 7: berth.v1.Report
-	(*Traffic)(nil),          // 8: berth.v1.Traffic
-	(*NamespaceTraffic)(nil), // 9: berth.v1.NamespaceTraffic
-	(*LinkReport)(nil),       // 10: berth.v1.LinkReport
-	(*LeaderReport)(nil),     // 11: berth.v1.LeaderReport
-	(*HostReport)(nil),       // 12: berth.v1.HostReport
-	(*Tally)(nil),            // 13: berth.v1.Tally
-	(*Omens)(nil),            // 14: berth.v1.Omens
-	(*Error)(nil),            // 15: berth.v1.Error
-	(*Entry)(nil),            // 16: berth.v1.Entry
-	(*Members)(nil),          // 17: berth.v1.Members
-	(*Loss)(nil),             // 18: berth.v1.Loss
-	(*Suspect)(nil),          // 19: berth.v1.Suspect
-	(Op)(0),                  // 20: berth.v1.Op
+	(*MemoryReport)(nil),     // 8: berth.v1.MemoryReport
+	(*MemoryShare)(nil),      // 9: berth.v1.MemoryShare
+	(*Traffic)(nil),          // 10: berth.v1.Traffic
+	(*NamespaceTraffic)(nil), // 11: berth.v1.NamespaceTraffic
+	(*LinkReport)(nil),       // 12: berth.v1.LinkReport
+	(*LeaderReport)(nil),     // 13: berth.v1.LeaderReport
+	(*HostReport)(nil),       // 14: berth.v1.HostReport
+	(*Tally)(nil),            // 15: berth.v1.Tally
+	(*Omens)(nil),            // 16: berth.v1.Omens
+	(*Error)(nil),            // 17: berth.v1.Error
+	(*Entry)(nil),            // 18: berth.v1.Entry
+	(*Members)(nil),          // 19: berth.v1.Members
+	(*Loss)(nil),             // 20: berth.v1.Loss
+	(*Suspect)(nil),          // 21: berth.v1.Suspect
+	(Op)(0),                  // 22: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	15, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	17, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	15, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	16, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
-	10, // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
-	11, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	12, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	13, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
-	9,  // 8: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	17, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
-	14, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
-	8,  // 11: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
-	8,  // 12: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	18, // 13: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	19, // 14: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	20, // 15: berth.v1.Tally.op:type_name -> berth.v1.Op
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	18, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	12, // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
+	13, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
+	14, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	15, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	11, // 8: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
+	19, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
+	16, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	8,  // 11: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
+	9,  // 12: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
+	10, // 13: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
+	10, // 14: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
+	20, // 15: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	21, // 16: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	22, // 17: berth.v1.Tally.op:type_name -> berth.v1.Op
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1400,7 +1563,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -158,6 +158,16 @@ func (f Frame) Bulk() bool {
 	return false
 }
 
+// Payload reports whether the frame carries callers' or actors' data, and so may be large. Only those are refused for lack
+// of memory, and never a heartbeat, a lease or a vote. Raft's appends are bounded by its own flow control.
+func (f Frame) Payload() bool {
+	switch f.Body.(type) {
+	case *Request, *Reply, *Part, *Push, *State, *Save, *Recalled:
+		return true
+	}
+	return f.Bulk()
+}
+
 // Ordered reports whether the frame is a stream's, which a loss or a change of order would break.
 // It keeps to its connection even while that is in doubt, since most silences end with nothing lost.
 func (f Frame) Ordered() bool {

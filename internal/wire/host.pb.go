@@ -94,6 +94,8 @@ type Heartbeat struct {
 	Gone bool `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"`
 	// Every lease has plenty left, so the renewals may wait for company.
 	Patient bool `protobuf:"varint,7,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The host is near its memory budget: place nothing more here until it says otherwise.
+	Full bool `protobuf:"varint,60,opt,name=full,proto3" json:"full,omitempty"`
 	// Of the host's program, and only in a connection's first heartbeat. An actor is never placed on a lower one than it has been.
 	HostVersion   uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -175,6 +177,13 @@ func (x *Heartbeat) GetGone() bool {
 func (x *Heartbeat) GetPatient() bool {
 	if x != nil {
 		return x.Patient
+	}
+	return false
+}
+
+func (x *Heartbeat) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -1458,7 +1467,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xd5\x01\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xe9\x01\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1466,7 +1475,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x04R\x04load\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x18\n" +
-	"\apatient\x18\a \x01(\bR\apatient\x12!\n" +
+	"\apatient\x18\a \x01(\bR\apatient\x12\x12\n" +
+	"\x04full\x18< \x01(\bR\x04full\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\"\xbd\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +

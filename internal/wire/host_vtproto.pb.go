@@ -31,6 +31,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Draining = m.Draining
 	r.Gone = m.Gone
 	r.Patient = m.Patient
+	r.Full = m.Full
 	r.HostVersion = m.HostVersion
 	if rhs := m.Methods; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -457,6 +458,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Full {
+		i--
+		if m.Full {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Patient {
 		i--
@@ -1643,6 +1656,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Patient {
 		n += 2
 	}
+	if m.Full {
+		n += 3
+	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
@@ -2287,6 +2303,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Patient = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Full = bool(v != 0)
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostVersion", wireType)

@@ -166,6 +166,11 @@ func (db *DB) Apply(shard wire.Shard, mark Mark, batch kv.Batch) error {
 	return err
 }
 
+// Memory returns the bytes that the block cache and the buffers hold. It may wait for the disk.
+func (db *DB) Memory() (cached, buffered int64) {
+	return db.pebble.Metrics().BlockCache.Size, db.buffered.Load()
+}
+
 // Hurry stops pacing and waiting for room, for good, since the node is stopping.
 func (db *DB) Hurry() {
 	db.stopping.Store(true)

@@ -128,7 +128,21 @@ export class Actor implements Generation {
     this.#question.answered();
     this.locals?.clear();
     this.storage.receipts?.expire(Number.POSITIVE_INFINITY);
+    // Timers keep this object for up to half a minute, and its state must not stay with it.
+    this.storage.entries.clear();
+    this.encodedState = undefined;
     this.shard.busy.delete(this);
+  }
+
+  /** Whether it is on its way to sleep, or has stopped. */
+  get leaving(): boolean {
+    return this.phase === "serving" ? this.sleepAfter === 0 : this.phase !== "loading";
+  }
+
+  /** Has an idle actor go to sleep as if its time had come. */
+  sleepSoon(): void {
+    this.sleepAfter = 0;
+    this.#setTimer();
   }
 
   /** Fails whatever is out of time. */

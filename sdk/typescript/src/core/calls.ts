@@ -192,6 +192,7 @@ export class Calls {
   #full(): Failure | undefined {
     if (this.#admitted.full) return new Failure("overloaded", "too many calls are waiting for this actor");
     if (this.#actor.shard.admitted.full) return new Failure("overloaded", "too many calls are waiting on its host");
+    if (this.#actor.shard.host.outOfMemory) return new Failure("overloaded", "this actor's host is short of memory");
     return undefined;
   }
 

@@ -25,6 +25,8 @@ export interface Host {
   readonly receipts: Allowance;
   /** Without it, suspects run like any other actor, and so are never quarantined. */
   readonly trials?: Trials;
+  /** While it is true, new calls are refused and no actor is loaded. */
+  readonly outOfMemory?: boolean;
   /** The clock of leases and deadlines, in milliseconds. */
   now(): number;
   /** Milliseconds since 1970. Only alarms use it. */

@@ -68,6 +68,11 @@ export class Shard {
     return this.#awake;
   }
 
+  /** With those that are over, and still remembered. */
+  get actors(): Iterable<Actor> {
+    return this.#actors.values();
+  }
+
   send(node: number, message: Message): void {
     this.host.send(node, this.#index, message);
   }
@@ -201,7 +206,8 @@ export class Shard {
     // Only the home makes generations, and it speaks of one only after the last is durably over.
     if (old) this.#evict(old);
 
-    const kind = this.#stage === "serving" ? this.host.kinds.get(named.key.split("/", 2).join("/")) : undefined;
+    const welcome = this.#stage === "serving" && !this.host.outOfMemory;
+    const kind = welcome ? this.host.kinds.get(named.key.split("/", 2).join("/")) : undefined;
     const actor = new Actor(this, named, kind);
     this.#actors.set(actor.id, actor);
     this.#awake++;

@@ -35,6 +35,11 @@ export class Table<V> {
     if (this.#values.delete(key)) this.#sorted?.splice(rank(this.#sorted, key), 1);
   }
 
+  clear(): void {
+    this.#values.clear();
+    this.#sorted = undefined;
+  }
+
   ceiling(from: Bytes): Bytes | undefined {
     this.#sorted ??= [...this.#values.keys()].sort();
     return this.#sorted[rank(this.#sorted, from)];

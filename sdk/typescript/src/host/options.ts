@@ -4,6 +4,7 @@ import { hostname } from "node:os";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { type TokenSource, Tokens } from "../token.js";
 import { parseAddress } from "./connection.js";
+import { chooseBudget } from "./memory.js";
 
 /** How soon a token under a new key replaces one that has long to live, in milliseconds. */
 const LONGEST_REST = 60_000;
@@ -37,6 +38,12 @@ export interface ServeOptions {
   readonly version?: number | bigint;
   /** Bounds how many milliseconds the host takes to hand over its actors. If left out, $BERTH_HOST_GRACE, such as "20s", or else 10 s. */
   readonly grace?: number;
+  /**
+   * The budget of the whole process, in bytes. As it nears that, or V8's heap limit, the host puts its least recently used
+   * actors to sleep, then takes no new actors, and then refuses calls. If left out, $BERTH_HOST_MEMORY, such as "4GiB", or
+   * else three quarters of the cgroup's limit or of the machine's memory.
+   */
+  readonly memory?: number;
   /** Called once every shard can place actors here. A rolling deploy should wait for that. */
   readonly ready?: () => void;
   /** Ends the host, in good order. If left out, SIGINT or SIGTERM does. */
@@ -52,6 +59,7 @@ export interface Settings {
   readonly tokens: Tokens | undefined;
   readonly version: bigint;
   readonly grace: number;
+  readonly memory: number;
   readonly ready: () => void;
   readonly log: Log;
 }
@@ -73,7 +81,7 @@ function parseGrace(text: string): number {
 
 export function settle(options: ServeOptions): Settings {
   const { BERTH_HOST_NAME, BERTH_NODES, BERTH_CA, BERTH_TOKEN, BERTH_TOKEN_FILE } = process.env;
-  const { BERTH_HOST_VERSION, BERTH_HOST_GRACE } = process.env;
+  const { BERTH_HOST_VERSION, BERTH_HOST_GRACE, BERTH_HOST_MEMORY } = process.env;
   const nodes = options.nodes ?? BERTH_NODES?.split(/[, ]+/).filter(Boolean) ?? [];
   if (nodes.length === 0) {
     throw new Error("no nodes: start this host with `berth dev run -- COMMAND`, or set BERTH_NODES and BERTH_CA");
@@ -89,6 +97,7 @@ export function settle(options: ServeOptions): Settings {
     tokens: token ? new Tokens(token, LONGEST_REST) : undefined,
     version: parseVersion(String(options.version || BERTH_HOST_VERSION || 0)),
     grace: options.grace || (BERTH_HOST_GRACE && parseGrace(BERTH_HOST_GRACE)) || DEFAULT_GRACE,
+    memory: chooseBudget(options.memory, BERTH_HOST_MEMORY),
     ready: options.ready ?? (() => {}),
     log: options.log ?? console,
   };

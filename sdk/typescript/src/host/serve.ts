@@ -1,10 +1,10 @@
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { getHeapStatistics } from "node:v8";
 import { create } from "@bufbuild/protobuf";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
+import { sleepLeastRecentlyUsed } from "../core/relief.js";
 import { Shard } from "../core/shard.js";
 import { Trials } from "../core/trials.js";
 import type { ActorDefinition } from "../definition.js";
@@ -13,6 +13,7 @@ import { type Heartbeat, HeartbeatSchema, type Welcome } from "../wire/messages.
 import { now } from "./clock.js";
 import { compile } from "./kind.js";
 import { Links } from "./links.js";
+import { Memory } from "./memory.js";
 import { type ServeOptions, type Settings, settle } from "./options.js";
 import { containHandlerErrors } from "./uncaught.js";
 
@@ -49,13 +50,14 @@ class Server implements Host {
   readonly name: string;
   datacenter = "";
   readonly pacer = new Pacer(now);
-  readonly receipts = { left: Math.floor(getHeapStatistics().heap_size_limit / HEAP_PER_RECEIPT) };
+  readonly receipts: { left: number };
   readonly trials = new Trials(now);
   readonly now = now;
   readonly wall = Date.now;
 
   readonly #settings: Settings;
   readonly #links: Links;
+  readonly #memory: Memory;
   readonly #ticker = setInterval(() => this.#tick(), TICK_EVERY);
   /** Made at the first welcome, which says how many. */
   #shards: Shard[] = [];
@@ -63,6 +65,8 @@ class Server implements Host {
   #admitted = false;
   #lastBeat = 0;
   #beatDue = false;
+  /** As the homes were last told. */
+  #full = false;
 
   constructor(
     settings: Settings,
@@ -70,6 +74,8 @@ class Server implements Host {
   ) {
     this.name = settings.name;
     this.#settings = settings;
+    this.#memory = new Memory(settings.memory);
+    this.receipts = { left: Math.floor(this.#memory.limit / HEAP_PER_RECEIPT) };
     this.#links = new Links(settings.nodes, {
       tls: settings.tls,
       tokens: settings.tokens,
@@ -78,6 +84,10 @@ class Server implements Host {
       received: (node, { shard, message }) => this.#shards[shard]?.receive(node, message),
       warn: (message) => settings.log.warn(`berth: ${message}`),
     });
+  }
+
+  get outOfMemory(): boolean {
+    return this.#memory.exhausted;
   }
 
   send(node: number, shard: number, message: Message): void {
@@ -104,6 +114,7 @@ class Server implements Host {
     this.#stage = "gone";
     this.#sendBeat(false);
     clearInterval(this.#ticker);
+    this.#memory.close();
     await this.#links.close();
   }
 
@@ -111,7 +122,18 @@ class Server implements Host {
     return this.#shards.reduce((sum, shard) => sum + shard.awake, 0);
   }
 
+  #relieveMemory(): void {
+    this.#memory.check();
+    if (this.#memory.tight !== this.#full) {
+      this.#full = this.#memory.tight;
+      this.#sendBeat(false);
+    }
+    const excess = this.#memory.takeExcess();
+    if (excess > 0) sleepLeastRecentlyUsed(this.#shards, excess);
+  }
+
   #tick(): void {
+    this.#relieveMemory();
     if (now() - this.#lastBeat >= HEARTBEAT_EVERY - TICK_EVERY / 2) {
       this.#sendBeat(this.#shards.every((shard) => shard.leaseLeft >= AMPLE_LEASE));
     }
@@ -129,6 +151,7 @@ class Server implements Host {
       askedAt: toNanoseconds(now()),
       load: BigInt(this.#awake),
       draining: this.#stage !== "serving",
+      full: this.#full,
       gone: this.#stage === "gone",
     });
   }

@@ -1,0 +1,51 @@
+package memory
+
+// Plan is a node's budget and its shares, in bytes. Each share is for the whole node, however many shards and connections it has.
+//
+// From a budget of 2 GiB up, the shares on Go's heap come to about four fifths of its limit. They are seldom all full at
+// once, and if they are, the Monitor's pressure stops new work.
+type Plan struct {
+	Budget int64
+
+	// Caches. A full one forgets its oldest entries.
+	BlockCache int64 // Pebble's
+	Routes     int64 // the gateways'
+	Bindings   int64 // the leaders'
+
+	// Queues, in the order in which a write passes through them.
+	Reads       int64 // large frames and bodies that have partly arrived
+	Requests    int64 // that gateways have admitted, and parts of streams that their readers have yet to take
+	Inboxes     int64 // frames that wait for leaders
+	Commits     int64 // batches that leaders have proposed, with the Saves and the copies that go with them
+	Links       int64 // frames that wait to be sent to other nodes
+	WriteBuffer int64 // applied writes: see WriteBuffers
+	Sends       int64 // frames that wait to be sent to clients and hosts
+	Sockets     int64 // messages that wait for slow WebSockets
+}
+
+// WriteBuffers is how many times Plan.WriteBuffer the store may hold: two that fill, and one as a batch that is being flushed.
+const WriteBuffers = 3
+
+// minQueue holds the largest frame, with room to spare.
+const minQueue = 32 << 20
+
+// NodePlan divides a node's budget.
+func NodePlan(budget Size) Plan {
+	part := int64(budget) / 64
+	queue := func(parts int64) int64 { return max(parts*part, minQueue) }
+	return Plan{
+		Budget:     int64(budget),
+		BlockCache: 12 * part, Routes: 3 * part, Bindings: 3 * part,
+		Reads: queue(2), Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2), Sends: queue(2), Sockets: queue(2),
+		WriteBuffer: min(queue(4), 256<<20),
+	}
+}
+
+// Monitor returns the settings of the node's Monitor.
+func (p Plan) Monitor() Config {
+	c := Config{Budget: Size(p.Budget), TuneCollector: true}
+	if cacheIsOffHeap {
+		c.OffHeap = p.BlockCache
+	}
+	return c
+}

@@ -1,0 +1,24 @@
+import type { Shard } from "./shard.js";
+
+/** About what an awake actor takes besides its state. */
+const ACTOR_OVERHEAD = 3 << 10;
+
+/** Puts a host's least recently used actors to sleep, until a fraction of the actors' memory is on its way to being freed. */
+export function sleepLeastRecentlyUsed(shards: readonly Shard[], fraction: number): void {
+  const idle = [];
+  let wanted = 0;
+  for (const shard of shards) {
+    for (const actor of shard.actors) {
+      if (actor.phase === "over") continue;
+      const bytes = actor.storage.stateBytes + ACTOR_OVERHEAD;
+      wanted += fraction * bytes;
+      if (actor.leaving) wanted -= bytes;
+      else if (!shard.busy.has(actor)) idle.push({ actor, bytes, lastUsed: actor.calls.lastUsed });
+    }
+  }
+  for (const { actor, bytes } of idle.sort((a, b) => a.lastUsed - b.lastUsed)) {
+    if (wanted <= 0) return;
+    wanted -= bytes;
+    actor.sleepSoon();
+  }
+}

@@ -1,0 +1,107 @@
+import { totalmem } from "node:os";
+import { constants, type NodeGCPerformanceDetail, type PerformanceEntry, PerformanceObserver } from "node:perf_hooks";
+import { getHeapStatistics } from "node:v8";
+import { measureMemory } from "node:vm";
+import { now } from "./clock.js";
+
+const MIB = 2 ** 20;
+const UNITS: Record<string, number> = { MiB: MIB, GiB: 2 ** 30, TiB: 2 ** 40 };
+const LEAST_BUDGET = 256 * MIB;
+/** About what Node's own code and the heap's young generation take. */
+const RUNTIME_BYTES = 96 * MIB;
+
+// Fractions of the heap's limit, as in the Go SDK. At HIGH actors are put to sleep, until RELIEVED is reached.
+// At TIGHT the host takes no new actors, and at EXHAUSTED it refuses calls.
+const [RELIEVED, HIGH, TIGHT, EXHAUSTED] = [0.5, 0.6, 0.72, 0.82];
+/** How often a host that is refusing work is collected. It allocates little, so V8 might not do that for minutes. */
+const REFRESH_EVERY = 250;
+/** Such a collection is followed by a rest this many times as long. */
+const REST_FACTOR = 4;
+
+/** Returns the budget in bytes: the one that was given, or else three quarters of the cgroup's limit or of the machine. */
+export function chooseBudget(bytes: number | undefined, text: string | undefined): number {
+  const asked = bytes || (text ? parseSize(text) : 0);
+  if (!asked) return Math.max(0.75 * Math.min(totalmem(), process.constrainedMemory() || totalmem()), LEAST_BUDGET);
+  if (asked < LEAST_BUDGET) throw new Error(`a memory budget of ${asked} bytes is too small: want at least 256MiB`);
+  return asked;
+}
+
+function parseSize(text: string): number {
+  const [, amount, unit = ""] = /^([\d.]+)([MGT]iB)$/.exec(text) ?? [];
+  const bytes = Number(amount) * (UNITS[unit] ?? Number.NaN);
+  if (Number.isNaN(bytes)) throw new Error(`BERTH_HOST_MEMORY is "${text}": want an amount such as 4GiB or 512MiB`);
+  return bytes;
+}
+
+/** The heap's objects and the buffers outside it, with their garbage. */
+function allocated(): number {
+  const { used_heap_size, external_memory } = getHeapStatistics();
+  return used_heap_size + external_memory;
+}
+
+/** Says how near the process is to its budget, by what was live after the last full collection. It changes no setting of V8. */
+export class Memory {
+  /** What the budget leaves for the heap, or V8's own limit if that is less. */
+  readonly limit: number;
+  #live = 0;
+  #fresh = false;
+  #collecting = false;
+  #refreshAt = 0;
+  readonly #observer = new PerformanceObserver((list) => {
+    if (list.getEntries().some(isFullCollection)) this.#measure();
+  });
+
+  constructor(budget: number) {
+    // The fifth is for the heap's fragmentation, and for what malloc keeps.
+    this.limit = Math.min(0.8 * (budget - RUNTIME_BYTES), getHeapStatistics().heap_size_limit);
+    this.#observer.observe({ entryTypes: ["gc"] });
+  }
+
+  get tight(): boolean {
+    return this.#live >= TIGHT * this.limit;
+  }
+
+  get exhausted(): boolean {
+    return this.#live >= EXHAUSTED * this.limit;
+  }
+
+  /** Returns the fraction of the live memory that should be freed. It is 0 until the next collection. */
+  takeExcess(): number {
+    const excess = this.#fresh && this.#live >= HIGH * this.limit ? 1 - (RELIEVED * this.limit) / this.#live : 0;
+    this.#fresh = false;
+    return excess;
+  }
+
+  /**
+   * Starts a collection once half of the room that was left has been allocated. All of that may turn out to be live,
+   * and V8 knows nothing of the budget. The collection is incremental, so the host keeps its leases.
+   */
+  check(): void {
+    if (this.#collecting) return;
+    const room = Math.max((this.limit - this.#live) / 2, this.limit / 16);
+    const began = now();
+    const overdue = allocated() > this.#live + room;
+    if (!overdue && !(this.tight && began >= this.#refreshAt)) return;
+    this.#collecting = true;
+    const ended = () => {
+      this.#collecting = false;
+      this.#refreshAt = now() + Math.max(REFRESH_EVERY, REST_FACTOR * (now() - began));
+      this.#measure();
+    };
+    measureMemory({ execution: "eager" }).then(ended, ended);
+  }
+
+  close(): void {
+    this.#observer.disconnect();
+  }
+
+  #measure(): void {
+    this.#live = allocated();
+    this.#fresh = true;
+  }
+}
+
+function isFullCollection(entry: PerformanceEntry): boolean {
+  const { detail } = entry as PerformanceEntry & { detail?: NodeGCPerformanceDetail };
+  return detail?.kind === constants.NODE_PERFORMANCE_GC_MAJOR;
+}
