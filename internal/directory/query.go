@@ -121,6 +121,10 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
+	if d.t.OutOfMemory != nil && d.t.OutOfMemory() { // a claim stays in memory until it is decided, however long that takes
+		q.fail(wire.Errorf(wire.CodeOverloaded, "the node that leads the key's shard is short of memory, and creates no actors for now"))
+		return
+	}
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
 		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: q.Home, HomeLife: d.t.Life(q.Home),

@@ -70,6 +70,7 @@ type actor struct {
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 	place      int32  // in session.actors
+	committing int32  // Saves that wait for a commit before they are acknowledged
 	load       *load
 	size       wire.Size // as in its placement
 	tenant     *audited  // nil until its first Save

@@ -50,6 +50,11 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		return
 	}
 	a.patient = m.Patient
+	// A host repeats its Save every 400 ms. If each repeat waited for the commit too, a leader whose store has stalled would
+	// keep another copy of every Save in flight each time, without writing anything that could make it congested.
+	if m.Seq <= a.saved && a.committing > 0 {
+		return
+	}
 	// The first Save of a term may repeat the last of the term before, which changes nothing.
 	before := a.size
 	if m.Seq > a.saved {
@@ -76,7 +81,9 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		saved.Quota = h.quota(wire.NamespaceOf(m.Key))
 	}
 	arrived := h.t.Now
+	a.committing++
 	h.t.Then(func() {
+		a.committing--
 		if saved.Replied {
 			h.sendRiders(m, a.session, wire.Microseconds(h.t.Now-arrived))
 		}

@@ -35,6 +35,8 @@ const (
 	smallInFlight = 2
 	fullBatch     = 1 << 20
 	maxInFlight   = 16
+	// maxWaiters bounds the answers that wait for a commit. Many write nothing, and so would never fill a batch.
+	maxWaiters = 1 << 16
 
 	usualBatch = 512 // bytes
 )
@@ -75,7 +77,7 @@ type Config struct {
 	Refused func(namespace string)
 	// CacheBytes bounds the cache of bindings. 0 picks a default.
 	CacheBytes int
-	// OutOfMemory is optional. While it reports true no actor is woken, since each one that is awake takes some of the node's memory.
+	// OutOfMemory is optional. While it reports true no actor is created or woken, since each takes some of the node's memory.
 	OutOfMemory func() bool
 }
 
@@ -96,6 +98,7 @@ type Term struct {
 	open        *batch        // nil until something is written or awaited
 	lingering   timer.Timer
 	inFlight    []*batch
+	waiters     int    // in those, and in the open one
 	spare       *batch // the last to commit, for its slices
 	dirty       map[string]write
 	scratch     []byte
@@ -245,6 +248,7 @@ func (t *Term) await(b *batch, w waiter) {
 	switch {
 	case b != nil:
 		b.waiters = append(b.waiters, w)
+		t.waiters++
 	case w.fn != nil:
 		w.fn()
 	default:
@@ -274,7 +278,7 @@ func (t *Term) batch() *batch {
 func (t *Term) Idle() bool { return t.open == nil && len(t.inFlight) == 0 }
 
 // Congested reports that the store is far behind, and that no more work should be taken on.
-func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight }
+func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight || t.waiters >= maxWaiters }
 
 // Flush proposes what has been written, unless it is better to gather more.
 // It is called between events, so all that one event writes commits together.
@@ -326,6 +330,7 @@ func (t *Term) Committed() {
 			delete(t.dirty, key)
 		}
 	}
+	t.waiters -= len(b.waiters)
 	for _, w := range b.waiters {
 		t.await(nil, w)
 	}

@@ -183,7 +183,8 @@ func (l *leader) takeTurn() {
 // affords reports whether there is memory for what a frame may write. If not, its sender repeats it. A leader with nothing in
 // flight always has room, so the other shards cannot stop this one.
 func (l *leader) affords(f wire.Frame) bool {
-	if l.uncommitted.Full() && f.Payload() {
+	short := l.uncommitted.Full() || len(l.proposed) > 0 && l.node.memory.exhausted()
+	if short && f.Payload() {
 		l.node.metrics.note(shed)
 		return false
 	}

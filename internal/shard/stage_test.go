@@ -50,6 +50,7 @@ type host struct {
 	term, session    uint64
 	woken            *wire.State
 	saves            uint64
+	full             bool   // its memory is
 	beat, seal       uint64 // of the last Saved
 }
 
@@ -150,7 +151,7 @@ func (s *stage) say(h *host, m wire.Message) {
 
 func (s *stage) heartbeat(h *host) {
 	if !h.frozen {
-		s.say(h, &wire.Heartbeat{Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining})
+		s.say(h, &wire.Heartbeat{Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining, Full: h.full})
 	}
 	s.after(500*time.Millisecond, func() { s.heartbeat(h) })
 }
