@@ -34,6 +34,7 @@ spec:
           readinessProbe: {httpGet: {path: /readyz, port: 7800}, periodSeconds: 1}
           resources:
             requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi} # the host takes its memory budget from this
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: credentials, mountPath: /etc/berth-host, readOnly: true}

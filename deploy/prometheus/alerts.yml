@@ -103,6 +103,14 @@ groups:
           summary: Hosts in {{ $labels.dc }} crash or freeze, and each time their actors wait some seconds.
           description: Stop hosts with SIGTERM. Look for one that runs out of memory, or a handler that blocks its event loop.
 
+      - alert: BerthShortOfMemory
+        expr: berth_memory_pressure >= 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} is near its memory budget, and wakes no actors.'
+          description: See which share is full with `berth status --nodes`. Raise its budget, or add nodes.
+
   - name: berth-network
     rules:
       - alert: BerthDatacenterUnreachable

@@ -50,3 +50,13 @@ func TestIdleTimesFallInTheirOwnBuckets(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatRunsOutOfMemoryGivesUpALoad(t *testing.T) {
+	s, out := leasedStory(t), false
+	s.kind.Sleeps = true
+	s.shard.cfg.OutOfMemory = func() bool { return out }
+	s.call("a")
+	out = true
+	s.hear(nodeA, s.state())
+	s.want("load g5", "#1 stale_route", "stopped g5")
+}

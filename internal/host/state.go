@@ -45,6 +45,11 @@ func (s *Shard) onState(m *wire.State) {
 	if a == nil || a.work == nil {
 		return
 	}
+	// Many large actors may have begun to load while there was room. One that owes a hook for its destroy needs all its state.
+	if a.phase == loading && s.outOfMemory() && a.work.farewell != destroyOwed {
+		s.stop(a)
+		return
+	}
 	if a.phase == loading && m.Session == s.session && bytes.Equal(m.From, a.work.load.from) {
 		s.takePage(a, m)
 	}

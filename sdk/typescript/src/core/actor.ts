@@ -80,6 +80,8 @@ export class Actor implements Generation {
   }
 
   onState(page: wire.State): void {
+    // Many large actors may have begun to load while there was room. One that owes a hook for its destroy needs all its state.
+    if (this.phase === "loading" && this.shard.host.outOfMemory && !this.#destroying) this.stop();
     if (this.phase === "loading" && page.session === this.shard.session && this.storage.takePage(page)) {
       this.#question.answered();
       if (!this.storage.loading) {
