@@ -83,13 +83,13 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	arrived := h.t.Now
 	a.committing++
 	h.t.Then(func() {
-		a.committing--
 		if saved.Replied {
 			h.sendRiders(m, a.session, wire.Microseconds(h.t.Now-arrived))
 		}
 		f := h.t.Frame(host, saved)
 		f.Lazy = a.patient && saved.Replied
 		h.t.Transmit(f)
+		a.committing--
 	})
 }
 

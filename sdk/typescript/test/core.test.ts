@@ -1,6 +1,7 @@
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { sleepLeastRecentlyUsed } from "../src/core/relief.js";
 import { actor, type Context } from "../src/index.js";
 import { AlarmSchema, EntrySchema, Order_Kind } from "../src/wire/messages.js";
 import { LEASE, Story } from "./story.js";
@@ -241,6 +242,28 @@ test("an alarm is put off if waking outlasts its ring", async () => {
   await s.ring();
   deepEqual(await s.wait(10_000), ["save 1"]);
   equal(fromBinary(AlarmSchema, s.saves[0]?.entries[0]?.value as Uint8Array).failures, 1);
+});
+
+test("a host that is short of memory puts an idle actor to sleep, and frees its state", async () => {
+  const s = await Story.awake(probe);
+  await s.call("get");
+  sleepLeastRecentlyUsed([s.shard], 0.1);
+  deepEqual(await s.wait(200), ["stopped"]);
+  await s.order(Order_Kind.EVICT);
+  for (const { storage } of s.shard.actors) equal(storage.entries.size, 0);
+});
+
+test("a host that is out of memory refuses calls and gives up loads, until it has room again", async () => {
+  const s = await Story.awake(probe);
+  Object.assign(s.shard.host, { outOfMemory: true });
+  deepEqual(await s.call("get"), ["reply 1: overloaded"]);
+  Object.assign(s.shard.host, { outOfMemory: false });
+  deepEqual(await s.call("get"), ["reply 2: 0"]);
+
+  s.generation++;
+  deepEqual(await s.call("get"), ["load"]);
+  Object.assign(s.shard.host, { outOfMemory: true });
+  deepEqual(await s.state(), ["reply 3: stale_route", "stopped"]);
 });
 
 test("the hook for sleep waits for a backlog", async () => {
