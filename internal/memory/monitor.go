@@ -184,9 +184,12 @@ func (m *Monitor) step() time.Duration {
 	return max(minPause, time.Duration(min(seconds, maxPause.Seconds())*float64(time.Second)))
 }
 
-// roomForGarbage is half of the room that is left. Whatever is allocated between two collections may turn out to be live,
-// as when many actors wake at once, and the pressure must rise while there is still room to act on it.
-func roomForGarbage(live, limit int64) int64 { return max((limit-live)/2, limit/16) }
+// roomForGarbage is the most that may be allocated between two collections. All of it may turn out to be live, as when many
+// actors wake at once. So the next collection must come before the pressure could be Tight, or a host would refuse actors
+// that it could have made room for. Nearer the limit, the steps stay small enough to leave room for acting on each level.
+func roomForGarbage(live, limit int64) int64 {
+	return max(limit/100*(highPercent+tightPercent)/2-live, limit/20)
+}
 
 // garbageAllowed is how much may be allocated between two collections. By default that is as much as is live, so a
 // small heap would be collected many times a second while most of the budget went unused.

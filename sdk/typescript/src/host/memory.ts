@@ -73,12 +73,12 @@ export class Memory {
   }
 
   /**
-   * Starts a collection once half of the room that was left has been allocated. All of that may turn out to be live,
-   * and V8 knows nothing of the budget. The collection is incremental, so the host keeps its leases.
+   * Starts a collection before memory could have become tight. All that was allocated since the last may turn out to be
+   * live, and V8 knows nothing of the budget. The collection is incremental, so the host keeps its leases.
    */
   check(): void {
     if (this.#collecting) return;
-    const room = Math.max((this.limit - this.#live) / 2, this.limit / 16);
+    const room = Math.max(((HIGH + TIGHT) / 2) * this.limit - this.#live, this.limit / 20);
     const began = now();
     const overdue = allocated() > this.#live + room;
     if (!overdue && !(this.tight && began >= this.#refreshAt)) return;
