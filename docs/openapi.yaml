@@ -866,7 +866,7 @@ components:
           type: array
           items:
             type: object
-            required: [name, dc, version, kinds, awake, draining, silent]
+            required: [name, dc, version, kinds, awake, draining, silent, full]
             properties:
               name: {type: string}
               dc: {type: string}

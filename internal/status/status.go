@@ -134,5 +134,5 @@ type Host struct {
 	Awake    uint64   `json:"awake"`
 	Draining bool     `json:"draining"`
 	Silent   bool     `json:"silent"`
-	Full     bool     `json:"full,omitempty"`
+	Full     bool     `json:"full"`
 }
