@@ -32,35 +32,41 @@ func TestAClientsFrameIsNoLongerThanACall(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadShareOneBudget(t *testing.T) {
-	const size, clients = 64 << 20, 8
+	const size = 1 << 30
 	pool := limit.PoolOf(size)
-	share, queued, ended := pool.NewShare(), make(chan bool), make(chan error)
-	s := listen(t, func(c *Conn, _ *wire.Hello) {
+	share, ended := pool.NewShare(), make(chan error)
+	listen(t, func(c *Conn, _ *wire.Hello) {
 		c.ChargeQueueTo(share)
 		for range 32 { // more than the kernel takes
 			c.Send(request(1, 1<<20))
 		}
-		queued <- c.Send(wire.Frame{Body: &wire.Lease{Term: 1}})
+		pool.NewShare().Add(size) // others hold all the rest
 		ended <- c.Run(ignore)
-	})
-	for range clients {
-		s.client(t)
-		if !<-queued {
+	}).client(t)
+	if err := <-ended; !errors.Is(err, errSlowReader) || share.Held() != 0 {
+		t.Errorf("it ended with %v, and left %d bytes counted", err, share.Held())
+	}
+}
+
+func TestQueuesStayWithinTheirPoolAndRefuseOnlyPayloads(t *testing.T) {
+	const size, conns = 8 << 20, 20
+	pool := limit.PoolOf(size)
+	share, queued := pool.NewShare(), 0
+	for range conns {
+		c := &Conn{woken: true} // it has no driver, so nothing leaves
+		c.ChargeQueueTo(share)
+		for range 10 {
+			c.Send(request(1, 256<<10))
+		}
+		if len(c.queue) > size/4+limit.Small {
+			t.Errorf("one connection has %d bytes waiting, in a pool of %d", len(c.queue), size)
+		}
+		queued += len(c.queue)
+		if !c.Send(wire.Frame{Body: &wire.Lease{Term: 1}}) {
 			t.Error("a lease was refused for lack of memory")
 		}
-		if used := pool.Used(); used > size {
-			t.Errorf("%d bytes wait, in a pool of %d", used, size)
-		}
 	}
-	// Memory is short whatever has been closed so far, as if others held it.
-	others := pool.NewShare()
-	others.Add(size)
-	for range clients {
-		if err := <-ended; !errors.Is(err, errSlowReader) {
-			t.Errorf("one ended with %v", err)
-		}
-	}
-	if held := share.Held(); held != 0 {
-		t.Errorf("they left %d bytes counted", held)
+	if queued > size || queued < size/2 {
+		t.Errorf("%d bytes wait, in a pool of %d", queued, size)
 	}
 }
