@@ -525,3 +525,6 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
 
 **A leader whose commits had stalled kept another copy of every Save in flight each 400 ms,** because each repeat waited for the commit too, and only batches made it congested. A node grew by about 50 MB a second at 3,000 calls a second. A repeat is now dropped while the first waits, and waiting answers count towards congestion. Found by reading, after a node was killed at 32 GB, and confirmed by [a heap profile](memory-budget.md#the-leak).
+**The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
+**A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
+It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).

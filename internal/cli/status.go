@@ -172,6 +172,8 @@ func hosts(s *status.Status) table {
 			state = "draining"
 		} else if h.Full {
 			state = "full"
+		} else if h.Slow {
+			state = status.Slow
 		}
 		t.add(h.Name, h.DC, h.Version, state, h.Awake, strings.Join(h.Kinds, ","))
 	}

@@ -45,6 +45,7 @@ const (
 	Unknown     = "unknown"
 	Ready       = "ready"
 	Waiting     = "waiting"
+	Slow        = "slow"
 	Serving     = "serving"
 	Leaderless  = "leaderless"
 )
@@ -65,7 +66,7 @@ type Link struct {
 	RoundTripMS float64 `json:"round_trip_ms,omitempty"`
 }
 
-// Node is Ready, Waiting or Unreachable. Its counts run from Started.
+// Node is Ready, Waiting, Slow or Unreachable. Its counts run from Started.
 type Node struct {
 	Name       string               `json:"name"`
 	DC         string               `json:"dc"`
@@ -135,4 +136,5 @@ type Host struct {
 	Draining bool     `json:"draining"`
 	Silent   bool     `json:"silent"`
 	Full     bool     `json:"full"`
+	Slow     bool     `json:"slow"`
 }

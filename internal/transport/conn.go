@@ -21,6 +21,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ import (
 const (
 	// A ping rides along with other frames if it can, and goes alone only after a connection's longest quiet.
 	pingEvery = 200 * time.Millisecond
+	// It goes up to this much sooner, or else it could always miss the pauses of a peer that is throttled with a period of 100 ms.
+	pingJitter = 100 * time.Millisecond
 	// A client judges nodes by their Silence. The others hear heartbeats or statuses sooner than this.
 	clientQuiet, otherQuiet = 250 * time.Millisecond, 700 * time.Millisecond
 	// linger is how long a closed connection has to get its last frames across.
@@ -65,7 +68,7 @@ type Conn struct {
 	pinged atomic.Int64 // the peer's, to be echoed; 0 if there is none
 	ahead  atomic.Int64 // the peer's less ours, when that ping was read
 
-	roundTrip atomic.Int64
+	roundTrip, worstRoundTrip atomic.Int64
 
 	closed  atomic.Bool   // written under mu
 	written chan struct{} // closed by the driver when it will write no more
@@ -80,6 +83,7 @@ type Conn struct {
 	woken     bool   // the driver has been asked to
 	lazySince uint64 // the sweep before the first of them, if that was lazy
 	lastPing  time.Duration
+	pingEarly time.Duration // see pingJitter
 	pinger    *time.Timer
 	cause     error // why it closed
 }
@@ -145,7 +149,8 @@ func (c *Conn) Send(f wire.Frame) bool {
 // seal appends to buf all that is queued, encrypted, and reports whether nothing will follow it.
 func (c *Conn) seal(buf []byte, now time.Duration) (sealed []byte, last bool, err error) {
 	c.mu.Lock()
-	if last = c.closed.Load(); !last && now-c.lastPing >= pingEvery {
+	if last = c.closed.Load(); !last && now-c.lastPing >= pingEvery-c.pingEarly {
+		c.pingEarly = rand.N(pingJitter)
 		if theirs := c.pinged.Swap(0); theirs != 0 {
 			c.queue = wire.Frame{Body: &wire.Ping{SentAt: theirs, Echo: true, Held: int64(now) + c.ahead.Load() - theirs}}.Append(c.queue)
 		}
@@ -246,6 +251,7 @@ func (c *Conn) notePing(ping *wire.Ping) {
 	if ping.Echo {
 		c.echoed.Store(min(ping.SentAt, c.heard.Load())) // no echo comes from the future
 		c.roundTrip.Store(c.heard.Load() - ping.SentAt - ping.Held)
+		c.worstRoundTrip.Store(max(c.worstRoundTrip.Load(), c.roundTrip.Load()))
 	} else {
 		c.ahead.Store(ping.SentAt - c.heard.Load())
 		c.pinged.Store(ping.SentAt)
@@ -285,6 +291,10 @@ func (c *Conn) Silence() time.Duration {
 
 // RoundTrip is that of the last ping to be echoed, or 0. It is only for show.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(max(0, c.roundTrip.Load())) }
+
+// TakeWorstRoundTrip returns the longest round trip since it was last called, or 0 if there was none. That includes the time for
+// which the ping waited to be read, so it shows a peer that is paused or starved. Call it from Run's receive.
+func (c *Conn) TakeWorstRoundTrip() time.Duration { return time.Duration(c.worstRoundTrip.Swap(0)) }
 
 // Close stops sending and delivering, and does not block. Frames already sent
 // get a moment to leave, and Run returns after that.

@@ -201,6 +201,7 @@ func (m *Report) CloneVT() *Report {
 	r.Waiting = m.Waiting
 	r.StoreWaits = m.StoreWaits
 	r.DiskFull = m.DiskFull
+	r.Slow = m.Slow
 	r.DiskBytes = m.DiskBytes
 	r.FastDecisions = m.FastDecisions
 	r.SlowDecisions = m.SlowDecisions
@@ -412,6 +413,7 @@ func (m *HostReport) CloneVT() *HostReport {
 	r.Draining = m.Draining
 	r.Silent = m.Silent
 	r.Full = m.Full
+	r.Slow = m.Slow
 	r.HostVersion = m.HostVersion
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -1003,6 +1005,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SlowDecisions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowDecisions))
 		i--
@@ -1529,6 +1543,18 @@ func (m *HostReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Silent {
 		i--
 		if m.Silent {
@@ -1957,6 +1983,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.SlowDecisions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowDecisions))
 	}
+	if m.Slow {
+		n += 3
+	}
 	if m.Memory != nil {
 		l = m.Memory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2150,6 +2179,9 @@ func (m *HostReport) SizeVT() (n int) {
 	}
 	if m.Silent {
 		n += 2
+	}
+	if m.Slow {
+		n += 3
 	}
 	if m.Full {
 		n += 3
@@ -3737,6 +3769,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Memory", wireType)
@@ -4887,6 +4939,26 @@ func (m *HostReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Silent = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
