@@ -74,7 +74,7 @@ The largest node held 851 MiB instead of 257, and the largest host 386 instead o
 ## Wrong guesses
 
 - We expected the send queues to be the leak. They were large, but a connection that falls 4 s behind is closed, which bounds them in time.
-- The first pace let half of the free room be allocated between collections. From just below the level at which actors are put to sleep, that reaches the level at which a host refuses them. Now a collection comes before that.
+- The first pace let half of the free room be allocated between collections. From just below the level at which actors are put to sleep, that reaches the level at which a host refuses them. Now a collection comes before that. In a run of each, neither refused anything, and the host peaked at 201 and 179 MiB of 256.
 - Refusing every new connection under pressure would have shut out `/readyz` and `/metrics` just when they matter.
 - An evicted actor of a TypeScript host kept its state for up to 30 s, through its timers, so putting it to sleep would have freed nothing in time.
 
@@ -86,4 +86,5 @@ The largest node held 851 MiB instead of 257, and the largest host 386 instead o
 | `TestHostsKeepToTheirMemoryBudget`: 500 MiB of state on one Go host; on one TypeScript host | 256 MiB | 178; 183 | |
 | States of 100 KB to 1 MB and payloads of 30 to 250 KB, a node frozen and then killed: nodes; hosts | 512; 256 MiB | 459; 220 | |
 
-In the last run half of the calls were refused as `overloaded`, and every promise held. Its hosts had more state than room, and the machine was overloaded. It ran with the first pace.
+In the last run half of the calls were refused as `overloaded`, and every promise held. The machine was overloaded, and we did not find out how many of the refusals were for memory.
+With half the rate, a third of the share of writes and no fault, a host with more state than room woke 100 actors a second, put as many to sleep, and failed no call.
