@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"math"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -55,6 +56,9 @@ func (s *shelf) get(hash uint64, key string) []byte {
 }
 
 func (c *cache) put(key string, record []byte) {
+	if len(key)+len(record) > math.MaxUint16 { // too long for a span, as a namespace's record can be
+		return
+	}
 	s := &c.fresh
 	if s.spans == nil || len(s.bytes) >= cmp.Or(c.shelfBytes, cacheBytes) {
 		c.fresh, c.old = shelf{spans: map[uint64]span{}}, c.fresh
