@@ -19,6 +19,7 @@ type host struct {
 	config   hosting.Config
 	shards   []*hosting.Shard
 	ticks    int
+	short    bool          // of memory
 	drainBy  time.Duration // 0 unless it is draining
 	replaced bool          // another process is due on its machine once it has drained
 }
@@ -34,6 +35,7 @@ func (w *world) startHost(dc *datacenter, index int) {
 	h.receive, h.hangUp, h.restart = h.onFrame, h.closeLinks, func() { w.startHost(dc, index) }
 	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
 	h.config.Trials = &hosting.TrialSlot{Freed: func() { h.after(wakeTime, func() { h.eachShard((*hosting.Shard).ResumeTrials) }) }}
+	h.config.OutOfMemory = func() bool { return h.short }
 	if w.agents != nil {
 		h.config.Kinds = append(h.config.Kinds, w.agentKind())
 	}
@@ -67,6 +69,7 @@ func (h *host) tick() {
 	if h.ticks++; h.ticks%int(hosting.HeartbeatEvery/hosting.TickEvery) == 0 {
 		h.beat(true, false)
 	}
+	h.varyMemory()
 	h.eachShard((*hosting.Shard).Tick)
 	if h.drainBy != 0 && (h.awake() == 0 || h.clock() >= h.drainBy) {
 		h.leave()
@@ -89,6 +92,7 @@ func (h *host) awake() (n int) {
 func (h *host) beat(routine, gone bool) {
 	beat := &wire.Heartbeat{AskedAt: int64(h.clock()), Load: uint64(h.awake()), Draining: h.drainBy != 0, Gone: gone}
 	beat.Patient = routine && !slices.ContainsFunc(h.shards, func(s *hosting.Shard) bool { return !s.Patient(h.clock()) })
+	beat.Full = h.short
 	h.config.Introduce(beat) // here any frame may be lost
 	for _, n := range h.dc.nodes {
 		h.send(n.process, wire.Frame{Body: beat, Lazy: beat.Patient})

@@ -60,9 +60,27 @@ func TestSeeds(t *testing.T) {
 	for _, note := range notesInSource(t, corePackages...) {
 		t.Logf("%10d %s", reached[note], note)
 		excused := slices.Contains(neverReached, note) || seeds < soakSeeds && slices.Contains(reachedOnlyInSoak, note)
-		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) {
+		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) && note != everyHostFull {
 			t.Errorf("no seed reached %q", note)
 		}
+	}
+}
+
+// everyHostFull is the note that TestHostsShortOfMemory must reach.
+const everyHostFull = "found every host short of memory"
+
+func TestHostsShortOfMemory(t *testing.T) {
+	seeds := uint64(shortSeeds / 6)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 6
+	}
+	kinds := []uint64{0, alarmSeeds, agentSeeds, SocketSeeds}
+	reached := sweep(t, func(yield func(uint64) bool) {
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(memorySeeds+kinds[seed%4]+seed); seed++ {
+		}
+	})
+	if reached[everyHostFull] == 0 && !t.Failed() && *count == 0 {
+		t.Errorf("no seed reached %q", everyHostFull)
 	}
 }
 

@@ -40,6 +40,7 @@ type world struct {
 	agents   *agents   // nil unless the seed has agentSeeds
 	operator *operator // nil unless it has restoreSeeds
 
+	shortOfMemory   bool // the seed has memorySeeds
 	diskWillWitness bool // a drill has kept a disk that will show a loss
 
 	history    *check.History
@@ -81,6 +82,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
+	w.shortOfMemory = seed&memorySeeds != 0
 	w.plan.largeReplies = seed%3 == 2
 	if seed&restoreSeeds != 0 {
 		w.hireOperator()
@@ -91,7 +93,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds|memorySeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)
