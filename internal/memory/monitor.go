@@ -57,7 +57,7 @@ type Config struct {
 	// OffHeap is how much is expected to be allocated outside Go's heap. If more is measured, the heap gets less.
 	OffHeap int64
 	// TuneCollector lets the Monitor set the collector's soft limit and its pace, but for what GOMEMLIMIT and GOGC have set.
-	// Without it no setting is changed, and the Monitor starts a collection itself when the heap nears its limit.
+	// It then also asks for huge pages while memory is ample. Without it no setting is changed, and the Monitor starts a collection itself when the heap nears its limit.
 	TuneCollector bool
 }
 
@@ -103,6 +103,7 @@ type Monitor struct {
 	setsLimit, setsPace bool
 	limit, percent      int64 // as last set
 	refreshAt           time.Time
+	hugePages           hugePages
 }
 
 var monitors = struct {
@@ -172,6 +173,9 @@ func (m *Monitor) step() time.Duration {
 	r, heap := m.measure()
 	garbage := garbageAllowed(r.Live, r.Limit)
 	m.tune(r.Limit, garbage, heap)
+	if m.cfg.TuneCollector {
+		m.hugePages.step(r.Resident < int64(m.cfg.Budget)/2)
+	}
 
 	overdue := !m.setsPace && heap.objects-heap.live > roomForGarbage(r.Live, r.Limit)
 	if overdue || r.Pressure >= Tight && time.Now().After(m.refreshAt) {

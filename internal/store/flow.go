@@ -66,7 +66,7 @@ func (n *node) intake() pace {
 		return pace{limited: true}
 	default:
 		// The eighth lets the buffers fill if a flush hangs, which is how the node notices that.
-		return pace{true, uint64(float64(n.bufferBytes()) * (1/pressure - 1 + 1.0/8))}
+		return pace{true, uint64(float64(n.state.FlushBytes()) * (1/pressure - 1 + 1.0/8))}
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 // limits are the sizes that bound a node's memory and log. Tests shrink them, to reach in moments what takes gigabytes.
 type limits struct {
 	segmentBytes   int
-	flushSegments  uint32 // a shard is flushed once the log has grown by this many, if not before
+	flushSegments  uint32 // sizes the buffers, unless Config.BufferBytes does
 	retainSegments uint32 // kept for a peer that lacks them, however small the data
 	retainEntries  uint64 // the most that one shard keeps for its peers; each takes 32 bytes of memory
 
@@ -48,9 +48,19 @@ var defaultLimits = limits{
 	waitingBytes: 128 << 20, unappliedBytes: 4 << 20, inflightBytes: 2 << 20, windowBytes: 1 << 20, receivedBytes: 64 << 20,
 }
 
-// bufferBytes is such that under load shards are flushed in turn, for room, and not all together for the log's sake.
+// logPerBuffer is such that under load shards are flushed in turn, for room, and not all together for the log's sake.
 // Buffers are then half full on average, so a round takes twice their size in log.
-func (l limits) bufferBytes() int64 { return int64(l.segmentBytes) * int64(l.flushSegments) / 3 }
+const logPerBuffer = 3
+
+func (l limits) bufferBytes() int64 {
+	return int64(l.segmentBytes) * int64(l.flushSegments) / logPerBuffer
+}
+
+// flushSpan is by how many segments the log may grow before a shard is flushed, however little its buffer holds.
+func (n *node) flushSpan() uint32 {
+	segment := int64(n.segmentBytes)
+	return uint32((logPerBuffer*n.state.FlushBytes() + segment - 1) / segment)
+}
 
 // appendBytes is the most entries that one message has, unless a single one is larger.
 func (l limits) appendBytes() uint64 { return l.inflightBytes / 8 }
@@ -226,7 +236,7 @@ func (n *node) flush() {
 		flushed = n.beginFlushAll()
 	}
 	for _, r := range n.replicas {
-		old := r.applied.Index > r.flushed && (all || r.log.SegmentAfter(r.flushed)+n.flushSegments <= n.log.Newest())
+		old := r.applied.Index > r.flushed && (all || r.log.SegmentAfter(r.flushed)+n.flushSpan() <= n.log.Newest())
 		if old && !slices.Contains(shards, r.shard) {
 			shards = append(shards, r.shard)
 		}

@@ -153,7 +153,7 @@ func (n *node) trim() {
 	var size uint64
 	for _, r := range n.replicas {
 		// A shard that cannot commit has nothing to flush, and its last entries would keep all that the others have written since.
-		if r.applied.Index == r.flushed && !r.installing && !n.full && r.log.SegmentAfter(r.flushed)+n.flushSegments <= newest {
+		if r.applied.Index == r.flushed && !r.installing && !n.full && r.log.SegmentAfter(r.flushed)+n.flushSpan() <= newest {
 			n.Log.Debug("carried entries forward", "shard", r.shard)
 			n.check(r.log.Carry(r.flushed))
 		}
@@ -168,7 +168,7 @@ func (n *node) trim() {
 	mostWanted, mostPinned := n.retainable(max(data, n.retainSegments)), n.retainable(2*data+16*n.retainSegments)
 	n.log.Trim(min(needed, max(wanted, newest-min(newest, mostWanted)), max(pinned, newest-min(newest, mostPinned))))
 
-	files := int(n.flushSegments)
+	files := int(n.flushSpan())
 	if n.space.short() {
 		files = 0
 		n.log.Release()
