@@ -527,6 +527,7 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
 
+**A leader whose commits had stalled kept another copy of every Save in flight each 400 ms,** because each repeat waited for the commit too, and only batches made it congested. A node grew by about 50 MB a second at 3,000 calls a second. A repeat is now dropped while the first waits, and waiting answers count towards congestion. Found by reading, after a node was killed at 32 GB, and confirmed by [a heap profile](memory-budget.md#the-leak).
 **A poison alarm killed a third host after 40 s,** and so did a poison call that was sent again after 18 s. The first quarantine now [lasts an hour](poison.md#a-third-host-was-one-too-many) unless chance could well explain the death. A suspension during a trial also counted as a death. Found by review.
 
 **If only the hosts restarted, 600 with 100 methods each still took 29 s to get sessions.** Sessions of ordinary size now have a reserve of 16 MiB. Charging only sessions that end young was rejected: a host that kept its sessions alive could then start huge ones without limit. Found by review.

@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/bench"
 	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/memory"
 )
 
 type benchCmd struct {
@@ -39,11 +40,15 @@ type benchRunCmd struct {
 	NodesPerDC int    `group:"A fresh cluster" name:"nodes-per-dc" placeholder:"3" help:"1, or 3 to 16."`
 	Shards     int    `group:"A fresh cluster" placeholder:"N" help:"The default is four for each node of a datacenter."`
 	HostsPerDC int    `group:"A fresh cluster" name:"hosts-per-dc" placeholder:"2" help:"Host processes in each datacenter."`
+
+	NodeMemory memory.Size `group:"A fresh cluster" placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
+	HostMemory memory.Size `group:"A fresh cluster" placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
 }
 
 func (c *benchRunCmd) Run(ctx context.Context) error {
 	o := c.options(c.Cluster)
 	o.Fresh = dev.Options{Dir: c.Dir, Port: c.Port, NodesPerDC: c.NodesPerDC, Shards: c.Shards, HostsPerDC: c.HostsPerDC}
+	o.Fresh.NodeMemory, o.Fresh.HostMemory = c.NodeMemory, c.HostMemory
 	return bench.Run(ctx, o)
 }
 
