@@ -132,7 +132,7 @@ func (r *replica) tickThrottle() {
 		p.periodTotal = total - lag
 		gained := p.periodTotal - min(before, p.periodTotal)
 		p.noteLag(lag, before == 0 || p.packet.chunkWindow.inUse(r.node.Now()))
-		hopeless := standing > r.replayWorth() && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
+		hopeless := lag > r.replayWorth() && standing > r.replayWorth()/2 && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
 		// Once begun, it lasts until the follower has caught up. A learner must get closer than a voter, to be promoted.
 		losing := hopeless || r.throttle.limited && (pr.IsLearner || standing > r.node.inflightBytes)
 		rate := uint64(0.75 * float64(gained) / (throttleTicks * tickInterval).Seconds())
