@@ -66,7 +66,7 @@ There the limit is CPU: reading a shard through Pebble took 3.7 ms a MiB, most o
 - The first window of chunks shrank whenever one chunk was late. On a busy machine it kept falling to its minimum. It now looks at the fastest chunk of a round.
 - A whole window of appends went as one packet. Two leaders then took turns on their link, which carried 4.6 of its 10 MiB/s. With packets of 128 KiB it carries 9.9. The simulator does not show this.
   Deriving the packets' size from the window made them 1 KiB in the simulator, whose network reorders packets as TCP does not, and a follower then spent its time rejecting appends.
-- With the links full, a learner stayed 90 MiB behind for good: it lost no ground, so nothing slowed its leader. A learner that gains none for 10 s now does.
+- With the links full, a learner stayed 90 MiB behind for good: it lost no ground, so nothing slowed its leader. A learner that gains none for 10 s now does, and that one caught up in 53 s.
 - The first throttle sampled the lag once a period, and slowed down for a follower that stalled for 300 ms. It now uses the period's least lag.
 - After an election nothing commits until a follower has the leader's whole log, which on a full link took 8 s. So Raft is given at most 4 MiB for each shard.
 
