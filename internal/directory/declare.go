@@ -33,7 +33,7 @@ func (d *Directory) DeclareLost(dc wire.DC) *wire.Error {
 	if err == nil {
 		return nil
 	}
-	poll := &wire.LossPoll{Term: d.t.Number(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()}
+	poll := &wire.LossPoll{Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()}
 	for _, p := range d.peers {
 		d.t.Send(p.addr(), poll)
 	}
@@ -125,7 +125,7 @@ func (d *Directory) onLossPoll(from *peer, m *wire.LossPoll) {
 
 func (d *Directory) onLossReport(from *peer, life uint32, m *wire.LossReport) {
 	wellFormed := len(m.Lives) == len(d.firstLife) && len(m.FirstLives) == len(d.firstLife)
-	if wellFormed && life >= d.firstLife[from.dc] && m.Term == d.t.Number() && m.AskedAt >= from.report.GetAskedAt() {
+	if wellFormed && life >= d.firstLife[from.dc] && m.Term == d.t.NumberInLife() && m.AskedAt >= from.report.GetAskedAt() {
 		from.report = m
 	}
 }

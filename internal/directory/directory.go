@@ -60,13 +60,11 @@ type Directory struct {
 	remindedAt time.Duration
 	grantSeq   uint64
 
-	firstLife   []uint32      // Progress.FirstLives. By datacenter: the lives before it were declared lost
-	rejoining   timer.Timer   // repeats the surveys
-	finishing   timer.Timer   // ends the rejoin as soon as nothing is in its way
-	mustReopen  bool          // see Outdated
-	reopenAt    time.Duration // if actors are still in doubt by then
-	hintedLives []uint32      // see Hint
-	leapt       bool          // over those, in this term
+	firstLife  []uint32      // Progress.FirstLives. By datacenter: the lives before it were declared lost
+	rejoining  timer.Timer   // repeats the surveys
+	finishing  timer.Timer   // ends the rejoin as soon as nothing is in its way
+	mustReopen bool          // see Outdated
+	reopenAt   time.Duration // if actors are still in doubt by then
 
 	methods     []string // the catalog: all that hosts of this datacenter have ever announced, sorted
 	methodsSum  uint64

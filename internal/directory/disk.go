@@ -15,11 +15,11 @@ func OriginOf(replica kv.Reader, dc wire.DC) *wire.Origin {
 	}
 	var progress wire.Progress
 	lead.Decode(value, &progress)
-	beat := votingBeatOf(&progress, dc)
+	beat := progress.Seats[dc].Beat
 	if beat == 0 {
 		return nil
 	}
-	origin := &wire.Origin{Life: uint32(beat >> lifeShift)}
+	origin := &wire.Origin{Life: lifeOf(beat)}
 	// Data that is itself from a lost life has replaced nothing, even if it has learned of the declaration.
 	if first := progress.FirstLives[dc]; origin.Life >= first {
 		origin.Replaces = first

@@ -13,18 +13,23 @@ const (
 	MaxGeneration = 1<<53 - 2
 )
 
-// GenerationFloor is at least every generation that an actor can have had before the given incarnation of its home.
+// generationFloor is at least every generation that an actor can have had before the given incarnation of its home.
 // It stops at MaxGeneration, so that an orphan that has run out can still be adopted, and then destroyed.
-func GenerationFloor(b *wire.Binding, life uint32) uint64 {
+func generationFloor(b *wire.Binding, life uint32) uint64 {
 	since := uint64(max(life, b.HomeLife) - b.HomeLife)
 	return min(b.Generation+since*generationsPerLife, MaxGeneration)
 }
 
-// GenerationCeiling is the highest generation that the given incarnation of a home may give to an actor.
-// An incarnation from before the actor came has no range, and gets 0.
-func GenerationCeiling(b *wire.Binding, life uint32) uint64 {
-	if life < b.HomeLife {
-		return 0
+// Generations returns the range from which this home may give generations to an actor: above floor, and up to ceiling.
+// An incarnation from before the actor came has no range, and its ceiling is 0.
+func (d *Directory) Generations(b *wire.Binding) (floor, ceiling uint64) {
+	life, offset := d.own().Life, uint64(0)
+	if d.t.Progress.ServesAsHome { // see vouch.go
+		life, offset = d.servedLife(), uint64(uint32(d.t.Progress.HostBase))
 	}
-	return min(GenerationFloor(b, life)+generationsPerLife, MaxGeneration)
+	floor = generationFloor(b, life)
+	if life < b.HomeLife {
+		return floor, 0
+	}
+	return min(floor+offset, MaxGeneration), min(floor+generationsPerLife, MaxGeneration)
 }

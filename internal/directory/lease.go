@@ -58,7 +58,7 @@ func (d *Directory) renewAll() {
 // SaveProgress: the peer may trim that much.
 func (d *Directory) renew(p *peer) {
 	d.t.Send(p.addr(), &wire.Renew{
-		Term: d.t.Number(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
+		Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
 		GrantTerm: p.held.term, GrantSeq: p.held.seq, Methods: d.newsFor(p), HasMethods: p.methodsSum, Newest: d.Newest(),
 		Beat: p.seat.Told, Seats: d.lives(), FirstLives: d.declarations(), SurveySince: p.seat.SurveySince,
 	})
@@ -82,7 +82,7 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 		i, g.holders = len(g.holders), append(g.holders, &holder{term: m.Term})
 	}
 	h := g.holders[i]
-	if m.GrantTerm == d.t.Number() {
+	if m.GrantTerm == d.t.NumberInLife() {
 		h.acked, g.acked = max(h.acked, m.GrantSeq), max(g.acked, m.GrantSeq)
 	}
 
@@ -96,7 +96,7 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 func (d *Directory) newGrant() *wire.Grant {
 	d.grantSeq++
 	grant := &wire.Grant{
-		Term: d.t.Number(), Seq: d.grantSeq,
+		Term: d.t.NumberInLife(), Seq: d.grantSeq,
 		Tail: d.t.Progress.Tail, Position: d.t.Progress.Head, FirstLife: d.firstLife[d.t.DC()], LogHead: d.t.Progress.LogHead,
 	}
 	for _, m := range d.marks {
@@ -119,7 +119,7 @@ func (d *Directory) onGrant(from *peer, m *wire.Grant) {
 	case from.seat.Applied >= m.Position:
 		from.seat.SurveySince = max(from.seat.SurveySince, m.LogHead)
 		l.marks = m.Marks
-		if m.HolderTerm == d.t.Number() {
+		if m.HolderTerm == d.t.NumberInLife() {
 			l.until = max(l.until, time.Duration(m.AskedAt+m.Duration))
 		}
 	case d.t.Now < l.until:

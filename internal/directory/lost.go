@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -88,15 +87,7 @@ func (d *Directory) buried(dc wire.DC, beat uint64) bool {
 }
 
 // gone reports whether this shard's own data is buried. It then says nothing more to other datacenters.
-func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.votingBeat()) }
-
-func (d *Directory) votingBeat() uint64 { return votingBeatOf(&d.t.Progress, d.t.DC()) }
-
-// votingBeatOf returns a beat from the last life in which a shard was a voter. A life that served only on an operator's word
-// does not count, or a lost datacenter that is cut off could reach a life beyond its declaration, and unseat its replacement.
-func votingBeatOf(progress *wire.Progress, dc wire.DC) uint64 {
-	return cmp.Or(progress.BeatBeforeVouch, progress.Seats[dc].Beat)
-}
+func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.own().Beat) }
 
 // surveyAfterLosses surveys each peer that has not been surveyed since the last declaration, or repeats an unanswered question.
 //
@@ -146,7 +137,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	b := record.Binding
 	claim := Successor(b)
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
-	claim.Generation = GenerationFloor(b, d.firstLife[b.Home])
+	claim.Generation = generationFloor(b, d.firstLife[b.Home])
 	d.propose(record, claim, []*Query{q})
 }
 

@@ -28,7 +28,7 @@ func (d *Directory) read(q *Query) {
 	r.expiry.Fire = func() { delete(d.reads, seq) }
 	d.t.Timers.Set(&r.expiry, q.Expires)
 
-	ask := &wire.Read{Term: d.t.Number(), Seq: seq, Key: q.Key}
+	ask := &wire.Read{Term: d.t.NumberInLife(), Seq: seq, Key: q.Key}
 	for _, p := range d.peers {
 		d.t.SendNow(p.addr(), ask)
 	}
@@ -51,7 +51,7 @@ func (d *Directory) onRead(from *peer, m *wire.Read) {
 }
 
 func (d *Directory) onReadResult(from *peer, m *wire.ReadResult) {
-	if m.Term == d.t.Number() {
+	if m.Term == d.t.NumberInLife() {
 		d.count(from.dc, m)
 	}
 }

@@ -45,7 +45,7 @@ func (d *Directory) startRejoin() {
 	progress.Rejoining = true
 	d.dropIntents()
 	if progress.ServesAsHome {
-		d.openStoredVotes() // it keeps its life, to which its hosts' sessions belong
+		d.openStoredVotes() // it keeps its life, since tryLife would stop its actors
 	} else {
 		d.tryLife(d.own().Life + 1)
 	}
@@ -81,11 +81,11 @@ func (d *Directory) onLifeRefused(by *peer, life uint32) {
 
 func (d *Directory) tryLife(life uint32) {
 	if d.ServingAsHome() {
-		d.mustReopen = true // sessions and generations belong to the present life
+		d.mustReopen = true // the present life is unusable, and a life begins only with a rejoin
 		return
 	}
 	d.own().Life, d.own().Nonce = max(life, d.firstLife[d.t.DC()]), d.t.Random()|1
-	d.t.Progress.LogHead = max(d.t.Progress.LogHead, uint64(d.own().Life)<<lifeShift)
+	d.t.Progress.LogHead = max(d.t.Progress.LogHead, d.lifeStart())
 	d.t.SaveProgress()
 	d.shareLives()
 	d.restartSurveys()
@@ -173,11 +173,6 @@ func (d *Directory) finishRejoin() {
 		d.tryLife(d.firstLife[d.t.DC()])
 		return
 	}
-	if d.mayRepeatHintedLife() {
-		d.leapt = true
-		d.tryLife(d.own().Life + hintLeap)
-		return
-	}
 	if d.torn() {
 		d.t.Note("surveyed again after a loss")
 		d.restartSurveys()
@@ -212,6 +207,7 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 	d.t.Note("rejoined")
 	d.beginLife(lostData)
 	if !servedAsHome {
+		d.t.Progress.HostBase, d.t.Progress.Sessions = uint64(d.own().Life)<<32, 0
 		d.Rejoined(lostData)
 	}
 
@@ -232,10 +228,9 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 
 // beginLife saves that the shard serves, with beats and feed positions above all that it may have forgotten.
 func (d *Directory) beginLife(lostData bool) {
-	progress, start := &d.t.Progress, d.FirstBeat()
+	progress, start := &d.t.Progress, d.lifeStart()
 	progress.Tail, progress.Head, d.own().Beat = start, start, max(start, d.own().Beat)
 	progress.Rejoining, progress.LossWitnessed, progress.Vouched, progress.ServesAsHome = false, false, false, false
-	progress.BeatBeforeVouch = 0
 	d.t.Clear(lead.Feed)
 	for _, p := range d.peers {
 		if p.answered() || d.lost(p) {

@@ -34,10 +34,10 @@ func (d *Directory) askSurvey(p *peer) {
 	if s := p.survey; !s.done {
 		d.t.Send(p.addr(), &wire.Survey{
 			Nonce: d.own().Nonce, Round: s.round, From: s.from, Since: s.since, Continued: s.first != nil,
-			Beat: d.votingBeat(), FirstLives: d.declarations(),
+			Beat: d.own().Beat, FirstLives: d.declarations(),
 		})
 	} else {
-		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Seats: d.lives(), Beat: d.votingBeat(), FirstLives: d.declarations()})
+		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Seats: d.lives(), Beat: d.own().Beat, FirstLives: d.declarations()})
 	}
 }
 

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"slices"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -55,40 +54,24 @@ func (d *Directory) Outdated() bool {
 
 // Witness takes in the highest of this shard's beats that a host has heard.
 func (d *Directory) Witness(beat uint64) {
-	if beat <= d.own().Beat {
-		return
-	}
-	d.witnessLoss()
-	// A life that served on an operator's word is known only to its hosts. To take it again would repeat its terms and generations.
-	if life := uint32(beat >> lifeShift); !d.Serving() && life >= d.own().Life {
-		d.tryLife(life + 1)
+	if beat > d.own().Beat {
+		d.witnessLoss()
 	}
 }
 
-// A host's hint makes a shard skip hintLeap lives, once in a term. It keeps hints of at most maxHints different lives.
-const hintLeap, maxHints = 16, 256
+// lifeStart returns the beat and the position at which the present life starts, which are above all those of an earlier one.
+func (d *Directory) lifeStart() uint64 { return uint64(d.own().Life) << lifeShift }
 
-// Hint takes in a beat that a host cannot prove, as none can once the shard's secret has gone with its disks. The host may be
-// lying, so that shows no loss. But if a loss is certain, it costs little to avoid the life that the host names.
-func (d *Directory) Hint(beat uint64) {
-	life := uint32(beat >> lifeShift)
-	if len(d.hintedLives) < maxHints && !slices.Contains(d.hintedLives, life) {
-		d.hintedLives = append(d.hintedLives, life)
-	}
-}
+// lifeOf returns the life to which a beat or a position belongs.
+func lifeOf(beat uint64) uint32 { return uint32(beat >> lifeShift) }
 
-func (d *Directory) mayRepeatHintedLife() bool {
-	own := d.own().Life
-	return d.lostData() && !d.leapt && slices.ContainsFunc(d.hintedLives, func(life uint32) bool { return life >= own && life-own < hintLeap })
-}
-
-// FirstBeat returns the beat at which the present life starts, which is above every beat of an earlier one.
-func (d *Directory) FirstBeat() uint64 { return uint64(d.own().Life) << lifeShift }
+// servedLife returns the last life in which this shard finished a rejoin, as far as its disk knows.
+func (d *Directory) servedLife() uint32 { return lifeOf(d.own().Beat) }
 
 // raiseBeat raises this shard's beat, for the next Renews to tell. A peer is told nothing new until it has shown this leader
 // what it has heard. Otherwise a shard on old disks could count past its witnesses while it is cut off from them.
 func (d *Directory) raiseBeat() {
-	d.t.Beat()
+	d.own().Beat++
 	for _, p := range d.peers {
 		if p.echoed {
 			p.seat.Told = d.own().Beat
@@ -99,7 +82,7 @@ func (d *Directory) raiseBeat() {
 
 // BeatFor raises this shard's beat, and returns it for another datacenter to remember. It must be durable before it is sent.
 func (d *Directory) BeatFor(dc wire.DC) uint64 {
-	d.t.Beat()
+	d.own().Beat++
 	d.peer(dc).seat.Told = d.own().Beat
 	d.t.SaveProgress()
 	return d.own().Beat
@@ -109,7 +92,7 @@ func (d *Directory) BeatFor(dc wire.DC) uint64 {
 func (d *Directory) onEcho(from *peer, m *wire.Grant) {
 	if m.Beat > from.seat.Told {
 		d.witnessLoss()
-	} else if m.HolderTerm == d.t.Number() {
+	} else if m.HolderTerm == d.t.NumberInLife() {
 		from.echoed = true
 	}
 }

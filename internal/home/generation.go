@@ -10,9 +10,9 @@ import (
 const reservedForMoves = 1_000_000
 
 // needGenerations returns an error unless this incarnation may give an actor so many generations after its last.
-// Going beyond its range would reuse a generation after a loss of data. See directory.GenerationFloor.
+// Going beyond its range would reuse a generation after a loss of data. See Directory.Generations.
 func (h *Home) needGenerations(b *wire.Binding, last, count uint64) *wire.Error {
-	ceiling := directory.GenerationCeiling(b, h.t.Life(h.t.DC()))
+	_, ceiling := h.dir.Generations(b)
 	switch {
 	case last+count <= ceiling:
 		return nil

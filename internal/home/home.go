@@ -200,7 +200,8 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 		h.t.Get(lead.Placements, b.Key, &p)
 		s := h.sessions[p.Session]
 		if s == nil {
-			generation := max(p.Generation, directory.GenerationFloor(b, h.t.Life(h.t.DC())))
+			floor, _ := h.dir.Generations(b)
+			generation := max(p.Generation, floor)
 			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size()}
 		}
 		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size()}
@@ -323,7 +324,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 // OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.
 func (h *Home) OnRejoined(lostData bool) {
 	h.t.Clear(lead.Sessions)
-	h.t.Progress.Sessions, h.freeSessionsUntil = 0, h.t.Now+freeSessionsFor
+	h.freeSessionsUntil = h.t.Now + freeSessionsFor
 	if lostData {
 		h.recordLoss()
 	} else {

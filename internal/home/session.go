@@ -99,7 +99,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.t.Progress.Sessions++
 		h.t.SaveProgress()
 		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion}
-		s = h.addSession(uint64(h.t.Life(h.t.DC()))<<32|uint64(h.t.Progress.Sessions), stored)
+		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 	}
 	if m.Draining && !s.draining {
@@ -108,10 +108,6 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	s.load = m.Load
 	h.heard(s)
 	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}
-	if !h.dir.Serving() {
-		lease.Beat = h.dir.FirstBeat()
-		lease.Seal = h.t.Seal(lease.Beat)
-	}
 	h.t.Once(lead.Sessions, lead.Number(s.number), func() {
 		// The session's expiry was set when the heartbeat came, and the host's clock started before that.
 		lease.Duration = int64(h.t.Lease(leaseLength))

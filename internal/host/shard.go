@@ -88,7 +88,6 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		s.onReply(m)
 	case *wire.Lease:
 		if s.heed(f.From, m.Term) {
-			s.witness(m.Beat, m.Seal)
 			s.learnQuotas(m.Quotas...)
 			s.onLease(m)
 		}

@@ -37,6 +37,9 @@ const (
 	maxInFlight   = 16
 
 	usualBatch = 512 // bytes
+
+	// beatKey is where, in the table Progress, Beat writes.
+	beatKey = "b"
 )
 
 // Config is what a Term is given by the node, or by the simulator.
@@ -133,8 +136,9 @@ func Begin(cfg Config, now time.Duration) *Term {
 	for len(t.Progress.Seats) < len(cfg.Cluster.Datacenters) {
 		t.Progress.Seats = append(t.Progress.Seats, new(wire.Seat))
 	}
+	t.loadBeat()
 	if len(t.Progress.Secret) == 0 {
-		t.Progress.Secret = cfg.Secret // saved with the first beat
+		t.Progress.Secret = cfg.Secret // saved with the first session, and so before any host is given a seal
 	}
 	t.loadUsage()
 	t.lingering.Fire = func() {} // Flush follows
@@ -153,17 +157,37 @@ func (t *Term) SaveProgress() { t.Put(Progress, "", &t.Progress) }
 
 // Beat raises and saves this shard's beat, a count that it tells to other datacenters and to hosts. If one of them ever
 // shows it a higher beat than it has, its disk has gone back in time.
+//
+// It is called for most batches, so it saves only the beat and the two dates of the disk, and not the rest of Progress.
 func (t *Term) Beat() {
-	t.Progress.Seats[t.DC()].Beat++
-	t.SaveProgress()
+	own := t.Progress.Seats[t.DC()]
+	own.Beat++
+	value := make([]byte, 0, 3*8)
+	for _, field := range [...]uint64{own.Beat, t.Progress.CompleteUntil, t.Progress.WrittenUntil} {
+		value = binary.BigEndian.AppendUint64(value, field)
+	}
+	t.Write(kv.Put, Progress, beatKey, nil, value)
+}
+
+// loadBeat applies what Beat last saved, unless all of Progress has been saved since.
+func (t *Term) loadBeat() {
+	value, ok := t.Read(Progress, beatKey)
+	own := t.Progress.Seats[t.DC()]
+	if ok && ParseNumber(value) > own.Beat {
+		own.Beat, t.Progress.CompleteUntil, t.Progress.WrittenUntil = ParseNumber(value), ParseNumber(value[8:]), ParseNumber(value[16:])
+	}
 }
 
 // Life returns the latest life that a datacenter's shard is known to be in. A shard begins another whenever it may have lost
 // data.
 func (t *Term) Life(dc wire.DC) uint32 { return t.Progress.Seats[dc].Life }
 
-// Number names this term. It rises from leader to leader, whatever has been lost.
-func (t *Term) Number() uint64 { return uint64(t.Life(t.DC()))<<32 | t.Elected }
+// Number names this term to hosts and gateways. It rises from one leader that serves to the next, whatever has been lost.
+func (t *Term) Number() uint64 { return t.Progress.HostBase + t.Elected }
+
+// NumberInLife names this term to other datacenters and nodes, which also hear from a leader that is rejoining.
+// It differs from Number during a rejoin, and after one that began with an operator's word.
+func (t *Term) NumberInLife() uint64 { return uint64(t.Life(t.DC()))<<32 | t.Elected }
 
 // Age is a clock that carries on from leader to leader. It never gains on real time, and loses some in each election.
 func (t *Term) Age() time.Duration { return t.startAge + t.Now - t.start }

@@ -77,8 +77,8 @@ func (t *Term) saveUsage(b *batch) {
 // So does the first of a new life: after a loss of data, other nodes may have heard higher terms of the old life, and
 // would go on counting what was lost.
 func (t *Term) TakeUsage() *wire.ShardUsage {
-	if t.usage.reportedIn != t.Number() {
-		t.usage.reportedIn = t.Number()
+	if t.usage.reportedIn != t.NumberInLife() {
+		t.usage.reportedIn = t.NumberInLife()
 		for _, namespace := range slices.Sorted(maps.Keys(t.usage.counts)) {
 			t.count(namespace)
 		}
@@ -86,7 +86,7 @@ func (t *Term) TakeUsage() *wire.ShardUsage {
 	if len(t.usage.unreported) == 0 {
 		return nil
 	}
-	report := &wire.ShardUsage{Shard: uint32(t.Shard), Term: t.Number()}
+	report := &wire.ShardUsage{Shard: uint32(t.Shard), Term: t.NumberInLife()}
 	for _, c := range t.usage.unreported {
 		c.unreported, report.Namespaces = false, append(report.Namespaces, c.CloneVT())
 	}

@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
-
-// vouchLasts is how long an operator's word is applied to the shards that this node leads. It covers the election that the word
-// sets off. It must lapse, or it would also cover some later restart of which the operator knows nothing.
-const vouchLasts = 15 * time.Second
 
 // Vouch implements httpapi.Backend.
 func (n *node) Vouch(ctx context.Context, dc string) (missing []string, _ *wire.Error) {
@@ -25,7 +22,7 @@ func (n *node) Vouch(ctx context.Context, dc string) (missing []string, _ *wire.
 // takeVouch lets the store start its shards on the disks that are here, and lets their leaders serve before they have rejoined.
 func (n *node) takeVouch() {
 	n.log.Warn("an operator has vouched for this datacenter's disks")
-	n.vouchedUntil.Store(int64(clock.Now() + vouchLasts))
+	n.vouchedUntil.Store(int64(clock.Now() + store.VouchLasts))
 	n.store.Vouch()
 	for _, l := range n.leaders {
 		l.task.Wake()

@@ -86,8 +86,6 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Witness:
 		if m.Seal == l.t.Seal(m.Beat) {
 			l.dir.Witness(m.Beat)
-		} else {
-			l.dir.Hint(m.Beat)
 		}
 	case *wire.Define:
 		l.onDefine(f.From, m)

@@ -171,9 +171,6 @@ func (s *stage) deploy(h *host, version uint64) {
 func (s *stage) obey(h *host, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.Lease:
-		if m.Beat > h.beat {
-			h.beat, h.seal = m.Beat, m.Seal
-		}
 		h.term, h.session = m.Term, m.Session
 	case *wire.State:
 		h.woken = m

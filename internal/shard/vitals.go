@@ -20,7 +20,7 @@ func (l *Leader) Vitals() *Vitals {
 func (l *Leader) TakeUsage() *wire.ShardUsage { return l.t.TakeUsage() }
 
 // Term names this leader's term. It rises from leader to leader, whatever has been lost.
-func (l *Leader) Term() uint64 { return l.t.Number() }
+func (l *Leader) Term() uint64 { return l.t.NumberInLife() }
 
 // Waiting says why the shard does not serve yet, or returns nil if it does.
 func (l *Leader) Waiting() error { return l.dir.Waiting() }

@@ -117,7 +117,7 @@ func TestAnOperatorsWordDoesNotWakeAnActorWhoseMoveWasProposed(t *testing.T) {
 	}
 }
 
-// No other datacenter hears of a life that serves on an operator's word, so only the hosts can keep it from being taken again.
+// No other datacenter hears of what is saved on an operator's word, so only a host can show that it was lost.
 func TestALifeThatWasVouchedForAndForgottenIsNotRepeated(t *testing.T) {
 	s := newBackupStage(t)
 	old := maps.Clone(s.diskOf(dcA))
@@ -125,6 +125,7 @@ func TestALifeThatWasVouchedForAndForgottenIsNotRepeated(t *testing.T) {
 	s.leaders[dcA].Vouch()
 	s.run(prologue)
 	generation := s.call(dcA).woken.Generation
+	s.write(s.call(dcA), 2, 1)
 
 	s.restartCutOff(old)
 	s.cut[dcA] = false
@@ -152,4 +153,72 @@ func TestALifeThatWasVouchedForAndWipedIsNotRepeated(t *testing.T) {
 	if next := s.call(dcA).woken.Generation; next <= generation {
 		t.Fatalf("generation %d follows %d", next, generation)
 	}
+}
+
+// restartHosts makes a's hosts forget all that they have heard.
+func (s *backupStage) restartHosts() {
+	for _, h := range s.hosts {
+		if h.dc == dcA {
+			*h = host{addr: h.addr, dc: h.dc}
+		}
+	}
+}
+
+// serveOnAVouch starts a on a disk while it is cut off, and returns the host of the actor's third generation from there.
+func (s *backupStage) serveOnAVouch(disk memory) host {
+	s.restartCutOff(maps.Clone(disk))
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	s.wakeAgain(dcA)
+	s.wakeAgain(dcA)
+	return *s.call(dcA)
+}
+
+func (s *backupStage) wantNumbersAbove(before, after host) {
+	s.Helper()
+	if after.woken.Generation <= before.woken.Generation {
+		s.Fatalf("generation %d follows %d", after.woken.Generation, before.woken.Generation)
+	}
+	if after.term <= before.term || after.session <= before.session {
+		s.Fatalf("term %x and session %x follow %x and %x", after.term, after.session, before.term, before.session)
+	}
+}
+
+func TestNumbersFromAVouchAreNotRepeatedThoughNobodyRemembersThem(t *testing.T) {
+	for name, next := range map[string]func(s *backupStage, old memory){
+		"a rejoin on the old disk": func(s *backupStage, old memory) { s.leadOn(s.T, dcA, old, true); s.cut[dcA] = false },
+		"a rejoin on empty disks":  func(s *backupStage, _ memory) { s.leadOn(s.T, dcA, memory{}, true); s.cut[dcA] = false },
+		"another vouch":            func(s *backupStage, old memory) { s.restartCutOff(old); s.leaders[dcA].Vouch() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			old := s.diskOf(dcA)
+			unvouched := *s.call(dcA)
+			vouched := s.serveOnAVouch(old)
+			s.wantNumbersAbove(unvouched, vouched)
+			s.restartHosts()
+			next(s, old)
+			s.run(2 * prologue)
+			s.wantNumbersAbove(vouched, *s.call(dcA))
+		})
+	}
+}
+
+// The disks are current, so the wall clock must not matter.
+func TestNumbersRiseFromVouchToVouchThoughTheClockGoesBack(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(10 * time.Second)
+	first := s.serveOnAVouch(s.diskOf(dcA))
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].t.Wall = func() time.Time { return time.UnixMilli(1) }
+	s.leaders[dcA].t.Elected++
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	second := *s.call(dcA)
+	s.wantNumbersAbove(first, second)
+
+	s.cut[dcA] = false
+	s.run(prologue)
+	s.wantRejoined(dcA, false)
+	s.wantNumbersAbove(second, s.serveOnAVouch(s.diskOf(dcA)))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -292,6 +293,6 @@ func (w *world) vouchFor(dc *datacenter) {
 	w.note("sim: store: an operator vouched for a datacenter's disks")
 	for _, n := range dc.nodes {
 		n.store.Vouch()
-		n.store.vouchedUntil = w.now + vouchLasts
+		n.store.vouchedUntil = w.now + store.VouchLasts
 	}
 }

@@ -22,7 +22,6 @@ const storeSeeds = 1 << 45
 // These are as in package node.
 const (
 	balanceRest = time.Second // between two moves of replicas
-	vouchLasts  = 15 * time.Second
 	reachEvery  = 200 * time.Millisecond
 )
 

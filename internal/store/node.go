@@ -232,7 +232,7 @@ func (n *node) hung() bool { return n.syncing > absentTicks }
 
 func (n *node) cramped() bool { return n.cramping > crampTicks }
 
-func (n *node) vouch() { n.vouched = vouchTicks }
+func (n *node) vouch() { n.vouched = int(VouchLasts / tickInterval) }
 
 func (n *node) refused(addr wire.Addr, dialledAt time.Duration) {
 	for _, r := range n.replicas {

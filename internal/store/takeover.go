@@ -33,8 +33,9 @@ const (
 	joinTicks = 100
 	// pledgeTicks is how long a pledge outlasts the last request for it.
 	pledgeTicks = 10
-	// vouchTicks is how long an operator's word holds.
-	vouchTicks = 150
+	// VouchLasts is how long an operator's word holds, which covers the takeover and the election that it sets off.
+	// It must lapse, or it would also cover some later restart of which the operator knows nothing.
+	VouchLasts = 15 * time.Second
 )
 
 // takingOver is a replica's part in takeovers.

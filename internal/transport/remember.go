@@ -1,12 +1,12 @@
 package transport
 
 import (
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
+
+	"berth.dev/berth/internal/durable"
 )
 
 // NodesFileVariable names a file in which a host or client remembers its datacenter's nodes, an address on each line.
@@ -31,13 +31,7 @@ func RememberNodes(addresses []string) {
 	if path == "" {
 		return
 	}
-	draft := fmt.Sprintf("%s.%x", path, rand.Uint64())
-	err := os.WriteFile(draft, []byte(strings.Join(addresses, "\n")+"\n"), 0o600)
-	if err == nil {
-		err = os.Rename(draft, path)
-	}
-	if err != nil {
+	if err := durable.WriteFile(path, []byte(strings.Join(addresses, "\n")+"\n"), 0o600); err != nil {
 		slog.Warn("cannot remember the datacenter's nodes", "error", err)
-		_ = os.Remove(draft)
 	}
 }

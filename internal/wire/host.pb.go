@@ -196,9 +196,6 @@ type Lease struct {
 	Session  uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	AskedAt  int64  `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	Duration int64  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
-	// As in Saved. They are set only while the shard serves on an operator's word, when no other datacenter knows of its life.
-	Beat uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
-	Seal uint64 `protobuf:"fixed64,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	// For each namespace that the host runs.
 	Quotas        []*Quota `protobuf:"bytes,60,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -259,20 +256,6 @@ func (x *Lease) GetAskedAt() int64 {
 func (x *Lease) GetDuration() int64 {
 	if x != nil {
 		return x.Duration
-	}
-	return 0
-}
-
-func (x *Lease) GetBeat() uint64 {
-	if x != nil {
-		return x.Beat
-	}
-	return 0
-}
-
-func (x *Lease) GetSeal() uint64 {
-	if x != nil {
-		return x.Seal
 	}
 	return 0
 }
@@ -1467,14 +1450,12 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x18\n" +
 	"\apatient\x18\a \x01(\bR\apatient\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersion\"\xbd\x01\n" +
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\"\x95\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x1a\n" +
-	"\bduration\x18\x04 \x01(\x03R\bduration\x12\x12\n" +
-	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\x06R\x04seal\x12'\n" +
+	"\bduration\x18\x04 \x01(\x03R\bduration\x12'\n" +
 	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\xa0\x01\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +

@@ -57,8 +57,6 @@ func (m *Lease) CloneVT() *Lease {
 	r.Session = m.Session
 	r.AskedAt = m.AskedAt
 	r.Duration = m.Duration
-	r.Beat = m.Beat
-	r.Seal = m.Seal
 	if rhs := m.Quotas; rhs != nil {
 		tmpContainer := make([]*Quota, len(rhs))
 		for k, v := range rhs {
@@ -560,17 +558,6 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
-	}
-	if m.Seal != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Seal))
-		i--
-		dAtA[i] = 0x31
-	}
-	if m.Beat != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beat))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Duration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Duration))
@@ -1668,12 +1655,6 @@ func (m *Lease) SizeVT() (n int) {
 	if m.Duration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Duration))
 	}
-	if m.Beat != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Beat))
-	}
-	if m.Seal != 0 {
-		n += 9
-	}
 	if len(m.Quotas) > 0 {
 		for _, e := range m.Quotas {
 			l = e.SizeVT()
@@ -2433,35 +2414,6 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beat", wireType)
-			}
-			m.Beat = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Beat |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)
-			}
-			m.Seal = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Seal = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quotas", wireType)

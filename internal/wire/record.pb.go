@@ -720,8 +720,9 @@ type Progress struct {
 	Vouched bool `protobuf:"varint,21,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// While rejoining: it serves its own actors on that operator's word.
 	ServesAsHome bool `protobuf:"varint,22,opt,name=serves_as_home,json=servesAsHome,proto3" json:"serves_as_home,omitempty"`
-	// While rejoining: its own beat from before it first served on an operator's word, or 0.
-	BeatBeforeVouch uint64 `protobuf:"varint,26,opt,name=beat_before_vouch,json=beatBeforeVouch,proto3" json:"beat_before_vouch,omitempty"`
+	// What is added to the terms and the session numbers that hosts are given. Its high half is a life.
+	// Its low half is 0, unless the sessions began on an operator's word: see internal/directory/vouch.go.
+	HostBase uint64 `protobuf:"varint,45,opt,name=host_base,json=hostBase,proto3" json:"host_base,omitempty"`
 	// Its change log is on disk from log_tail up to log_head, and perhaps beyond.
 	LogTail uint64 `protobuf:"varint,23,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
 	LogHead uint64 `protobuf:"varint,24,opt,name=log_head,json=logHead,proto3" json:"log_head,omitempty"`
@@ -847,9 +848,9 @@ func (x *Progress) GetServesAsHome() bool {
 	return false
 }
 
-func (x *Progress) GetBeatBeforeVouch() uint64 {
+func (x *Progress) GetHostBase() uint64 {
 	if x != nil {
-		return x.BeatBeforeVouch
+		return x.HostBase
 	}
 	return 0
 }
@@ -1194,7 +1195,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x9f\x05\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x90\x05\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1206,8 +1207,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12.\n" +
 	"\x13loss_reported_epoch\x18\x19 \x01(\x04R\x11lossReportedEpoch\x12\x18\n" +
 	"\avouched\x18\x15 \x01(\bR\avouched\x12$\n" +
-	"\x0eserves_as_home\x18\x16 \x01(\bR\fservesAsHome\x12*\n" +
-	"\x11beat_before_vouch\x18\x1a \x01(\x04R\x0fbeatBeforeVouch\x12\x19\n" +
+	"\x0eserves_as_home\x18\x16 \x01(\bR\fservesAsHome\x12\x1b\n" +
+	"\thost_base\x18- \x01(\x04R\bhostBase\x12\x19\n" +
 	"\blog_tail\x18\x17 \x01(\x04R\alogTail\x12\x19\n" +
 	"\blog_head\x18\x18 \x01(\x04R\alogHead\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12\x1f\n" +

@@ -221,7 +221,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.LossReportedEpoch = m.LossReportedEpoch
 	r.Vouched = m.Vouched
 	r.ServesAsHome = m.ServesAsHome
-	r.BeatBeforeVouch = m.BeatBeforeVouch
+	r.HostBase = m.HostBase
 	r.LogTail = m.LogTail
 	r.LogHead = m.LogHead
 	r.CompleteUntil = m.CompleteUntil
@@ -921,6 +921,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.HostBase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostBase))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.MissingSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSince))
 		i--
@@ -970,13 +977,6 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
-	}
-	if m.BeatBeforeVouch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatBeforeVouch))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.LossReportedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossReportedEpoch))
@@ -1541,9 +1541,6 @@ func (m *Progress) SizeVT() (n int) {
 	if m.LossReportedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossReportedEpoch))
 	}
-	if m.BeatBeforeVouch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeatBeforeVouch))
-	}
 	if len(m.FirstLives) > 0 {
 		l = 0
 		for _, e := range m.FirstLives {
@@ -1562,6 +1559,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.MissingSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingSince))
+	}
+	if m.HostBase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostBase))
 	}
 	l = len(m.Secret)
 	if l > 0 {
@@ -3350,25 +3350,6 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 26:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BeatBeforeVouch", wireType)
-			}
-			m.BeatBeforeVouch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BeatBeforeVouch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType == 0 {
 				var v uint32
@@ -3517,6 +3498,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissingSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostBase", wireType)
+			}
+			m.HostBase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostBase |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -119,7 +119,6 @@ export class Shard {
         this.#onRequest({ node: from, seq: m.seq, stream: m.stream, arrived: this.host.now() }, m);
         break;
       case "berth.v1.Lease":
-        if (m.beat > this.#witnessed.beat) this.#witnessed = m;
         for (const quota of m.quotas) this.quotas.learn(quota);
         this.#onLease(m);
         break;
