@@ -15,6 +15,7 @@
 //   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short, and
 //     quorum.go lets it end without every datacenter.
 //   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
+//   - founding.go checks that a shard whose disks say that it is new has never run before.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
 //   - hold.go says whether actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
@@ -42,6 +43,9 @@ type Directory struct {
 	Rejoined func(lostData bool)
 	// Newest says which versions of hosts there are here, for the other datacenters to know.
 	Newest func() []*wire.Newest
+	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.
+	LateLosses    func() []*wire.Loss
+	HeardOfLosses func([]*wire.Loss)
 
 	t              *lead.Term
 	consensus      consensus.Config
@@ -126,6 +130,9 @@ func (d *Directory) Pending() int { return len(d.open) + len(d.reads) + len(d.ma
 // A peer that has yet to answer this shard's survey is not admitted: it may know of things that this shard has forgotten.
 func (d *Directory) Admits(f wire.Frame) bool {
 	p := d.peer(f.From.DC())
+	if !d.founded() && !exchangesBeats(f.Body) {
+		return false
+	}
 	return p != nil && d.Serving() && !d.lost(p) && !p.unsurveyed() && f.FromLife == p.seat.Life && f.ToLife == d.own().Life
 }
 

@@ -47,6 +47,7 @@ type holder struct {
 
 func (d *Directory) renewAll() {
 	d.raiseBeat()
+	d.finishFounding() // a declaration of loss may have left nobody to wait for
 	for _, p := range d.peers {
 		if !p.unsurveyed() {
 			d.renew(p)
@@ -61,6 +62,7 @@ func (d *Directory) renew(p *peer) {
 		Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
 		GrantTerm: p.held.term, GrantSeq: p.held.seq, Methods: d.newsFor(p), HasMethods: p.methodsSum, Newest: d.Newest(),
 		Beat: p.seat.Told, Seats: d.lives(), FirstLives: d.declarations(), SurveySince: p.seat.SurveySince,
+		LateLosses: d.LateLosses(),
 	})
 }
 
@@ -69,7 +71,12 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 	if len(m.Methods) > 0 {
 		from.methods, from.methodsSum = m.Methods, checksum(m.Methods)
 	}
+	firstBeat := from.seat.Beat == 0 && m.Beat > 0
 	from.hasMethods, from.seat.Beat = m.HasMethods, max(from.seat.Beat, m.Beat)
+	if firstBeat {
+		d.t.SaveProgress() // the Grant confirms the peer's founding, and so must wait for this
+	}
+	d.HeardOfLosses(m.LateLosses)
 	from.feed.confirmed = max(from.feed.confirmed, m.Position)
 	from.surveysSince = m.SurveySince
 	from.newest = m.Newest
@@ -87,6 +94,9 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 	}
 
 	grant, length := d.newGrant(), d.t.Lease(leaseLength)
+	if !d.founded() {
+		length = 0 // it may have forgotten changes that the holder has yet to hear of
+	}
 	grant.HolderTerm, grant.AskedAt, grant.Duration, grant.Beat = m.Term, m.AskedAt, int64(length), from.seat.Beat
 	h.until = max(h.until, d.t.Now+clock.Outlast(length))
 	d.t.Send(from.addr(), grant)

@@ -137,6 +137,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	b := record.Binding
 	claim := Successor(b)
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
+	claim.Stays = nil
 	claim.Generation = generationFloor(b, d.firstLife[b.Home])
 	d.propose(record, claim, []*Query{q})
 }

@@ -10,7 +10,13 @@ import (
 // is down. This file says how many must answer, and guards against what the silent ones may hold from the shard's earlier lives.
 
 // answeredServing reports whether a peer has been surveyed, and had no doubt of its own data then.
-func (p *peer) answeredServing() bool { return p.witness() && !p.survey.first.Progress.Rejoining }
+func (p *peer) answeredServing() bool {
+	return p.witness() && trustsItsData(p.survey.first.Progress, p.dc)
+}
+
+func trustsItsData(progress *wire.Progress, dc wire.DC) bool {
+	return !progress.Rejoining && founded(progress, dc)
+}
 
 // surveyedEnough reports whether everyone has answered, or a quorum that shows no loss.
 func (d *Directory) surveyedEnough() bool {
@@ -26,7 +32,7 @@ func (d *Directory) surveyedEnough() bool {
 // onPeerServing hears, during a rejoin, from a peer that serves. If that answered the survey while it was itself rejoining,
 // the answer does not count toward a quorum, but a new one will.
 func (d *Directory) onPeerServing(p *peer) {
-	if p.answered() && p.survey.first.Progress.Rejoining && !d.lostData() && !d.surveyedEnough() {
+	if p.answered() && !trustsItsData(p.survey.first.Progress, p.dc) && !d.lostData() && !d.surveyedEnough() {
 		p.survey = nil
 		d.askSurvey(p)
 	}
@@ -70,17 +76,6 @@ func (d *Directory) actorsInDoubt(inFlight map[string][]*wire.Vote) (keys []stri
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
-}
-
-// NeedEveryWitness returns an error while a datacenter that was silent during the last rejoin has yet to answer. It may
-// show a loss, and an actor that had moved away by then could not be told that its state is older.
-func (d *Directory) NeedEveryWitness() *wire.Error {
-	for _, p := range d.peers {
-		if p.unsurveyed() && !d.lost(p) {
-			return wire.Errorf(wire.CodeUnavailable, "no actor can leave %s until %s has confirmed that its restart lost nothing", d.name(d.t.DC()), d.name(p.dc))
-		}
-	}
-	return nil
 }
 
 // surveyLatecomers goes on asking the datacenters that were silent when the rejoin ended.

@@ -31,8 +31,8 @@ const (
 // journal/rejoin-quorum.md has the argument.
 func (d *Directory) startRejoin() {
 	progress := &d.t.Progress
-	if d.t.Lost && !d.lossAlreadyReported() {
-		d.witnessLossSince(cmp.Or(progress.FirstGap, progress.CompleteUntil)) // the store cannot say which rejoin left the disk out
+	if d.t.Lost {
+		d.checkReplica()
 	}
 	if d.t.Suspect {
 		progress.Vouched, progress.ServesAsHome = false, false
@@ -75,7 +75,7 @@ func (d *Directory) onLifeRefused(by *peer, life uint32) {
 		return
 	}
 	d.t.Note("was refused a life")
-	d.witnessLossSince(by.seat.Unsurveyed.CompleteUntil)
+	d.witnessGap(d.gapSince(lifeOf(by.seat.Unsurveyed.Head), by.seat.Unsurveyed.CompleteUntil))
 	d.tryLife(max(life, d.own().Life) + 1)
 }
 
@@ -102,6 +102,8 @@ func (d *Directory) Waiting() error {
 	switch {
 	case d.gone():
 		return errDeclaredLost
+	case d.Serving() && !d.founded():
+		return d.foundingObstacle()
 	case d.ServingAsHome():
 		return nil
 	}
@@ -229,6 +231,12 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 // beginLife saves that the shard serves, with beats and feed positions above all that it may have forgotten.
 func (d *Directory) beginLife(lostData bool) {
 	progress, start := &d.t.Progress, d.lifeStart()
+	if d.own().Beat == 0 { // an empty disk needs no witness
+		progress.MissingEarliestLife, progress.MissingLatestLife = thisRejoin, thisRejoin
+	}
+	progress.MissingEarliestLife = min(progress.MissingEarliestLife, d.own().Life)
+	progress.MissingLatestLife = min(progress.MissingLatestLife, d.own().Life)
+	d.noteRejoin()
 	progress.Tail, progress.Head, d.own().Beat = start, start, max(start, d.own().Beat)
 	progress.Rejoining, progress.LossWitnessed, progress.Vouched, progress.ServesAsHome = false, false, false, false
 	d.t.Clear(lead.Feed)

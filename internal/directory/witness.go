@@ -2,6 +2,8 @@ package directory
 
 import (
 	"cmp"
+	"math"
+	"slices"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -9,42 +11,112 @@ import (
 // A disk cannot tell that it is old, but others can: they remember how far the shard had come when they last heard from it.
 // Whoever remembers more than the shard does is a witness of a loss.
 
-// witnessLoss saves that data has been lost. The shard reports that at the end of its next rejoin.
+// thisRejoin stands for the life in which a loss is reported.
+const thisRejoin = math.MaxUint32
+
+// gap is what a witness shows of a loss.
+type gap struct {
+	since uint64 // writes may be missing from this time on
+	// The first life that lacked them is between these two. Only the actors that lived through its rejoin are affected.
+	earliest, latest uint32
+}
+
+// gapAfter describes the loss of writes that were made in the given life.
+func (d *Directory) gapAfter(life uint32, since uint64) gap {
+	if life >= d.servedLife() {
+		return gap{since, thisRejoin, thisRejoin}
+	}
+	return gap{since, life + 1, life + 1}
+}
+
+// gapSince is gapAfter for writes that were made in the given life or any later one.
+func (d *Directory) gapSince(life uint32, since uint64) gap {
+	g := d.gapAfter(life, since)
+	g.latest = thisRejoin
+	return g
+}
+
+// witnessLoss saves that data of the present life has been lost. The shard reports that at the end of its next rejoin.
 func (d *Directory) witnessLoss() {
-	if d.Serving() { // the writes were lost before some earlier rejoin, however new the disks are now
-		d.witnessLossSince(d.t.Progress.FirstGap)
+	if d.Serving() { // the writes may have been lost before some earlier rejoin, however new the disks are now
+		d.witnessGap(d.gapAfter(d.servedLife(), d.t.Progress.FirstGap))
 	} else {
-		d.witnessLossSince(d.t.Progress.CompleteUntil)
+		d.witnessGap(d.gapAfter(d.servedLife(), d.t.Progress.CompleteUntil))
 	}
 }
 
-// NoteForgottenWrite saves that the shard lacks a write which it must once have committed. That does not show which rejoin
-// lost it, so the loss is dated at the first, unless a witness has given a date.
-func (d *Directory) NoteForgottenWrite() {
-	if progress := &d.t.Progress; !progress.LossWitnessed {
-		d.witnessLossSince(cmp.Or(progress.FirstGap, progress.CompleteUntil))
-	}
+// NoteLostCopy saves that the shard lacks the state of an actor that moved here.
+func (d *Directory) NoteLostCopy(b *wire.Binding) {
+	d.witnessGap(d.gapAfter(b.HomeLife, d.dateOfUndatedLoss()))
 }
 
-// witnessLossSince is witnessLoss for writes that may be missing from a time on. Actors are told the earliest such time.
-func (d *Directory) witnessLossSince(since uint64) {
-	progress, since := &d.t.Progress, max(1, since)
-	if !progress.LossWitnessed || since < progress.MissingSince {
-		progress.LossWitnessed, progress.MissingSince = true, since
-		d.t.SaveProgress()
+// dateOfUndatedLoss is for a witness that shows no time. The loss is dated at the first rejoin, unless another witness has dated it.
+func (d *Directory) dateOfUndatedLoss() uint64 {
+	progress := &d.t.Progress
+	if progress.LossWitnessed {
+		return progress.MissingSince
+	}
+	return cmp.Or(progress.FirstGap, progress.CompleteUntil)
+}
+
+// witnessGap saves that data has been lost. The report covers all that the witnesses have shown until then.
+func (d *Directory) witnessGap(g gap) {
+	progress := &d.t.Progress
+	g.since = max(1, g.since)
+	if progress.LossWitnessed {
+		known := gap{progress.MissingSince, progress.MissingEarliestLife, progress.MissingLatestLife}
+		g = gap{min(g.since, known.since), min(g.earliest, known.earliest), max(g.latest, known.latest)}
+		if g == known {
+			return
+		}
+	}
+	progress.LossWitnessed = true
+	progress.MissingSince, progress.MissingEarliestLife, progress.MissingLatestLife = g.since, g.earliest, g.latest
+	d.t.SaveProgress()
+}
+
+// maxRejoins bounds Progress.Rejoins.
+const maxRejoins = 32
+
+// noteRejoin remembers the first rejoin of each epoch, for a replica that returns from an earlier one.
+func (d *Directory) noteRejoin() {
+	rejoins := d.t.Progress.Rejoins
+	if len(rejoins) > 0 && rejoins[len(rejoins)-1].Epoch == d.t.Epoch {
+		return
+	}
+	rejoins = append(rejoins, &wire.Rejoin{Epoch: d.t.Epoch, Life: d.own().Life, CompleteUntil: d.t.Progress.CompleteUntil})
+	d.t.Progress.Rejoins = rejoins[max(0, len(rejoins)-maxRejoins):]
+}
+
+// gapOfReplica describes the commits with which a replica has returned, and reports whether it is known which rejoin lost them.
+func (d *Directory) gapOfReplica() (g gap, exact bool) {
+	rejoins := d.t.Progress.Rejoins
+	i := slices.IndexFunc(rejoins, func(r *wire.Rejoin) bool { return r.Epoch >= d.t.LostEpochEnd })
+	switch {
+	case d.t.LostEpochEnd == 0 || i == 0 && len(rejoins) == maxRejoins:
+		return d.gapSince(0, cmp.Or(d.t.Progress.FirstGap, d.t.Progress.CompleteUntil)), false
+	case i < 0:
+		return gap{d.t.Progress.CompleteUntil, thisRejoin, thisRejoin}, true
+	}
+	return gap{rejoins[i].CompleteUntil, rejoins[i].Life, rejoins[i].Life}, true
+}
+
+// checkReplica takes the store's word that a replica has returned with commits that the shard went on without.
+//
+// Another witness may have shown the same loss already. A report counts for that only if it began the present life, in the
+// store's present epoch: the first leader after a takeover is still in the life before it.
+func (d *Directory) checkReplica() {
+	progress := &d.t.Progress
+	g, exact := d.gapOfReplica()
+	reported := d.own().Life > 0 && progress.LossReportedIn == d.own().Life && progress.LossReportedEpoch == d.t.Epoch
+	covered := progress.MissingLatestLife >= min(g.latest, d.own().Life) && (!exact || progress.MissingEarliestLife <= g.earliest)
+	if !reported || !covered {
+		d.witnessGap(g)
 	}
 }
 
 // lostData reports whether this shard is empty, or a witness has shown that it lost data.
 func (d *Directory) lostData() bool { return d.own().Beat == 0 || d.t.Progress.LossWitnessed }
-
-// lossAlreadyReported reports whether the present life began, in the store's present epoch, with a report of lost data.
-// That report covers whatever a replica that returns later has. One from an earlier epoch does not: the first leader after
-// a takeover is still in the life before it.
-func (d *Directory) lossAlreadyReported() bool {
-	progress := &d.t.Progress
-	return d.own().Life > 0 && progress.LossReportedIn == d.own().Life && progress.LossReportedEpoch == d.t.Epoch
-}
 
 // Outdated reports that a shard which serves has turned out to have lost data, or to have been declared lost, or cannot
 // finish its rejoin while its actors run. It must stop, and be opened again as suspect.
@@ -92,8 +164,11 @@ func (d *Directory) BeatFor(dc wire.DC) uint64 {
 func (d *Directory) onEcho(from *peer, m *wire.Grant) {
 	if m.Beat > from.seat.Told {
 		d.witnessLoss()
-	} else if m.HolderTerm == d.t.NumberInLife() {
+		return
+	}
+	if m.HolderTerm == d.t.NumberInLife() {
 		from.echoed = true
+		d.advanceFounding(from, m.Beat)
 	}
 }
 
@@ -104,17 +179,29 @@ func (d *Directory) checkWitness(p *peer, first *wire.Surveyed) {
 		return
 	}
 	heard, had := first.Progress.Seats[d.t.DC()], p.seat.Unsurveyed
+	if heard.Beat > p.seat.Told {
+		d.witnessGap(d.gapAfter(lifeOf(heard.Beat), had.CompleteUntil))
+	}
 	// A position in a later life's feed proves nothing, since the peer may have surveyed this shard meanwhile.
-	aheadInFeed := heard.Applied > had.Head && heard.Applied>>lifeShift == had.Head>>lifeShift
-	if heard.Beat > p.seat.Told || aheadInFeed || first.Marked.GetLogHead() > had.LogHead {
-		d.witnessLossSince(had.CompleteUntil)
+	if heard.Applied > had.Head && lifeOf(heard.Applied) == lifeOf(had.Head) {
+		d.witnessGap(d.gapAfter(lifeOf(heard.Applied), had.CompleteUntil))
+	}
+	if marked := first.Marked.GetLogHead(); marked > had.LogHead {
+		d.witnessGap(d.gapAfter(lifeOf(marked), had.CompleteUntil))
 	}
 }
 
 // checkForgottenChange is for a version that is in flight at a peer, and of which this shard knows nothing. Only the home
 // proposes the successor of a live binding, and it saves its vote first. So if the actor is homed here, that vote was lost.
 func (d *Directory) checkForgottenChange(key string) {
-	if d.Owns(d.Binding(key)) {
-		d.NoteForgottenWrite()
+	if !d.Owns(d.Binding(key)) {
+		return
 	}
+	life := d.servedLife() // the earliest about which some peer has yet to be asked
+	for _, p := range d.peers {
+		if p.unsurveyed() {
+			life = min(life, lifeOf(p.seat.Unsurveyed.Head))
+		}
+	}
+	d.witnessGap(d.gapSince(life, d.dateOfUndatedLoss()))
 }

@@ -124,9 +124,6 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
 	}
-	if err := h.dir.NeedEveryWitness(); err != nil {
-		return err
-	}
 	if h.halfReplaced(c.Binding) {
 		return errHeld()
 	}
@@ -184,7 +181,7 @@ func (h *Home) stop(c *change) {
 		h.startCopy(c, last.generation+1)
 	case c.Op == wire.Op_DESTROY:
 		tombstone := directory.Successor(c.Binding)
-		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt = true, nil, nil
+		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
 		h.propose(c, tombstone)
 	default:
 		h.endQuarantine(c.Binding.Key)

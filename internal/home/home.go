@@ -15,6 +15,7 @@
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
+//     late.go does that for an actor that had moved away when the loss showed.
 //   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
 //   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
@@ -54,7 +55,8 @@ type Home struct {
 
 	freeSessionsUntil time.Duration
 
-	losses  *wire.Losses    // replaced and never changed, since other threads read it
+	losses  *wire.Losses // replaced and never changed, since other threads read it
+	stopper stopper
 	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
 
 	backedUp bool // in this term
@@ -303,6 +305,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
 		h.forgetSuspect(old.Key)
+		h.forgetLateMarks(old)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)
 		} else {
@@ -313,7 +316,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.outboxes.Depart(next)
 	}
 	if !stays && h.lacksCopy(next) {
-		h.dir.NoteForgottenWrite()
+		h.dir.NoteLostCopy(next)
 	}
 	h.settleArrival(next)
 	if c := h.changes[next.Key]; c != nil {

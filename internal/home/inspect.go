@@ -22,7 +22,7 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 		return m
 	}
 	m.StateAsOf = h.olderTime(b)
-	if loss := unmarkedLoss(h.losses, b, &p); loss != nil {
+	if loss := unmarkedLoss(h.losses, b, h.t.Get); loss != nil {
 		m.StateAsOf = markFor(loss, m.StateAsOf)
 	}
 	room := wire.PageBytes

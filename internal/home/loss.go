@@ -29,6 +29,8 @@ const (
 func (h *Home) loadLosses() {
 	h.losses = new(wire.Losses)
 	h.t.Get(lead.Losses, "", h.losses)
+	h.stopper.timer.Fire = h.stopUntold
+	h.startStopping()
 	h.t.Every(stampEvery, func() {
 		if h.dir.Waiting() == nil {
 			h.stampProgress()
@@ -64,26 +66,37 @@ func (h *Home) recordGap() {
 // recordLoss follows a rejoin that found a loss. Its work does not grow with the number of sleeping actors.
 func (h *Home) recordLoss() {
 	progress := &h.t.Progress
-	progress.IntactSince = h.t.Life(h.t.DC())
+	progress.IntactSince = max(progress.IntactSince, progress.MissingLatestLife)
 	if progress.MissingSince != 0 {
 		progress.CompleteUntil, progress.MissingSince = min(progress.CompleteUntil, progress.MissingSince), 0
 	}
-	losses := append(slices.Clone(h.losses.Losses), &wire.Loss{
-		Number: lastLoss(h.losses) + 1, Life: progress.IntactSince, FoundAt: wire.Millis(h.t.Wall()),
+	loss := &wire.Loss{
+		Number: lastLoss(h.losses) + 1, EarliestLife: progress.MissingEarliestLife, Life: progress.MissingLatestLife,
+		Datacenter: h.t.DC(), FoundIn: h.t.Life(h.t.DC()), FoundAt: wire.Millis(h.t.Wall()),
 		CompleteUntil: progress.CompleteUntil, WrittenUntil: progress.WrittenUntil,
-	})
+	}
+	losses := append(slices.Clone(h.losses.Losses), loss)
 	if len(losses) > maxLosses {
 		losses[1] = mergeLosses(losses[0], losses[1])
 		losses = losses[1:]
 	}
-	h.losses = &wire.Losses{Losses: losses}
-	h.t.Put(lead.Losses, "", h.losses)
+	h.changeLosses(func(all *wire.Losses) { all.Losses = losses })
+	if loss.EarliestLife < loss.FoundIn { // the shard has served since, and actors may have left
+		h.OnLateLosses([]*wire.Loss{loss})
+	}
 
 	// A destroyed actor may have saved a call whose receipt is lost. An outcome query would then say that the call did nothing.
 	for _, key := range slices.Sorted(maps.Keys(h.remains)) {
 		h.eraseRemains(key)
 	}
 	h.outboxes.Clear()
+}
+
+// changeLosses changes a copy, since other threads read the present one.
+func (h *Home) changeLosses(change func(*wire.Losses)) {
+	h.losses = h.losses.CloneVT()
+	change(h.losses)
+	h.t.Put(lead.Losses, "", h.losses)
 }
 
 func lastLoss(all *wire.Losses) uint32 {
@@ -99,14 +112,20 @@ func mergeLosses(earlier, later *wire.Loss) *wire.Loss {
 		return later
 	}
 	merged := later.CloneVT()
+	merged.Life = max(earlier.Life, later.Life)
 	merged.CompleteUntil = min(earlier.CompleteUntil, later.CompleteUntil)
 	merged.WrittenUntil = max(earlier.WrittenUntil, later.WrittenUntil)
 	return merged
 }
 
+// reader is Term.Get or Term.Stored.
+type reader func(table lead.Table, key string, m wire.Message) bool
+
 // unmarkedLoss returns, merged into one, the losses for which an actor's state has yet to be marked, or nil.
-func unmarkedLoss(all *wire.Losses, b *wire.Binding, p *wire.Placement) *wire.Loss {
-	var unmarked *wire.Loss
+func unmarkedLoss(all *wire.Losses, b *wire.Binding, read reader) *wire.Loss {
+	var p wire.Placement
+	read(lead.Placements, b.Key, &p)
+	unmarked := unmarkedLateLoss(all, b, read)
 	for _, loss := range all.Losses {
 		if loss.Life > b.HomeLife && loss.Number > p.LastLoss {
 			unmarked = mergeLosses(unmarked, loss)
@@ -126,7 +145,7 @@ func markFor(loss *wire.Loss, present uint64) uint64 {
 
 // stateLost reports whether an actor has ever lost its state, or the last writes to it.
 func (h *Home) stateLost(b *wire.Binding) bool {
-	return b.StateLost || b.HomeLife < h.t.Progress.IntactSince
+	return b.StateLost || b.HomeLife < h.t.Progress.IntactSince || lateLoss(h.losses.Late, b) != nil
 }
 
 // markIfOlder must come before an actor's state is run, moved or replaced.
@@ -134,13 +153,21 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	if !h.stateLost(b) {
 		return
 	}
-	var p wire.Placement
-	h.t.Get(lead.Placements, b.Key, &p)
-	loss := unmarkedLoss(h.losses, b, &p)
+	loss := unmarkedLoss(h.losses, b, h.t.Get)
 	if loss == nil {
 		return
 	}
-	p.Session = 0 // it ended with the rejoin
+	var p wire.Placement
+	h.t.Get(lead.Placements, b.Key, &p)
+	if h.sessions[p.Session] != nil {
+		return // the loss is an earlier home's, and the actor is marked once stopUntold has stopped it
+	}
+	p.Session = 0 // it has ended
+	writtenUntil := loss.WrittenUntil
+	if unmarkedLateLoss(h.losses, b, h.t.Get) != nil {
+		h.noteLateMarks(b)
+		writtenUntil = max(writtenUntil, wire.Millis(h.t.Wall())) // it has gone on writing since it left that home
+	}
 	h.putPlacement(b.Key, &p, p.Size())
 	if h.blank(b) { // a host tells an actor that has nothing without any mark
 		return
@@ -149,7 +176,7 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	prefix, present := statePrefix(b.Id, b.Generation), h.olderTime(b)
 	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(markFor(loss, present))))
 	if present == 0 { // else nothing has run on the state since its last mark, and its note still holds
-		h.t.Put(lead.States, restorationKey(b), &wire.Restoration{WrittenUntil: loss.WrittenUntil})
+		h.t.Put(lead.States, restorationKey(b), &wire.Restoration{WrittenUntil: writtenUntil})
 	}
 	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
 	h.t.Erase(lead.States, prefix+string(wire.ConnectionPrefix), prefix+string(wire.ConnectionPrefix+1))
@@ -172,26 +199,17 @@ func (h *Home) leftByLoss(b *wire.Binding) bool {
 
 // awaitsMark reports whether the store still shows an actor's state as a loss left it.
 func (h *Home) awaitsMark(b *wire.Binding) bool {
-	if !h.stateLost(b) {
-		return false
-	}
-	var p wire.Placement
-	h.t.Stored(lead.Placements, b.Key, &p)
-	return unmarkedLoss(h.losses, b, &p) != nil
+	return h.stateLost(b) && unmarkedLoss(h.losses, b, h.t.Stored) != nil
 }
 
 // storedUnmarkedLoss is unmarkedLoss for work that runs aside. Call it before reading the state: if that is
 // marked in between, it then has the mark itself.
 func (h *Home) storedUnmarkedLoss(b *wire.Binding) *wire.Loss {
-	var (
-		losses wire.Losses
-		p      wire.Placement
-	)
+	var losses wire.Losses
 	if !h.t.Stored(lead.Losses, "", &losses) {
 		return nil
 	}
-	h.t.Stored(lead.Placements, b.Key, &p)
-	return unmarkedLoss(&losses, b, &p)
+	return unmarkedLoss(&losses, b, h.t.Stored)
 }
 
 // withMark gives the sorted entries of a backup the mark for a loss, unless that is nil.

@@ -26,6 +26,7 @@ type outgoing struct {
 	next       []byte       // where the next page starts, if there is one
 	overdue    []*wire.Copy // unanswered for so long that they are to be sent again
 	beat       uint64       // the highest in any answer
+	stays      []*wire.Stay // as of the mark in the state that is copied
 }
 
 // copier shares the way abroad among a shard's moves.
@@ -47,7 +48,7 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.endCopy(c)
 	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
-	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target)}
+	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: h.staysAfterLeaving(c.Binding)}
 	_, last := h.placement(c.Binding)
 	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
 	h.t.Then(func() {
@@ -148,6 +149,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved := c.successor()
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
+	moved.Stays = out.stays
 	h.noteDeparture(moved)
 	h.propose(c, moved)
 }

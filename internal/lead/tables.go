@@ -30,7 +30,7 @@ const (
 	Ages       Table = 't' // one duration: see Term.Age
 	Usages     Table = 'u' // namespace → Usage: how much of this shard it takes
 	Votes      Table = 'v' // key → Vote: its version in flight
-	Losses     Table = 'x' // one Losses: when this shard has lost data
+	Losses     Table = 'x' // one Losses: when this shard has lost data; and key → Loss: see home/late.go
 	Suspects   Table = 'z' // key → Suspect: it may have killed a host
 )
 

@@ -53,6 +53,8 @@ type Config struct {
 	Suspect bool
 	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
 	Lost bool
+	// LostEpochEnd is one more than the Epoch of those commits, or 0 if that is not known.
+	LostEpochEnd uint64
 	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
 	Epoch  uint64
 	Reader kv.Reader
@@ -172,8 +174,10 @@ func (t *Term) Beat() {
 // loadBeat applies what Beat last saved, unless all of Progress has been saved since.
 func (t *Term) loadBeat() {
 	value, ok := t.Read(Progress, beatKey)
-	own := t.Progress.Seats[t.DC()]
-	if ok && ParseNumber(value) > own.Beat {
+	if !ok {
+		return
+	}
+	if own := t.Progress.Seats[t.DC()]; ParseNumber(value) > own.Beat {
 		own.Beat, t.Progress.CompleteUntil, t.Progress.WrittenUntil = ParseNumber(value), ParseNumber(value[8:]), ParseNumber(value[16:])
 	}
 }

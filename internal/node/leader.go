@@ -219,7 +219,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 		n.log.Info("leading", "shard", l.shard, "term", e.Term)
 		n.metrics.elections.Inc()
 		l.core = shard.Lead(lead.Config{
-			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, Epoch: e.Epoch,
+			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, LostEpochEnd: e.LostEpochEnd, Epoch: e.Epoch,
 			Reader: n.store.Reader(l.shard),
 			Propose: func(b kv.Batch) {
 				l.proposed = append(l.proposed, clock.Now())

@@ -336,23 +336,6 @@ func TestASurveyOfTheChangeLogTakesSeveralPages(t *testing.T) {
 	}
 }
 
-// e may yet show that the actor's state is older, and only its present home could tell it so.
-func TestNoActorMovesAwayWhileAWitnessHasYetToAnswer(t *testing.T) {
-	s := newStageOfFive(t)
-	s.cut[dcE] = true
-	s.cutPower(dcA)
-	s.run(2 * prologue)
-	s.wantRejoined(dcA, false)
-	if s.change(wire.Op_MOVE); s.leaders[dcA].dir.Binding(savedKey).Home != dcA {
-		t.Fatal("the actor moved out of reach of a late report")
-	}
-	s.cut[dcE] = false
-	s.run(2 * prologue)
-	if s.change(wire.Op_MOVE); s.leaders[dcA].dir.Binding(savedKey).Home == dcA {
-		t.Fatal("the actor cannot move, though every datacenter has answered")
-	}
-}
-
 // The actor is still marked at the other datacenters, for a destroy that the restart ended. After a heal their answers come at different times.
 func TestAHealAfterAVouchWaitsForTheLastAnswerBeforeItStopsActors(t *testing.T) {
 	s := newStageOfFive(t)

@@ -124,10 +124,10 @@ func (w *world) inspectOperatorsWrite(g *group, op kv.Op, key, value []byte) {
 	case op == kv.DeleteRange && lead.Table(key[0]) == lead.States && name[wire.IDLength+len(lead.Number(0)):] == wire.RestorationKey:
 		w.inspectErasure(g, name[:len(name)-len(wire.RestorationKey)])
 	case op != kv.Put:
-	case lead.Table(key[0]) == lead.Losses:
+	case lead.Table(key[0]) == lead.Losses && name == "":
 		var all wire.Losses
 		lead.Decode(value, &all)
-		for _, loss := range all.Losses {
+		for _, loss := range slices.Concat(all.Losses, all.Late) {
 			w.operator.lossTimes[int64(max(1, loss.CompleteUntil))] = true
 		}
 	case lead.Table(key[0]) == lead.States && name[wire.IDLength+len(lead.Number(0)):] == wire.RestorationKey:

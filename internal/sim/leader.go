@@ -77,7 +77,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 	l.notify(func(now time.Duration) {
 		n.logf("leads shard %d in term %d, suspect: %v", l.shard, elected, suspect)
 		l.core = shard.Lead(lead.Config{
-			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, Epoch: t.epoch,
+			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, LostEpochEnd: t.lostEpochEnd, Epoch: t.epoch,
 			Reader: t.reader, Propose: t.submit, Random: n.w.Uint64, Wall: n.wall, Note: n.note,
 			Aside:     func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
 			Secret:    []byte(lead.Number(uint64(now))),

@@ -44,16 +44,17 @@ type durable struct {
 
 // term is one replica's time as leader, which outlasts its right to lead until it is told.
 type term struct {
-	group      *group
-	leader     *leader
-	reader     kv.Reader // in the model it is the group's data, until another is elected
-	submit     func(kv.Batch)
-	proposed   []kv.Batch
-	probedFor  *wire.Binding // the last claim that it was seen to send
-	committing bool
-	lost       bool   // see store.Event
-	epoch      uint64 // likewise
-	deposed    bool   // and told so
+	group        *group
+	leader       *leader
+	reader       kv.Reader // in the model it is the group's data, until another is elected
+	submit       func(kv.Batch)
+	proposed     []kv.Batch
+	probedFor    *wire.Binding // the last claim that it was seen to send
+	committing   bool
+	lost         bool // see store.Event
+	lostEpochEnd uint64
+	epoch        uint64 // likewise
+	deposed      bool   // and told so
 }
 
 func (w *world) newGroup(dc *datacenter, shard wire.Shard) *group {

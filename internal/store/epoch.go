@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"berth.dev/berth/internal/store/raftlog"
@@ -25,6 +27,36 @@ func (r *replica) epochAfter(epoch uint64) uint64 {
 	return (epoch>>randomBits+1)<<randomBits | r.node.rand.Uint64N(1<<randomBits)
 }
 
+// maxEarlierBases bounds an ancestry. A replica that has missed more takeovers than this is taken to show a loss.
+const maxEarlierBases = 256
+
+// ancestry says, for each epoch that has entries in a shard's history, where those end. The last is the present epoch's base.
+type ancestry struct {
+	earlier []raftlog.Position
+	base    raftlog.Position
+}
+
+// ancestryOfLog returns the ancestry of an epoch that begins from this replica's log.
+func (r *replica) ancestryOfLog() ancestry {
+	end := r.log.End()
+	if r.alone() { // no other disk can return
+		return ancestry{base: end}
+	}
+	earlier := slices.Concat(r.log.EarlierBases(), []raftlog.Position{r.hard.Base})
+	earlier = slices.DeleteFunc(earlier, func(base raftlog.Position) bool { return epochOf(base.Term) >= epochOf(end.Term) })
+	return ancestry{earlier[max(0, len(earlier)-maxEarlierBases):], end}
+}
+
+// endOf returns the last entry that the history has of an epoch, if it has any.
+func (a ancestry) endOf(epoch uint64) (end raftlog.Position, found bool) {
+	for _, base := range slices.Concat(a.earlier, []raftlog.Position{a.base}) {
+		if epochOf(base.Term) == epoch {
+			return base, true
+		}
+	}
+	return raftlog.Position{}, false
+}
+
 // suspect reports whether the store's caller has yet to record that this epoch began, or that entries were lost.
 func (r *replica) suspect() bool { return epochOf(r.applied.Written) != r.epoch() || r.applied.Lost }
 
@@ -45,12 +77,8 @@ func (r *replica) followEpoch(a answer) {
 	case r.joined:
 		r.node.Log.Warn("the shard has gone on without this replica", "shard", r.shard)
 		r.withdraw()
-		// If nobody vouches for their epoch, another takeover follows, and its base will no longer show what was lost.
-		if a.succeeds(r.epoch()) && epochOf(a.end.Term) == theirs && a.base.Before(r.committed()) {
-			r.noteLoss(r.hard.Term)
-		}
 	case r.quiescent():
-		r.enterEpoch(a.members, a.base, a.term)
+		r.enterEpoch(a.members, ancestry{a.earlierBases, a.base}, a.term)
 		r.poll()
 	}
 }
@@ -70,8 +98,10 @@ func (r *replica) quiescent() bool {
 
 // enterEpoch starts Raft again in another epoch, unjoined. The replica keeps its log, which Raft will repair as
 // it does any follower's, unless the epoch began without something that this replica knew to be committed.
-func (r *replica) enterEpoch(members raftlog.Members, base raftlog.Position, term uint64) {
-	diverged := base.Before(r.committed())
+func (r *replica) enterEpoch(members raftlog.Members, from ancestry, term uint64) {
+	committed := r.committed()
+	kept, related := from.endOf(epochOf(committed.Term))
+	diverged := kept.Before(committed)
 	// Raft would take a log from a higher epoch for the newest.
 	outranks := r.log.End().Index > 0 && epochOf(r.log.End().Term) >= epochOf(term)
 
@@ -79,15 +109,18 @@ func (r *replica) enterEpoch(members raftlog.Members, base raftlog.Position, ter
 	r.endPledge()
 	r.endExports()
 	r.endImport()
-	r.hard = raftlog.Hard{Term: term, Commit: r.hard.Commit, Loss: min(r.hard.Loss, term), Base: base, Members: members}
+	r.hard = raftlog.Hard{Term: term, Commit: r.hard.Commit, Loss: min(r.hard.Loss, term), Base: from.base, Members: members}
 	r.log.SetHard(r.hard)
+	r.log.SetEarlierBases(from.earlier)
 	r.commit, r.leader, r.peers, r.node.regrouped = r.applied.Index, 0, nil, true
 	r.leadership, r.swapping, r.spent, r.admitted = leadership{}, swapping{}, 0, 0
 	r.seatPeers()
 	r.node.check(r.startRaft())
 	switch {
+	case diverged && related:
+		r.dropDiverged(epochOf(committed.Term) + 1)
 	case diverged:
-		r.dropDiverged()
+		r.dropDiverged(0)
 	case outranks:
 		r.drop()
 	}
@@ -123,22 +156,28 @@ func (r *replica) agrees(theirs raftlog.Position) bool {
 	}
 	r.catchUpWithRaft()
 	r.hard.Floor = later(r.hard.Floor, r.hard.Base) // with no log, it could otherwise vote for anybody
-	r.dropDiverged()
+	r.dropDiverged(0)
 	return false
 }
 
 // dropDiverged is for a replica that has committed entries which the shard went on without. It is a witness
 // of that loss, and its questions say so until a leader has put it on record.
-func (r *replica) dropDiverged() {
+func (r *replica) dropDiverged(epochEnd uint64) {
 	r.node.Log.Error("the shard went on without entries that this node had committed", "shard", r.shard, "entry", r.committed().Index)
-	r.hard.Loss = r.hard.Term
+	r.noteLoss(r.hard.Term, epochEnd)
 	r.drop()
 }
 
-func (r *replica) noteLoss(term uint64) {
-	if term > r.hard.Loss {
-		r.hard.Loss = term
+// noteLoss hears that a loss was found in a term. See Event.LostEpochEnd for epochEnd, which is kept only in memory.
+// It becomes unknown if two reports differ, or after a restart, and the caller must then assume the worst.
+func (r *replica) noteLoss(term, epochEnd uint64) {
+	if term > r.applied.Loss {
+		if pending := r.lossToRecord() || r.applied.Lost; pending && epochEnd != r.lostEpochEnd {
+			epochEnd = 0
+		}
+		r.lostEpochEnd = epochEnd
 	}
+	r.hard.Loss = max(r.hard.Loss, term)
 }
 
 func (r *replica) lossToRecord() bool { return r.hard.Loss > r.applied.Loss }

@@ -88,7 +88,7 @@ func (p *packet) addRaft(m *pb.Message, willing bool) {
 }
 
 func (p *packet) addQuestion(q question) {
-	p.add(q.nonce, uint64(q.askedAt), q.loss, q.epoch, uint64(len(q.excluded)))
+	p.add(q.nonce, uint64(q.askedAt), q.loss, q.lostEpochEnd, q.epoch, uint64(len(q.excluded)))
 	for _, node := range q.excluded {
 		p.add(uint64(node))
 	}
@@ -98,7 +98,10 @@ func (p *packet) addAnswer(a answer) {
 	p.add(a.nonce, uint64(a.askedAt),
 		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed.Term, a.witnessed.Index,
 		flag(a.joined), flag(a.vouches), flag(a.current), flag(a.founding), flag(a.willing),
-		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
+		uint64(a.idleFor), a.pledge.epoch, a.pledge.token, uint64(len(a.earlierBases)))
+	for _, base := range a.earlierBases {
+		p.add(base.Term, base.Index)
+	}
 }
 
 func (p *packet) addReceipt(id transferID, number uint64) { p.add(id.term, id.serial, number) }
@@ -199,7 +202,7 @@ func (d *decoder) position() raftlog.Position {
 func (d *decoder) duration() time.Duration { return time.Duration(d.uint()) }
 
 func (d *decoder) question(members raftlog.Members) question {
-	q := question{members: members, nonce: d.uint(), askedAt: d.duration(), loss: d.uint(), epoch: d.uint()}
+	q := question{members: members, nonce: d.uint(), askedAt: d.duration(), loss: d.uint(), lostEpochEnd: d.uint(), epoch: d.uint()}
 	for range d.count() {
 		q.excluded = append(q.excluded, wire.Addr(d.uint()))
 	}
@@ -207,12 +210,16 @@ func (d *decoder) question(members raftlog.Members) question {
 }
 
 func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
-	return answer{
+	a := answer{
 		from: from, members: members, nonce: d.uint(), askedAt: d.duration(),
 		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.position(),
 		joined: d.flag(), vouches: d.flag(), current: d.flag(), founding: d.flag(), willing: d.flag(),
 		idleFor: d.duration(), pledge: pledge{epoch: d.uint(), token: d.uint()},
 	}
+	for range d.count() {
+		a.earlierBases = append(a.earlierBases, d.position())
+	}
+	return a
 }
 
 func (d *decoder) transferID() transferID { return transferID{d.uint(), d.uint()} }

@@ -28,10 +28,11 @@ type polling struct {
 }
 
 type question struct {
-	members raftlog.Members
-	nonce   uint64
-	askedAt time.Duration // on the asker's clock
-	loss    uint64        // see raftlog.Hard
+	members      raftlog.Members
+	nonce        uint64
+	askedAt      time.Duration // on the asker's clock
+	loss         uint64        // see raftlog.Hard
+	lostEpochEnd uint64        // see noteLoss
 
 	// During a takeover: the epoch to pledge to, and the nodes that it leaves out.
 	epoch    uint64
@@ -47,6 +48,7 @@ type answer struct {
 
 	term             uint64
 	end, floor, base raftlog.Position
+	earlierBases     []raftlog.Position // only for an asker from another epoch
 	witnessed        raftlog.Position
 	joined           bool
 	vouches          bool
@@ -73,7 +75,7 @@ func (r *replica) tickPoll() {
 // in turn, or else two histories with no member in common, after an operator's mistake, would never find each other.
 func (r *replica) poll() {
 	r.pollIn = pollTicks
-	q := question{nonce: r.nonce, askedAt: r.node.Now(), loss: r.hard.Loss}
+	q := question{nonce: r.nonce, askedAt: r.node.Now(), loss: r.hard.Loss, lostEpochEnd: r.lostEpochEnd}
 	if r.attempt != nil {
 		q.epoch, q.excluded = r.attempt.epoch, r.missing
 	}
@@ -101,13 +103,16 @@ func (r *replica) asked(by wire.Addr, q question) {
 		return // the question will come again
 	}
 	if q.members == r.hard.Members && q.loss <= r.hard.Term {
-		r.noteLoss(q.loss)
+		r.noteLoss(q.loss, q.lostEpochEnd)
 	}
 	if q.epoch != 0 {
 		r.considerPledge(q.epoch, q.excluded)
 	}
 	a := r.ownAnswer()
 	a.nonce, a.askedAt = q.nonce, q.askedAt
+	if epochOf(q.members.At.Term) != r.epoch() {
+		a.earlierBases = r.log.EarlierBases()
+	}
 	r.answering = append(r.answering, by)
 	r.whenDurable(func() {
 		r.answering = slices.DeleteFunc(r.answering, func(node wire.Addr) bool { return node == by })

@@ -126,12 +126,19 @@ func (r *replica) tryToJoin() {
 	answers, lacking := r.memberAnswers()
 	switch {
 	case len(lacking) > 0:
-	case allFounding(answers):
+	case allFounding(answers) && !r.mayRunElsewhere():
 		r.witnessed = raftlog.Position{Index: 1} // so that two empty disks never pass for current
 		r.join(answers)
 	case vouchedFor(answers):
 		r.join(answers)
 	}
+}
+
+// mayRunElsewhere reports whether two of the datacenter's nodes are silent. The founders' disks may be copies from before their
+// first start, and the shard may have moved to those two. Any node that answers tells of its newer members, which ends the founding.
+func (r *replica) mayRunElsewhere() bool {
+	_, silent := r.recentAnswers(r.node.Nodes)
+	return len(silent) > 1
 }
 
 func allFounding(answers []answer) bool {

@@ -102,6 +102,8 @@ type Event struct {
 	// Suspect is set on Elected if committed batches may have been lost, and Lost too if a disk has shown that some were.
 	// They are set for every later leader, until one commits a batch that is not empty: so the first such batch must record them.
 	Suspect, Lost bool
+	// LostEpochEnd goes with Lost. It is one more than the epoch of the batches that were lost, or 0 if that is not known.
+	LostEpochEnd uint64
 	// Epoch is set on Elected. It changes with each takeover.
 	Epoch uint64
 }

@@ -48,6 +48,8 @@ type takingOver struct {
 	pledge     pledge
 	pledgeLeft int           // ticks
 	idleSince  time.Duration // it has had no part in a takeover since
+
+	lostEpochEnd uint64 // of the loss that is to be recorded: see noteLoss
 }
 
 // pledge is a node's word that it has withdrawn in favour of an epoch. The token differs each time that it gives it.
@@ -137,7 +139,7 @@ func (r *replica) obstacle(present []answer, missing []wire.Addr) string {
 	case len(present) < 2:
 		return "one node cannot go on alone"
 	case allFounding(present):
-		return "a new shard starts with all its replicas"
+		return "a new shard starts with all its replicas, and all other nodes but one"
 	case r.node.vouched > 0:
 		return ""
 	case len(missing) > 1:
@@ -245,7 +247,7 @@ func (r *replica) beginEpoch(epoch uint64, present []answer) {
 		members = r.successors(present)
 	}
 	members.At = raftlog.Position{Term: term, Index: base.Index}
-	r.enterEpoch(members, base, term)
+	r.enterEpoch(members, r.ancestryOfLog(), term)
 	r.joined, r.informed, r.campaignIn = true, true, 1
 	r.stuck, r.allowed, r.attempt = 0, 0, nil
 }

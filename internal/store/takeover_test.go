@@ -265,3 +265,21 @@ func healTwoHistories(t *testing.T, restarted ...int) {
 	l.mayLose = false
 	s.converge()
 }
+
+// The shard has moved to d, e and f. a, b and c are put back to before their first start, and cannot reach those.
+func TestFoundersDoNotStartASecondHistory(t *testing.T) {
+	s, l := withSpares(t, 6)
+	l.swap(a, d)
+	l.swap(b, e)
+	l.swap(c, f)
+	s.converge()
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, nil)
+		must(t, Create(s.config(s.machines[i])))
+	}
+	s.keepApart(a, b, c)
+	l.write(1)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("nothing was lost, yet a term was Suspect")
+	}
+}

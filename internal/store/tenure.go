@@ -29,6 +29,9 @@ func (r *replica) emit(kind EventKind) {
 	e := Event{Shard: r.shard, Kind: kind, Term: termNumber(r.elected)}
 	if kind == Elected {
 		e.Suspect, e.Lost, e.Epoch = r.suspect(), r.applied.Lost, r.epoch()
+		if e.Lost && r.applied.Loss == r.admitted { // another leader may have recorded a loss that this one has not heard of
+			e.LostEpochEnd = r.lostEpochEnd
+		}
 	}
 	r.node.events = append(r.node.events, e)
 }
@@ -64,6 +67,8 @@ func (r *replica) claimTerm() {
 		if r.admitted != term && r.raft.Propose(lossEntry) == nil {
 			r.admitted = term
 		}
+	case r.applied.Loss == term && r.lostEpochEnd != 0:
+		r.renewTerm() // the record covers every witness of this term, and the next one may have lost another epoch's batches
 	case r.applied.Position == r.log.End():
 		r.elected, r.spent = term, term
 		r.emit(Elected)

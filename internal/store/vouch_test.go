@@ -372,3 +372,36 @@ func TestVoterWhoseDiskHangsIsLeftOut(t *testing.T) {
 	s.machines[a].stall[logLane] = 0
 	s.converge()
 }
+
+// b and c go on without a, and lose power twice more before it returns.
+func TestMissingDiskIsJudgedAfterSeveralTakeovers(t *testing.T) {
+	t.Parallel()
+	for _, hadMore := range []bool{false, true} {
+		s := newSim(t, 1, 3, 1)
+		s.converge()
+		l := s.ledgers[0]
+		s.until("a leads", func() bool { return l.leader() == a })
+		l.write(1)
+		wantLosses := 0
+		if hadMore {
+			loseOnB(s, l)
+			wantLosses = 1
+		} else {
+			s.run(pollTicks)
+			s.powerOff(a, b, c)
+			s.startAll(b, c)
+		}
+		l.mayLose, s.reach = hadMore, always
+		for range 2 {
+			l.write(2)
+			s.powerOff(b, c)
+			s.startAll(b, c)
+		}
+		for s.machines[b].node.log.Newest() < 3*tinyLimits.retainSegments { // so that no append shows a the difference
+			l.write(10)
+		}
+		if s.converge(); l.losses != wantLosses {
+			t.Fatalf("a loss was reported %d times, want %d", l.losses, wantLosses)
+		}
+	}
+}

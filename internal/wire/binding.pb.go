@@ -56,7 +56,9 @@ type Binding struct {
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// By datacenter: when that last proposed to move the actor away, by its wall clock in milliseconds since 1970, or 0.
 	// Only backups read it.
-	LeftAt        []uint64 `protobuf:"varint,111,rep,packed,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	LeftAt []uint64 `protobuf:"varint,111,rep,packed,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
+	Stays         []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,11 +191,88 @@ func (x *Binding) GetLeftAt() []uint64 {
 	return nil
 }
 
+func (x *Binding) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+// Stay covers all the time that an actor has spent in one earlier home. Its numbers are lives of that home.
+type Stay struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Datacenter uint32                 `protobuf:"varint,1,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	CameIn     uint32                 `protobuf:"varint,2,opt,name=came_in,json=cameIn,proto3" json:"came_in,omitempty"`
+	LeftIn     uint32                 `protobuf:"varint,3,opt,name=left_in,json=leftIn,proto3" json:"left_in,omitempty"`
+	// The actor's state has been marked for the losses that were found up to this life.
+	MarkedUntil   uint32 `protobuf:"varint,4,opt,name=marked_until,json=markedUntil,proto3" json:"marked_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stay) Reset() {
+	*x = Stay{}
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stay) ProtoMessage() {}
+
+func (x *Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
+func (*Stay) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stay) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
+	}
+	return 0
+}
+
+func (x *Stay) GetCameIn() uint32 {
+	if x != nil {
+		return x.CameIn
+	}
+	return 0
+}
+
+func (x *Stay) GetLeftIn() uint32 {
+	if x != nil {
+		return x.LeftIn
+	}
+	return 0
+}
+
+func (x *Stay) GetMarkedUntil() uint32 {
+	if x != nil {
+		return x.MarkedUntil
+	}
+	return 0
+}
+
 var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\x84\x03\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xaa\x03\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -212,7 +291,15 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\x05holds\x18n \x01(\bR\x05holds\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
-	"\aleft_at\x18o \x03(\x04R\x06leftAtB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
+	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"{\n" +
+	"\x04Stay\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18\x01 \x01(\rR\n" +
+	"datacenter\x12\x17\n" +
+	"\acame_in\x18\x02 \x01(\rR\x06cameIn\x12\x17\n" +
+	"\aleft_in\x18\x03 \x01(\rR\x06leftIn\x12!\n" +
+	"\fmarked_until\x18\x04 \x01(\rR\vmarkedUntilB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_binding_proto_rawDescOnce sync.Once
@@ -226,18 +313,20 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_berth_v1_binding_proto_goTypes = []any{
 	(*Binding)(nil),   // 0: berth.v1.Binding
-	(*Namespace)(nil), // 1: berth.v1.Namespace
+	(*Stay)(nil),      // 1: berth.v1.Stay
+	(*Namespace)(nil), // 2: berth.v1.Namespace
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	1, // 0: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	1, // 1: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -252,7 +341,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

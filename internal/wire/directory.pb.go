@@ -585,7 +585,9 @@ type Renew struct {
 	// Left out for a kind whose hosts declare none.
 	Newest []*Newest `protobuf:"bytes,100,rep,name=newest,proto3" json:"newest,omitempty"`
 	// See Seat. The home may trim its change log up to here.
-	SurveySince   uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
+	SurveySince uint64 `protobuf:"varint,20,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
+	// As in Losses.
+	LateLosses    []*Loss `protobuf:"bytes,45,rep,name=late_losses,json=lateLosses,proto3" json:"late_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +704,13 @@ func (x *Renew) GetSurveySince() uint64 {
 		return x.SurveySince
 	}
 	return 0
+}
+
+func (x *Renew) GetLateLosses() []*Loss {
+	if x != nil {
+		return x.LateLosses
+	}
+	return nil
 }
 
 // Newest is the highest version among a datacenter's hosts of one kind.
@@ -1226,7 +1235,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rnext_position\x18\x16 \x01(\x04R\fnextPosition\x12\x17\n" +
 	"\alog_end\x18\x17 \x01(\x04R\x06logEnd\x12-\n" +
 	"\bprevious\x18\x18 \x03(\v2\x11.berth.v1.BindingR\bprevious\x12'\n" +
-	"\x06marked\x18\x19 \x01(\v2\x0f.berth.v1.GrantR\x06marked\"\xf1\x02\n" +
+	"\x06marked\x18\x19 \x01(\v2\x0f.berth.v1.GrantR\x06marked\"\xa2\x03\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +
@@ -1242,7 +1251,9 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
 	"firstLives\x12(\n" +
 	"\x06newest\x18d \x03(\v2\x10.berth.v1.NewestR\x06newest\x12!\n" +
-	"\fsurvey_since\x18\x14 \x01(\x04R\vsurveySince\"?\n" +
+	"\fsurvey_since\x18\x14 \x01(\x04R\vsurveySince\x12/\n" +
+	"\vlate_losses\x18- \x03(\v2\x0e.berth.v1.LossR\n" +
+	"lateLosses\"?\n" +
 	"\x06Newest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12!\n" +
 	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\"\x99\x02\n" +
@@ -1322,7 +1333,8 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Seat)(nil),       // 15: berth.v1.Seat
 	(*Progress)(nil),   // 16: berth.v1.Progress
 	(*Vote)(nil),       // 17: berth.v1.Vote
-	(*Entry)(nil),      // 18: berth.v1.Entry
+	(*Loss)(nil),       // 18: berth.v1.Loss
+	(*Entry)(nil),      // 19: berth.v1.Entry
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	14, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1337,13 +1349,14 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	9,  // 9: berth.v1.Surveyed.marked:type_name -> berth.v1.Grant
 	15, // 10: berth.v1.Renew.seats:type_name -> berth.v1.Seat
 	8,  // 11: berth.v1.Renew.newest:type_name -> berth.v1.Newest
-	14, // 12: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	18, // 13: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 12: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
+	14, // 13: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	19, // 14: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }

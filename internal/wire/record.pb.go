@@ -483,8 +483,12 @@ func (x *Arrival) GetReceiptBytes() int64 {
 
 // Losses lists the times that a shard has found that it had lost data, oldest first.
 type Losses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Losses        []*Loss                `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Losses []*Loss                `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The late losses of this shard in every datacenter, in the order in which they were learned here. See internal/home/late.go.
+	Late []*Loss `protobuf:"bytes,45,rep,name=late,proto3" json:"late,omitempty"`
+	// No actor is still running that should have been told of one of the first so many of those.
+	LateStopped   uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,14 +530,33 @@ func (x *Losses) GetLosses() []*Loss {
 	return nil
 }
 
+func (x *Losses) GetLate() []*Loss {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
+func (x *Losses) GetLateStopped() uint32 {
+	if x != nil {
+		return x.LateStopped
+	}
+	return 0
+}
+
 // Loss is one of those. Its times are on the leader's wall clock, in milliseconds since 1970.
 type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
 	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// The life in which it was found. Actors that came in this life or a later one are not affected.
-	Life    uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
-	FoundAt uint64 `protobuf:"varint,3,opt,name=found_at,json=foundAt,proto3" json:"found_at,omitempty"`
+	// The latest life that may have been the first to lack the writes. Actors that came in this life or a later one are not affected.
+	Life uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	// The earliest. Actors that left before this life are not affected.
+	EarliestLife uint32 `protobuf:"varint,45,opt,name=earliest_life,json=earliestLife,proto3" json:"earliest_life,omitempty"`
+	// The life in which it was found, and the datacenter. Together they identify it.
+	FoundIn    uint32 `protobuf:"varint,46,opt,name=found_in,json=foundIn,proto3" json:"found_in,omitempty"`
+	Datacenter uint32 `protobuf:"varint,47,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	FoundAt    uint64 `protobuf:"varint,3,opt,name=found_at,json=foundAt,proto3" json:"found_at,omitempty"`
 	// The state that is left has every write that was acknowledged before this. 0 or 1 if nothing is known.
 	CompleteUntil uint64 `protobuf:"varint,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	// It has no write from after this.
@@ -582,6 +605,27 @@ func (x *Loss) GetNumber() uint32 {
 func (x *Loss) GetLife() uint32 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *Loss) GetEarliestLife() uint32 {
+	if x != nil {
+		return x.EarliestLife
+	}
+	return 0
+}
+
+func (x *Loss) GetFoundIn() uint32 {
+	if x != nil {
+		return x.FoundIn
+	}
+	return 0
+}
+
+func (x *Loss) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
 	}
 	return 0
 }
@@ -736,7 +780,14 @@ type Progress struct {
 	// The value of complete_until at the first rejoin that found no loss, or 0. A witness that was away then may yet show one.
 	FirstGap uint64 `protobuf:"varint,42,opt,name=first_gap,json=firstGap,proto3" json:"first_gap,omitempty"`
 	// With loss_witnessed: the earliest time from which a witness has shown writes to be missing. 1 if that is not known.
-	MissingSince  uint64 `protobuf:"varint,43,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
+	MissingSince uint64 `protobuf:"varint,43,opt,name=missing_since,json=missingSince,proto3" json:"missing_since,omitempty"`
+	// The first life that lacked those writes is between these two. After the report they describe the loss that was reported.
+	MissingEarliestLife uint32 `protobuf:"varint,46,opt,name=missing_earliest_life,json=missingEarliestLife,proto3" json:"missing_earliest_life,omitempty"`
+	MissingLatestLife   uint32 `protobuf:"varint,47,opt,name=missing_latest_life,json=missingLatestLife,proto3" json:"missing_latest_life,omitempty"`
+	// The first rejoin in each of the store's last epochs, oldest first.
+	Rejoins []*Rejoin `protobuf:"bytes,48,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
+	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/directory/founding.go.
+	Founded       bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +962,96 @@ func (x *Progress) GetMissingSince() uint64 {
 	return 0
 }
 
+func (x *Progress) GetMissingEarliestLife() uint32 {
+	if x != nil {
+		return x.MissingEarliestLife
+	}
+	return 0
+}
+
+func (x *Progress) GetMissingLatestLife() uint32 {
+	if x != nil {
+		return x.MissingLatestLife
+	}
+	return 0
+}
+
+func (x *Progress) GetRejoins() []*Rejoin {
+	if x != nil {
+		return x.Rejoins
+	}
+	return nil
+}
+
+func (x *Progress) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
+}
+
+// Rejoin is the end of a rejoin.
+type Rejoin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Life  uint32                 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	// The date of the disks that it went on from. See Progress.
+	CompleteUntil uint64 `protobuf:"varint,3,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejoin) Reset() {
+	*x = Rejoin{}
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejoin) ProtoMessage() {}
+
+func (x *Rejoin) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
+func (*Rejoin) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Rejoin) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Rejoin) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Rejoin) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
 // Seat is what is known of this shard in one datacenter.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -936,7 +1077,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1089,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1102,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1032,7 +1173,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1185,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1198,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1091,7 +1232,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1244,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1257,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -1177,12 +1318,19 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"0\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"w\n" +
 	"\x06Losses\x12&\n" +
-	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\"\x99\x01\n" +
+	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
+	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
+	"\flate_stopped\x18. \x01(\rR\vlateStopped\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\rR\x04life\x12\x19\n" +
+	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +
+	"\rearliest_life\x18- \x01(\rR\fearliestLife\x12\x19\n" +
+	"\bfound_in\x18. \x01(\rR\afoundIn\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18/ \x01(\rR\n" +
+	"datacenter\x12\x19\n" +
 	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
 	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xa4\x01\n" +
@@ -1195,7 +1343,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x90\x05\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xba\x06\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1217,7 +1365,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x0ecomplete_until\x18( \x01(\x04R\rcompleteUntil\x12#\n" +
 	"\rwritten_until\x18) \x01(\x04R\fwrittenUntil\x12\x1b\n" +
 	"\tfirst_gap\x18* \x01(\x04R\bfirstGap\x12#\n" +
-	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\"\xf4\x01\n" +
+	"\rmissing_since\x18+ \x01(\x04R\fmissingSince\x122\n" +
+	"\x15missing_earliest_life\x18. \x01(\rR\x13missingEarliestLife\x12.\n" +
+	"\x13missing_latest_life\x18/ \x01(\rR\x11missingLatestLife\x12*\n" +
+	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
+	"\afounded\x181 \x01(\bR\afounded\"Y\n" +
+	"\x06Rejoin\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\rR\x04life\x12%\n" +
+	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\"\xf4\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1249,7 +1405,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),     // 0: berth.v1.Record
 	(*Placement)(nil),  // 1: berth.v1.Placement
@@ -1260,21 +1416,24 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*Loss)(nil),       // 6: berth.v1.Loss
 	(*Remains)(nil),    // 7: berth.v1.Remains
 	(*Progress)(nil),   // 8: berth.v1.Progress
-	(*Seat)(nil),       // 9: berth.v1.Seat
-	(*Unsurveyed)(nil), // 10: berth.v1.Unsurveyed
-	(*History)(nil),    // 11: berth.v1.History
-	(*Binding)(nil),    // 12: berth.v1.Binding
+	(*Rejoin)(nil),     // 9: berth.v1.Rejoin
+	(*Seat)(nil),       // 10: berth.v1.Seat
+	(*Unsurveyed)(nil), // 11: berth.v1.Unsurveyed
+	(*History)(nil),    // 12: berth.v1.History
+	(*Binding)(nil),    // 13: berth.v1.Binding
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	12, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	13, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	6,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
-	9,  // 2: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	10, // 3: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	6,  // 2: berth.v1.Losses.late:type_name -> berth.v1.Loss
+	10, // 3: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	9,  // 4: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	11, // 5: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -1289,7 +1448,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ const (
 	entryRecord = iota + 1 // term, index, length, and then the data; it replaces any entries from that index on
 	hardRecord             // the fields of Hard, in order
 	resetRecord            // term, index: the log is empty, and goes on from here
+	basesRecord            // a count, and that many terms and indexes: see Shard.EarlierBases
 
 	headerSize = 16
 	blockSize  = 4096
@@ -96,6 +97,9 @@ func (l *Log) beginFrame() {
 	for _, s := range l.shards {
 		if s.hard != (Hard{}) {
 			s.recordHard()
+		}
+		if len(s.earlierBases) > 0 {
+			s.recordBases()
 		}
 	}
 }

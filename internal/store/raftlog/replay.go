@@ -125,6 +125,11 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 				Base: Position{Term: field(), Index: field()}, Floor: Position{Term: field(), Index: field()},
 				Members: ReadMembers(field),
 			}
+		case basesRecord:
+			s.earlierBases = nil
+			for count := field(); count > 0 && ok; count-- {
+				s.earlierBases = append(s.earlierBases, Position{Term: field(), Index: field()})
+			}
 		case resetRecord:
 			s.base, s.places = Position{Term: field(), Index: field()}, nil
 		default:

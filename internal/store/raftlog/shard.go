@@ -48,6 +48,8 @@ type Shard struct {
 	recent  []*pb.Entry // the last few, until they are applied
 	written uint64
 	carried uint64 // the write to which Carry last moved entries
+
+	earlierBases []Position
 }
 
 type place struct {
@@ -73,6 +75,24 @@ func (s *Shard) recordHard() {
 	h := &s.hard
 	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index, h.Floor.Term, h.Floor.Index)
 	s.log.frame = h.Members.Append(s.log.frame)
+}
+
+// EarlierBases returns what Hard.Base was in the epochs that led to the present one, oldest first. The caller must not change it.
+// It is not part of Hard, which is written again with most entries.
+func (s *Shard) EarlierBases() []Position { return s.earlierBases }
+
+// SetEarlierBases replaces those, and keeps the slice.
+func (s *Shard) SetEarlierBases(bases []Position) {
+	s.earlierBases = bases
+	s.recordBases()
+}
+
+func (s *Shard) recordBases() {
+	fields := []uint64{uint64(len(s.earlierBases))}
+	for _, base := range s.earlierBases {
+		fields = append(fields, base.Term, base.Index)
+	}
+	s.log.record(basesRecord, s, fields...)
 }
 
 // End returns the position of the last entry.

@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"fmt"
+	"strings"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// The disks of a new cluster say that their shards have never voted. A copy from before their first start says the same,
+// whatever has happened since. So that is not taken on the disks' word either: a new shard takes part in nothing until a quorum
+// of the other datacenters has shown that it had heard no beat of the shard, and has saved one.
+//
+// The quorum is that of a rejoin, and any two of those overlap. So if the shard has ever been founded, some member of the second
+// quorum shows a beat that the copy has not told, which is a loss like any other.
+
+// founded reports whether a shard is past that check. One that has rejoined has been through a stricter one.
+func founded(progress *wire.Progress, dc wire.DC) bool {
+	return progress.Founded || progress.Seats[dc].Life > 0
+}
+
+func (d *Directory) founded() bool { return founded(&d.t.Progress, d.t.DC()) }
+
+// exchangesBeats reports whether a message is of the two kinds that a shard needs in order to be founded.
+func exchangesBeats(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Renew, *wire.Grant:
+		return true
+	}
+	return false
+}
+
+// advanceFounding takes the highest beat that a peer has heard, which is not above what it was told.
+func (d *Directory) advanceFounding(p *peer, heard uint64) {
+	switch {
+	case d.founded():
+	case heard > 0:
+		p.confirmedFounding = true
+		d.finishFounding()
+	case p.seat.Told == 0: // the next Renew would tell it, but a new cluster need not wait for that
+		d.BeatFor(p.dc)
+		d.renew(p)
+	}
+}
+
+func (d *Directory) finishFounding() {
+	if d.founded() {
+		return
+	}
+	confirmed := 0
+	for _, p := range d.peers {
+		if p.confirmedFounding {
+			confirmed++
+		}
+	}
+	if confirmed >= d.consensus.SurveyQuorum() || len(d.unconfirmed()) == 0 {
+		d.t.Progress.Founded = true
+		d.t.SaveProgress()
+	}
+}
+
+func (d *Directory) unconfirmed() (names []string) {
+	for _, p := range d.peers {
+		if !p.confirmedFounding && !d.lost(p) {
+			names = append(names, d.name(p.dc))
+		}
+	}
+	return names
+}
+
+func (d *Directory) foundingObstacle() error {
+	return fmt.Errorf("is new, and waits to hear from %s that it has never run before", strings.Join(d.unconfirmed(), ", "))
+}
