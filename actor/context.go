@@ -34,7 +34,8 @@ const stateKey = ""
 //
 // Nothing that is written or sent through it after that takes effect. If the handler had returned, the host
 // logs an error, and closes each socket that so lost a message. To act later, set an alarm.
-// Do not keep the pointer to the typed state either: a late change there is lost too, and only some are logged.
+// Do not keep the pointer to the typed state either: a late change there is lost too. It is logged if it comes before the actor's
+// next handler, unless it only replaces a value in a map.
 type Context struct {
 	shard *shard
 	call  *host.Call

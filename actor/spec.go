@@ -162,9 +162,9 @@ func withState[S any](method Method[S], zero []byte) handler {
 	if reflect.TypeFor[S]().Size() == 0 {
 		return func(ctx *Context, body []byte) ([]byte, error) { return method(ctx, new(S), body) }
 	}
-	mapFields := mapFieldsOf(reflect.TypeFor[S](), nil)
+	layout := layoutFor[S]()
 	return func(ctx *Context, body []byte) ([]byte, error) {
-		watch := watchState[S](ctx, mapFields)
+		watch := watchState[S](ctx, layout)
 		state := &watch.state
 		before, saved := ctx.get(stateKey)
 		if !saved {

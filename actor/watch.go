@@ -1,10 +1,12 @@
 package actor
 
 import (
+	"encoding"
+	"encoding/json"
 	"hash/maphash"
 	"log/slog"
 	"reflect"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -14,12 +16,13 @@ import (
 // stateWatch holds one call's typed state, and logs a change that is made to it after the handler has returned.
 //
 // Go cannot trap such a write, so the state is compared with a checksum when the actor's next handler starts, or its
-// generation ends. The checksum covers the state's own fields and the lengths of its maps. It follows no pointer, because
-// the late writer may be running: to range over a map while that is written would end the whole host.
+// generation ends. The late writer may be running then, so the comparison follows no pointer and ranges over no map: that
+// could read past the end of a slice, or end the whole host. It reads only the memory that was listed when the handler returned.
 type stateWatch[S any] struct {
 	state     S
+	layout    *layout
+	footprint footprint
 	sum       atomic.Uint64 // 0 until the handler has succeeded
-	mapFields [][]int
 	log       *slog.Logger
 	key       string
 	method    string
@@ -28,15 +31,20 @@ type stateWatch[S any] struct {
 var watchSeed = maphash.MakeSeed()
 
 // watchState returns a zero state for a handler, and checks the state of the actor's last one.
-func watchState[S any](ctx *Context, mapFields [][]int) *stateWatch[S] {
+func watchState[S any](ctx *Context, layout *layout) *stateWatch[S] {
 	request := ctx.call.Request
-	w := &stateWatch[S]{mapFields: mapFields, log: ctx.shard.server.log, key: request.Key, method: request.Method}
+	w := &stateWatch[S]{layout: layout, log: ctx.shard.server.log, key: request.Key, method: request.Method}
 	ctx.withCall(func(call *host.Call) { call.SetWatch(w) })
 	return w
 }
 
 // start is called once the state has been encoded, after which no change to it is saved.
-func (w *stateWatch[S]) start() { w.sum.Store(w.checksum()) }
+func (w *stateWatch[S]) start() {
+	if w.layout.indirect {
+		w.footprint.add(w.layout, reflect.ValueOf(&w.state).Elem(), 0)
+	}
+	w.sum.Store(w.checksum())
+}
 
 // Check implements host.Watch.
 func (w *stateWatch[S]) Check() {
@@ -48,28 +56,131 @@ func (w *stateWatch[S]) Check() {
 
 func (w *stateWatch[S]) checksum() uint64 {
 	sum := maphash.Bytes(watchSeed, unsafe.Slice((*byte)(unsafe.Pointer(&w.state)), unsafe.Sizeof(w.state)))
-	for _, path := range w.mapFields {
-		field := reflect.ValueOf(&w.state).Elem()
-		for _, index := range path {
-			field = field.Field(index)
-		}
-		sum = 31*sum + uint64(field.Len())
+	for _, block := range w.footprint.blocks {
+		sum = 31*sum + maphash.Bytes(watchSeed, block)
+	}
+	for _, m := range w.footprint.maps {
+		sum = 31*sum + uint64(m.Len())
 	}
 	return max(sum, 1)
 }
 
-// mapFieldsOf returns the path of field indexes to each map that a type holds, other than behind a pointer or in a list.
-func mapFieldsOf(t reflect.Type, path []int) (paths [][]int) {
-	switch t.Kind() {
+// footprint is the memory that a state refers to.
+type footprint struct {
+	blocks [][]byte // the elements of each slice, and the target of each pointer
+	maps   []reflect.Value
+}
+
+// maxWatchDepth ends the walk of a cycle through a field that JSON left out, as it does one whose name is taken twice.
+const maxWatchDepth = 64
+
+// add lists what a value refers to, but not the value itself.
+func (f *footprint) add(l *layout, v reflect.Value, depth int) {
+	if !l.indirect || depth > maxWatchDepth {
+		return
+	}
+	switch v.Kind() {
+	case reflect.Struct:
+		for _, field := range l.fields {
+			f.add(field.layout, v.Field(field.index), depth)
+		}
+	case reflect.Pointer:
+		if !v.IsNil() {
+			f.blocks = append(f.blocks, unsafe.Slice((*byte)(v.UnsafePointer()), l.elem.size))
+			f.add(l.elem, v.Elem(), depth+1)
+		}
+	case reflect.Slice, reflect.Array:
+		if v.Kind() == reflect.Slice && v.Len() > 0 {
+			f.blocks = append(f.blocks, unsafe.Slice((*byte)(v.UnsafePointer()), v.Len()*l.elem.size))
+		}
+		for i := 0; l.elem.indirect && i < v.Len(); i++ {
+			f.add(l.elem, v.Index(i), depth+1)
+		}
 	case reflect.Map:
-		return [][]int{path}
+		f.addMap(l, v, depth)
+	case reflect.Interface:
+		if !v.IsNil() {
+			f.add(layoutOf(v.Elem().Type()), v.Elem(), depth)
+		}
+	}
+}
+
+func (f *footprint) addMap(l *layout, v reflect.Value, depth int) {
+	if v.IsNil() || !v.CanInterface() {
+		return
+	}
+	f.maps = append(f.maps, reflect.ValueOf(v.Interface())) // the map itself, and not the variable that holds it
+	if !l.elem.indirect {
+		return
+	}
+	value := reflect.New(v.Type().Elem()).Elem()
+	for entries := v.MapRange(); entries.Next(); {
+		value.SetIterValue(entries)
+		f.add(l.elem, value, depth+1)
+	}
+}
+
+// layout says where the values of a type refer to other memory that JSON keeps.
+type layout struct {
+	size     int
+	indirect bool          // they may do so at all
+	elem     *layout       // of a pointer, slice, array or map
+	fields   []fieldLayout // of a struct: those that are indirect
+}
+
+type fieldLayout struct {
+	index  int
+	layout *layout
+}
+
+var layouts sync.Map // by reflect.Type
+
+func layoutFor[S any]() *layout { return layoutOf(reflect.TypeFor[S]()) }
+
+func layoutOf(t reflect.Type) *layout {
+	known, ok := layouts.Load(t)
+	if !ok {
+		known, _ = layouts.LoadOrStore(t, newLayout(t, map[reflect.Type]*layout{}))
+	}
+	return known.(*layout)
+}
+
+func newLayout(t reflect.Type, begun map[reflect.Type]*layout) *layout {
+	if l := begun[t]; l != nil {
+		return l
+	}
+	l := &layout{size: int(t.Size()), indirect: true} // as a type that contains itself is
+	begun[t] = l
+	if encodesItself(t) {
+		l.indirect = false // JSON has not walked it, so it may have cycles, or need a lock
+		return l
+	}
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Map:
+		l.elem = newLayout(t.Elem(), begun)
+	case reflect.Array:
+		l.elem = newLayout(t.Elem(), begun)
+		l.indirect = l.elem.indirect
 	case reflect.Struct:
 		for i := range t.NumField() {
 			field := t.Field(i)
-			if field.IsExported() || field.Anonymous { // JSON keeps no others
-				paths = append(paths, mapFieldsOf(field.Type, append(slices.Clip(path), i))...)
+			kept := field.IsExported() || field.Anonymous && (field.Type.Kind() == reflect.Struct || field.Type.Kind() == reflect.Pointer)
+			if !kept || field.Tag.Get("json") == "-" {
+				continue
+			}
+			if inner := newLayout(field.Type, begun); inner.indirect {
+				l.fields = append(l.fields, fieldLayout{i, inner})
 			}
 		}
+		l.indirect = len(l.fields) > 0
+	default:
+		l.indirect = t.Kind() == reflect.Interface
 	}
-	return paths
+	return l
+}
+
+func encodesItself(t reflect.Type) bool {
+	pointer := reflect.PointerTo(t)
+	custom := pointer.Implements(reflect.TypeFor[json.Marshaler]()) || pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+	return custom && t != reflect.TypeFor[json.RawMessage]()
 }

@@ -105,16 +105,24 @@ func captureLog(t *testing.T) *strings.Builder {
 
 func TestALateChangeToTheTypedStateIsReported(t *testing.T) {
 	type inner struct{ Seen map[string]bool }
+	type item struct{ Names []string }
 	type state struct {
 		Count int
 		List  []int
 		Inner inner
+		Items []*item
+		ByID  map[string]*item
+		Any   any
 	}
 	for name, change := range map[string]func(*state){
-		"a field":    func(s *state) { s.Count++ },
-		"an append":  func(s *state) { s.List = append(s.List, 1) },
-		"a new key":  func(s *state) { s.Inner.Seen["late"] = true },
-		"only reads": nil,
+		"a field":               func(s *state) { s.Count++ },
+		"an append":             func(s *state) { s.List = append(s.List, 1) },
+		"a new key":             func(s *state) { s.Inner.Seen["late"] = true },
+		"an element":            func(s *state) { s.Items[0].Names[0] = "late" },
+		"a pointee":             func(s *state) { s.Items[0].Names = nil },
+		"a pointee in a map":    func(s *state) { s.ByID["a"].Names[0] = "late" },
+		"a map in an interface": func(s *state) { s.Any.([]any)[0].(map[string]any)["late"] = 1 },
+		"only reads":            nil,
 	} {
 		for _, then := range []string{"call", "sleep"} {
 			t.Run(name+"/"+then, func(t *testing.T) {
@@ -123,6 +131,8 @@ func TestALateChangeToTheTypedStateIsReported(t *testing.T) {
 				h := actortest.NewHost(actor.Spec[state]{Name: "keeper", Methods: actor.Methods[state]{
 					"keep": func(_ *actor.Context, s *state, _ []byte) ([]byte, error) {
 						s.Count, s.Inner.Seen, kept = s.Count+1, map[string]bool{}, s
+						s.Items, s.ByID = []*item{{Names: []string{"a"}}}, map[string]*item{"a": {Names: []string{"a"}}}
+						s.Any = []any{map[string]any{}}
 						return nil, nil
 					},
 				}})

@@ -176,6 +176,7 @@ func (w *world) drillCasualty(dc *datacenter, k *key) {
 
 // drillLateWitness loses a write that only one disk remembers: of the other two, one missed it and one goes back.
 // No other datacenter hears of it, and the hosts lose power. So nobody can know until that disk returns, and no call is made before then.
+// Meanwhile the power may fail again, and the actor may move away.
 func (w *world) drillLateWitness(dc *datacenter, k *key) {
 	if w.alarms.on || w.plan.sockets || w.agents != nil { // these would run actors meanwhile
 		w.drillCasualty(dc, k)
@@ -204,7 +205,20 @@ func (w *world) drillLateWitness(dc *datacenter, k *key) {
 	w.end(cut)
 	w.await(promisedRecovery, "slow recovery when a machine never returns", dc.idleShard)
 	w.runFor(w.spread(longAbsence))
-	w.end(casualty)
+	absences := []*fault{casualty}
+	if w.oneIn(2) { // another takeover leaves the same disk out
+		second, again := w.blackOut(missing)
+		w.end(second)
+		w.await(promisedRecovery, "slow recovery when a machine never returns", dc.idleShard)
+		w.runFor(w.spread(longAbsence))
+		absences = append(absences, again)
+	}
+	if w.oneIn(2) {
+		w.require(func(e errands) { e.do(pick(w, w.datacenters...), k, wire.Op_MOVE) })
+	}
+	for _, absence := range absences {
+		w.end(absence)
+	}
 	w.runFor(promisedRecovery)
 	w.note("sim: store: a missing disk returned with more")
 	w.requireService(dc, k) // P6's checker requires that the answer has the write, or reports the loss

@@ -11,7 +11,7 @@ import type { Calls } from "./stubs.js";
  * an error, and closes each socket that so lost a message, with the code 1012. To act later, set an alarm.
  */
 export interface Context<S = undefined, A = undefined> {
-  /** The typed state: this call's own copy, which is saved if it has changed. Once the handler returns, all that it holds is frozen. */
+  /** The typed state: this call's own copy, which is saved if it has changed. Nothing in it may change once the handler has returned. */
   state: S;
   /** An ordered key-value space, for state that is too large to save whole. Its values are JSON, and what that cannot keep is refused. */
   readonly kv: KeyValues;

@@ -197,3 +197,21 @@ export function types() {
   // @ts-expect-error: nor a Set
   actor({ name: "set", attachment: new Set<string>() });
 }
+
+for (const changes of [true, false]) {
+  test(`an object that a handler put into the state is ${changes ? "reported if it changes" : "left alone"}`, async () => {
+    const errors: string[] = [];
+    const log = { info() {}, warn() {}, error: (line: string) => errors.push(line) };
+    const item = { tags: ["a"] };
+    const shelf = actor({
+      name: "shelf",
+      state: { items: [] as { tags: string[] }[] },
+      methods: { add: (c) => c.state.items.push(item), list: (c) => c.state.items },
+    });
+    const one = new TestCluster([shelf], { log }).actor(shelf, "k");
+    await one.call.add();
+    if (changes) item.tags[0] = "late";
+    deepEqual(await one.call.list(), [{ tags: ["a"] }]);
+    equal(errors.length, Number(changes));
+  });
+}

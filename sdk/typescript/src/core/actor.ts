@@ -44,6 +44,8 @@ export class Actor implements Generation {
   alarmsSet = 0;
   /** The typed state as this generation last encoded it. */
   encodedState: Bytes | undefined;
+  /** Looks for a late change to what the last handler put into the state. */
+  watch: (() => void) | undefined;
 
   readonly #runner = new Runner(this);
   readonly #question = new Question(this);
@@ -126,9 +128,16 @@ export class Actor implements Generation {
     this.#runner.evict();
     this.calls.turnAwayWaiting();
     this.#question.answered();
+    this.checkWatch();
     this.locals?.clear();
     this.storage.receipts?.expire(Number.POSITIVE_INFINITY);
     this.shard.busy.delete(this);
+  }
+
+  /** Is called when the next handler starts, or the generation ends. */
+  checkWatch(): void {
+    this.watch?.();
+    this.watch = undefined;
   }
 
   /** Fails whatever is out of time. */

@@ -11,7 +11,7 @@ import { activeTrace, type Trace } from "../tracing.js";
 import { alarmsOf } from "./alarms.js";
 import { Caller } from "./caller.js";
 import { keyValuesOf } from "./kv.js";
-import { isLate, logLate } from "./late.js";
+import { isLate, logLate, watchObjects } from "./late.js";
 import type { Log } from "./options.js";
 import { ActorConnection, encodeMessage } from "./sockets.js";
 import { checkStorable, objectsIn } from "./storable.js";
@@ -47,6 +47,7 @@ export class ActorContext implements Context<unknown, unknown> {
     this.#trace = trace;
     this.#turn = turn;
     this.#program = program;
+    turn.actor.checkWatch();
   }
 
   get state(): unknown {
@@ -165,16 +166,19 @@ export class ActorContext implements Context<unknown, unknown> {
   /**
    * Writes the typed state, if the handler has changed it. It also freezes the objects that were loaded, so that a later
    * change through a reference that was kept throws, where it would otherwise be lost without a word.
-   * An object that the handler put into the state is not frozen: it may belong to a module or a local too.
+   * An object that the handler put into the state is not frozen: it may belong to a module or a local too. It is watched instead.
    */
   saveState(): void {
     if (!this.#state || this.#turn.over) return;
     const { value, before, loaded } = this.#state;
-    if (value !== undefined) checkStorable(value, "state", loaded);
+    const added: object[] = [];
+    const visit = (object: object) => (loaded.has(object) ? Object.freeze(object) : added.push(object));
+    if (value !== undefined) checkStorable(value, "state", visit);
     this.#refuseMissingDefaults(value);
     const after: string | undefined = JSON.stringify(value);
-    if (after === before || this.#onlyRespells(after)) return;
     const { actor } = this.#turn;
+    if (added.length > 0) actor.watch = watchObjects(added, actor.key, this.#program.log);
+    if (after === before || this.#onlyRespells(after)) return;
     actor.encodedState = after === undefined ? undefined : fromText(after);
     this.#turn.write(STATE_KEY, actor.encodedState ?? null);
   }

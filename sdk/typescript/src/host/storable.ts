@@ -3,17 +3,19 @@
 
 const MAX_DEPTH = 1000;
 
+type Visit = (object: object) => void;
+
 /**
  * Throws a TypeError unless JSON keeps the value. A property that is undefined passes, since it reads back so.
- * It also freezes each object and array in the value that is in `freeze`.
+ * It also calls `visit` with each object and array in the value.
  */
-export function checkStorable(value: unknown, name: string, freeze?: ReadonlySet<object>): void {
-  const flaw = findFlaw(value, freeze, 0);
+export function checkStorable(value: unknown, name: string, visit?: Visit): void {
+  const flaw = findFlaw(value, visit, 0);
   if (flaw) throw new TypeError(`${name}${flaw}, which JSON cannot keep`);
 }
 
 /** Returns a path and what is there, such as ".users[0] is an instance of Map". The path costs nothing until then. */
-function findFlaw(value: unknown, freeze: ReadonlySet<object> | undefined, depth: number): string | undefined {
+function findFlaw(value: unknown, visit: Visit | undefined, depth: number): string | undefined {
   if (typeof value === "string" || typeof value === "boolean" || value === null) return undefined;
   if (typeof value === "number") return Number.isFinite(value) ? undefined : ` is ${value}`;
   if (typeof value !== "object") return value === undefined ? " is undefined" : ` is a ${typeof value}`;
@@ -21,19 +23,19 @@ function findFlaw(value: unknown, freeze: ReadonlySet<object> | undefined, depth
 
   if (Array.isArray(value)) {
     for (let i = 0; i < value.length; i++) {
-      const flaw = findFlaw(value[i], freeze, depth + 1);
+      const flaw = findFlaw(value[i], visit, depth + 1);
       if (flaw) return `[${i}]${flaw}`;
     }
   } else if (isPlain(value)) {
     for (const key in value) {
       const property = value[key];
-      const flaw = property === undefined ? undefined : findFlaw(property, freeze, depth + 1);
+      const flaw = property === undefined ? undefined : findFlaw(property, visit, depth + 1);
       if (flaw) return `.${key}${flaw}`;
     }
   } else {
     return ` is an instance of ${value.constructor?.name}`;
   }
-  if (freeze?.has(value)) Object.freeze(value);
+  visit?.(value);
   return undefined;
 }
 
