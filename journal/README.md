@@ -9,6 +9,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Marks live in the lease, not on disk](marks-in-grants.md)
 - [One idea for lost disks and lost datacenters: lives](lives.md)
 - [Rejoining without every datacenter](rejoin-quorum.md)
+- [Numbers that are given out on an operator's word](vouched-numbers.md), [witnesses that come late](late-witnesses.md), and [a founder's disk](founders.md)
 - [Declaring a loss without consensus](declaring-a-loss.md)
 - [A retry must not reach the key's next actor](retries-and-the-next-actor.md)
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)

@@ -523,3 +523,13 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **After a power cut, 600 hosts with 100 methods each took 29 s to get sessions,** since the budget for new sessions took them for an attack. Sessions are now free for 5 s after a rejoin. Found by review.
 
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
+
+**Generations that were given out on an operator's word were given again** if the disks and the hosts forgot them before the heal. [They now come from a life that other datacenters know](vouched-numbers.md). Found by review: `TestNumbersFromAVouchAreNotRepeatedThoughNobodyRemembersThem`.
+
+**A loss that showed late missed the actors that had moved away, and told those that had come since.** [It now names the rejoin that lost the writes](late-witnesses.md). Found by review: `TestAnActorThatMovedAwayIsToldOfALateLoss`, `TestALateLossSparesActorsThatCameAfterIt`.
+
+**A disk that returned after two takeovers did not report its extra commits,** if a snapshot refilled it. Found by review: `TestMissingDiskIsJudgedAfterSeveralTakeovers`.
+
+**A copy of a founder's disk from before its first start voted again, and one key got two actors.** [A new shard now asks the other datacenters first](founders.md). Found by review: `TestAFoundersDiskDoesNotVoteAgain`, `TestFoundersDoNotStartASecondHistory`.
+
+**A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).

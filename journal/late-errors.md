@@ -39,3 +39,27 @@ the same handler added is lost silently, since nothing tells that from a shared 
 We measured none of these. An awake actor now keeps its last handler's state, with a checksum of that value's own bytes and of the lengths of its maps.
 It is compared when the next handler starts, or the generation ends. This reads no memory that a late writer could free or resize. It misses a change to an element, and one that comes after the next handler has started.
 The price is one decoded state in memory for each awake actor that has a typed state.
+
+## Elements, pointees and added objects
+
+Both gaps above were later narrowed. No late change is ever saved, in part or whole, since each handler decodes its own copy, and that is encoded once. The question is only whether it is reported.
+
+**Go.** When a handler returns, the host lists the memory that its state refers to: each slice's elements, each pointer's target, and each map. The later comparison hashes those same blocks and reads the maps' lengths.
+It follows no pointer, so a late writer that is running cannot make it crash. A state with no slice, pointer or map pays nothing more. `BenchmarkWatch`, on a busy machine:
+
+| State | Decoding and encoding | The whole watch |
+|---|---|---|
+| Three fields | 7.1 µs | 0.9 µs, as before |
+| A list of 100 structs | 499 µs | 2.8 µs |
+| A map of 100 pointers | 639 µs | 53 µs |
+
+**TypeScript.** The walk that checks the state already visits every object. It now makes a shallow copy of each that the handler added, and those are compared when the next handler starts or the generation ends.
+A handler that adds no object pays nothing. An object that is shared with a module and changed between handlers is reported too, since that change is not saved either.
+
+## What stays silent
+
+- **A change after the next handler has started.** To see it the host would have to keep every earlier state, and compare them all for ever.
+- **In Go, a new value for an existing key of a map.** The only way to read a map's values is through the runtime, which ends the process if the late writer is in the map at that moment. No `recover` catches that.
+- **In Go, memory behind a type that encodes itself.** JSON has not walked it, so it may need a lock.
+
+Go can trap a write only by protecting pages, and its heap puts unrelated objects on one page. In TypeScript, freezing the added objects would trap every change, but also broke programs that share them, as above.

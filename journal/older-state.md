@@ -22,7 +22,7 @@ whether that life began with a loss. Losses and placements are on the same disks
 The leader saves its wall clock twice a second, and in every batch that has a Save. Batches commit in order, so a disk has every write that was acknowledged before its stamp.
 
 That is wrong for a loss that shows late. A shard rejoins while one witness is away, serves for an hour, and then hears of writes that it had lost before. Its stamp is then an hour too new.
-So the directory dates each loss by its witness. For a datacenter that is exact. A replica that returns does not say which rejoin left it out, so the shard's first is taken. That may be far too early, which is safe but not helpful.
+So the directory dates each loss by its witness. For a datacenter that is exact. A replica that returns does not say which rejoin left it out, so the shard's first is taken. That may be far too early, which is safe but not helpful. [It now usually does say](late-witnesses.md).
 
 A loss therefore has two times: the state is complete up to one, and has nothing from after the other. A backup may replace the state only if it is newer than the second.
 

@@ -94,6 +94,5 @@ It has no scope that combines a quorum with a declared loss, and it does not mod
 ## What is left
 
 - A loss that only the silent datacenter witnessed is reported when that returns, and never if it is declared lost.
-- Such a late report reaches only the actors that the shard has then. A review showed that one which moved away in between was never told, so such moves are now refused. One that came in between is told needlessly.
-  The price is that after a restart no actor can leave while another datacenter is down. The alternative is to tell every datacenter of each loss, and compare it with the times of departure in each binding.
+- Such a late report at first reached only the actors that the shard had then, so moves were refused meanwhile. It now [follows the actors that have left](late-witnesses.md).
 - The saved marks are on a majority. If the one member of that majority which answers has also lost them, in the same moments, a forgotten destroy or move goes unnoticed until the silent datacenter returns.

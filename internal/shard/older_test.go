@@ -397,3 +397,13 @@ func TestALeaderThatFreezesBetweenTwoClocksDoesNotDateItsDiskToThePresent(t *tes
 		t.Fatalf("the disk claims to be complete until %d, though its leader froze at %d", complete, frozenAt)
 	}
 }
+
+// The beat that the host has heard is not yet in Progress, and only in its own record.
+func TestAPowerCutAfterASaveIsNoLoss(t *testing.T) {
+	s := newStageOfFive(t)
+	s.run(s.now.Truncate(time.Second) + time.Second + 100*time.Millisecond - s.now) // between two saves of Progress
+	s.write(s.call(dcA), 2, 1)
+	s.cutPower(dcA)
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, false)
+}

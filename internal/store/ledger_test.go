@@ -25,6 +25,8 @@ type ledger struct {
 	suspects  int
 	losses    int // terms that were told of a certain loss
 	reseated  bool
+	// lostEpochEnd is what the last term that was told of a loss was told of its epoch.
+	lostEpochEnd uint64
 	// mayLose lets a Suspect term start from less than was committed.
 	mayLose bool
 }
@@ -84,7 +86,7 @@ func (l *ledger) onElected(m *machine, e Event) {
 		l.sim.marks["suspect"]++
 	}
 	if e.Lost {
-		l.losses++
+		l.losses, l.lostEpochEnd = l.losses+1, e.LostEpochEnd
 		l.sim.marks["lost"]++
 	}
 	if e.Suspect && l.mayLose {

@@ -403,5 +403,8 @@ func TestMissingDiskIsJudgedAfterSeveralTakeovers(t *testing.T) {
 		if s.converge(); l.losses != wantLosses {
 			t.Fatalf("a loss was reported %d times, want %d", l.losses, wantLosses)
 		}
+		if hadMore && l.lostEpochEnd != 1 {
+			t.Fatalf("the lost commits are said to be from before epoch %d, and not from the first", l.lostEpochEnd)
+		}
 	}
 }
