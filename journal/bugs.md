@@ -533,3 +533,5 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **A copy of a founder's disk from before its first start voted again, and one key got two actors.** [A new shard now asks the other datacenters first](founders.md). Found by review: `TestAFoundersDiskDoesNotVoteAgain`, `TestFoundersDoNotStartASecondHistory`.
 
 **A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).
+
+**The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seed 1099511627909.

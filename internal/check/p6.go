@@ -12,7 +12,7 @@ func (k *key) noLostEdits() {
 	pending := filter(k.ops, func(op *Op) bool { return op.Has(Write) && op.pending() })
 	for _, l := range k.lives {
 		pending := filter(pending, func(op *Op) bool { return op.Pin == 0 || op.Pin == l.id })
-		epochs := k.withoutFalseLosses(pending, k.epochs(l))
+		epochs := k.withoutFalseLosses(pending, k.withOldReceiptsFirst(k.epochs(l)))
 		for i, e := range epochs {
 			k.checkCounter(e, k.withStraddlers(pending, epochs, i))
 			k.checkHandovers(e)
@@ -35,6 +35,7 @@ type epoch struct {
 	setup       *Op    // what it counts from, if not from 0
 	loss        *Fault // what ended the epoch before; it then counts from wherever it is first seen
 	generations []generation
+	oldReceipts []*Op // the first epoch's writes that it answered, and so did not run
 }
 
 func (k *key) epochs(l *life) []epoch {
@@ -57,6 +58,24 @@ func (k *key) epochs(l *life) []epoch {
 		if calls := filter(g.ops, isCall); len(calls) > 0 {
 			previous = calls[len(calls)-1]
 			since = previous.Sent
+		}
+	}
+	return epochs
+}
+
+// withOldReceiptsFirst moves to the first epoch each write that was answered, after a loss, from a receipt of that epoch.
+// Such a write overlaps the losses since, and its reply lacks the flag that every handler has set since the first of them.
+func (k *key) withOldReceiptsFirst(epochs []epoch) []epoch {
+	for i := 1; i < len(epochs); i++ {
+		old := func(op *Op) bool { return isCall(op) && op.Has(Write) && !op.Has(Lost) && straddles(op, epochs[1:i+1]) }
+		for j, g := range epochs[i].generations {
+			moved := filter(g.ops, old)
+			if len(moved) == 0 || len(moved) == len(g.ops) {
+				continue
+			}
+			epochs[0].generations = append(epochs[0].generations, generation{ops: moved, first: moved[0]})
+			epochs[i].oldReceipts = append(epochs[i].oldReceipts, moved...)
+			epochs[i].generations[j].ops = slices.DeleteFunc(slices.Clone(g.ops), old)
 		}
 	}
 	return epochs
@@ -106,7 +125,9 @@ func (k *key) withStraddlers(pending []*Op, epochs []epoch, this int) []*Op {
 		}
 		crossed := epochs[min(i, this)+1 : max(i, this)+1]
 		for _, g := range e.generations {
-			all = append(all, filter(g.ops, func(op *Op) bool { return op.Has(Write) && straddles(op, crossed) })...)
+			all = append(all, filter(g.ops, func(op *Op) bool {
+				return op.Has(Write) && straddles(op, crossed) && !slices.Contains(epochs[this].oldReceipts, op)
+			})...)
 		}
 	}
 	if len(all) > len(pending) {

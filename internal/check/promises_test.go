@@ -163,6 +163,16 @@ func TestAnOldReceiptMayAnswerAfterAFaultThatLostNothing(t *testing.T) {
 	s.and(write(24, a, 5).gen(3)).breaks(t, "but not by two", P6, P7)
 }
 
+func TestAReceiptFromBeforeTheFirstLossCountsThere(t *testing.T) {
+	s := script{
+		oneReplica{}, Actor{ID: a}, write(1, a, 1), write(4, a, 3), write(5, a, 4),
+		fault(Rollback, 20, 21, usEast), read(24, a, 4).gen(2).with(Lost),
+	}
+	s.and(write(2, a, 2).until(23).gen(2)).holds(t, "the receipt was kept")
+	s.and(write(2, a, 1).until(23).gen(2)).breaks(t, "but it must fit the counts before the loss", P6, P7)
+	s.and(write(2, a, 2).until(23).gen(2), write(25, a, 6).gen(2).with(Lost)).breaks(t, "and it excuses no later count", P6, P7)
+}
+
 func TestP7(t *testing.T) {
 	for _, kind := range []FaultKind{Wipe, Rollback} {
 		disk := script{Actor{ID: a}, write(1, a, 1), fault(kind, 10, 15, usEast)}
