@@ -64,10 +64,10 @@ func (k *key) epochs(l *life) []epoch {
 }
 
 // withOldReceiptsFirst moves to the first epoch each write that was answered, after a loss, from a receipt of that epoch.
-// Such a write overlaps the losses since, and its reply lacks the flag that every handler has set since the first of them.
+// Such a write was sent before the first loss, and its reply lacks the flag that every handler has set since.
 func (k *key) withOldReceiptsFirst(epochs []epoch) []epoch {
 	for i := 1; i < len(epochs); i++ {
-		old := func(op *Op) bool { return isCall(op) && op.Has(Write) && !op.Has(Lost) && straddles(op, epochs[1:i+1]) }
+		old := func(op *Op) bool { return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < epochs[1].loss.End }
 		for j, g := range epochs[i].generations {
 			moved := filter(g.ops, old)
 			if len(moved) == 0 || len(moved) == len(g.ops) {
