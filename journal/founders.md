@@ -11,6 +11,7 @@ Disks never vouch for themselves, and now a founder's is no exception.
 
 **Among datacenters** (`directory/founding.go`). A new shard exchanges only Renews and Grants, grants no lease, answers no caller, and does not count toward another's quorum for a rejoin, until it is *founded*.
 It first tells each peer the beat 0. A peer that echoes more is a witness of a loss. A peer that echoes 0 is told a real beat, saves it, and echoes that. Once a rejoin's quorum has done so, the shard is founded.
+A Renew from a life that it has not met shows a loss too, since the peer must have surveyed it.
 
 Any two such quorums overlap: in both others of three datacenters, in two of five, and in one of four or six. So if the shard was ever founded, a copy meets a peer that has saved a beat, and rejoins as an empty disk does.
 If it never was, it never voted, and nothing is forgotten. With four or six datacenters the overlap may be a peer that has lost its own disks too. That peer has the beat again as soon as it has heard the shard serve,

@@ -152,3 +152,16 @@ func TestAFoundersDiskDoesNotVoteAgain(t *testing.T) {
 	s.run(2 * prologue)
 	s.wantRejoined(dcA, true)
 }
+
+// b and c have rejoined since, so neither admits a frame from a copy of a's first disk, or echoes its beat.
+func TestAFoundersDiskRejoinsThoughItsPeersAreInLaterLives(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.cutPower(dcB)
+	s.cutPower(dcC)
+	s.run(2 * prologue)
+	s.restartHosts()
+	s.leadOn(t, dcA, memory{}, false)
+	s.run(2 * prologue)
+	s.wantRejoined(dcA, true)
+}
