@@ -46,4 +46,4 @@ A lease no longer carries a beat. So if the disks forget a vouch under which act
 ## The beat's cost
 
 Each batch with a Save used to encode and write all of `Progress`, about 250 bytes with five datacenters. It now writes 24 bytes under a key of its own: the beat, and the two dates of the disk.
-A new leader takes that record if its beat is above the one in `Progress`. The beat is still in the same batch as the Save, so the witness is as strong as before. `raiseBeat` and `BeatFor` now save `Progress` once.
+A new leader takes that record if its beat is above the one in `Progress`. The beat is still in the same batch as the Save, so the witness is as strong as before. In a loop by itself that write took 53 ns and 29 bytes of the batch with no allocation, against 1,070 ns and 271 bytes. We have not measured a whole node. `raiseBeat` and `BeatFor` now save `Progress` once.
