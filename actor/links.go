@@ -39,6 +39,8 @@ type links struct {
 	stage   stage
 	hangUps map[string]context.CancelFunc // by address
 	listed  []string                      // by the node's index; empty once it is removed
+
+	remembering sync.Mutex // keeps the writes of that list in order
 }
 
 func (s *server) connect(addresses []string, config *tls.Config) {
@@ -125,12 +127,26 @@ func (s *server) learn(welcome *wire.Welcome) {
 		}
 	}
 	if !slices.Equal(before, s.listed) {
-		present := slices.DeleteFunc(slices.Clone(s.listed), func(address string) bool { return address == "" })
-		for _, address := range present {
+		for _, address := range s.present() {
 			s.dial(address)
 		}
-		transport.RememberNodes(present)
+		s.dialers.Go(s.remember)
 	}
+}
+
+// present lists the nodes that have not been removed. The caller holds s.mu.
+func (s *server) present() []string {
+	return slices.DeleteFunc(slices.Clone(s.listed), func(address string) bool { return address == "" })
+}
+
+// remember waits for the disk, so it runs by itself: heartbeats must not wait with it.
+func (s *server) remember() {
+	s.remembering.Lock()
+	defer s.remembering.Unlock()
+	s.mu.Lock()
+	present := s.present()
+	s.mu.Unlock()
+	transport.RememberNodes(present)
 }
 
 // hangUp forgets the address, which a later node may have. The caller holds s.mu.
