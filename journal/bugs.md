@@ -535,3 +535,6 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).
 
 **The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seed 1099511627909.
+**The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
+**A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
+It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).

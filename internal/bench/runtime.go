@@ -13,9 +13,11 @@ import (
 
 const (
 	// What the generator spends on an operation by the Go client, and on each byte of a payload there and back.
-	costPerOp, costPerByte = 20 * time.Microsecond, 3 * time.Nanosecond
+	costPerOp, costPerByte = 20 * time.Microsecond, 6 * time.Nanosecond
 
 	garbagePerCollection = 256 << 20
+	// gcPercentAfterLoad keeps the heap from doubling, since the record of a long run can fill half of a machine.
+	gcPercentAfterLoad = 25
 )
 
 // cores estimates how many the generator needs in its heaviest phase.
@@ -32,7 +34,7 @@ func (g *generator) cores() int {
 		for _, weight := range phase.Weights {
 			all += weight
 		}
-		cost := costPerOp + costPerByte*time.Duration(phase.PayloadBytes[0])
+		cost := costPerOp + costPerByte*time.Duration(phase.PayloadBytes.Mean())
 		most = max(most, rate*origins/all/float64(g.Slice.Share.Of)*cost.Seconds())
 	}
 	return max(1, int(math.Ceil(most)))
@@ -45,7 +47,7 @@ func (g *generator) tuneRuntime(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" && !g.HTTP {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), g.cores()+1)))
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetGCPercent(gcPercentAfterLoad)
 	runtime.GC() // what setup held is no longer live
 	for again := true; again; again = pause(ctx, progressEvery) {
 		punctual.CollectEvery(garbagePerCollection)
