@@ -37,18 +37,32 @@ const (
 	maxSaving = 20 * time.Millisecond
 	// longQueue is the wait from which a newcomer may go ahead of others.
 	longQueue = 600 * time.Millisecond
+	// crowdedShare is the part of its rate that a Budget hands out while the process is short of cores.
+	crowdedShare = 0.25
 )
 
 // Budget hands out CPU time at a fixed rate. When it is short, payers take turns, and each payer's own payments keep
 // their order. So a payer that asks for little waits for at most one turn of each other payer, however much those want.
 type Budget struct {
 	cores float64
+	// crowded may be nil. Prices leave out garbage collection, page faults and slow machines, and several budgets spend
+	// at once. Without this check, those who have paid could pile up in the scheduler's queue, ahead of every ordinary call.
+	crowded func() bool
 
 	mu      sync.Mutex
 	balance time.Duration // negative after a turn that took more than there was
 	updated time.Time
 	payers  map[any]*payer // those that are waiting
 	turns   list.List      // of the same, next first
+	// Preferred payers have a list of their own, which gets every other turn however long the first is.
+	preferred     list.List
+	preferredNext bool
+}
+
+// queueing says where a payment waits.
+type queueing struct {
+	mayOvertake bool // its payer's earlier payments, if those alone would keep it waiting for long
+	preferred   bool
 }
 
 type payer struct {
@@ -68,8 +82,11 @@ func NewBudget(cores float64) *Budget { return &Budget{cores: cores, payers: map
 func (b *Budget) TryPay(price time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.accrue()
-	if b.turns.Len() > 0 || b.balance < price {
+	if len(b.payers) > 0 {
+		return false
+	}
+	b.accrue(1)
+	if b.balance < price {
 		return false
 	}
 	b.balance -= price
@@ -78,27 +95,30 @@ func (b *Budget) TryPay(price time.Duration) bool {
 
 // Pay waits until a price has been paid, or ctx ends. Payments with equal keys are one payer's.
 func (b *Budget) Pay(ctx context.Context, key any, price time.Duration) error {
-	return b.pay(ctx, key, price, false)
+	return b.pay(ctx, key, price, queueing{})
 }
 
-// pay lets a payment that mayOvertake go ahead of its payer's earlier ones, if those alone would keep it waiting for long.
-func (b *Budget) pay(ctx context.Context, key any, price time.Duration, mayOvertake bool) error {
+func (b *Budget) pay(ctx context.Context, key any, price time.Duration, q queueing) error {
 	if b.TryPay(price) {
 		return nil
 	}
 	m := &payment{left: price, paid: make(chan struct{})}
 	b.mu.Lock()
-	if b.turns.Len() == 0 {
+	if len(b.payers) == 0 {
 		b.scheduleTurns()
 	}
 	p := b.payers[key]
 	if p == nil {
 		p = &payer{key: key}
 		b.payers[key] = p
-		b.turns.PushBack(p)
+		turns := &b.turns
+		if q.preferred {
+			turns = &b.preferred
+		}
+		turns.PushBack(p)
 	}
 	place := p.payments.PushBack(m)
-	if mayOvertake && float64(p.payments.Len())*float64(price) > b.cores*float64(longQueue) {
+	if q.mayOvertake && float64(p.payments.Len())*float64(price) > b.cores*float64(longQueue) {
 		p.payments.MoveToFront(place)
 	}
 	b.mu.Unlock()
@@ -121,22 +141,32 @@ func (b *Budget) refund(unused time.Duration) {
 	b.balance += unused
 }
 
-func (b *Budget) accrue() {
+func (b *Budget) accrue(share float64) {
 	now := time.Now()
-	earned := b.cores * float64(min(now.Sub(b.updated), maxSaving))
+	earned := share * b.cores * float64(min(now.Sub(b.updated), maxSaving))
 	b.balance, b.updated = min(b.balance+time.Duration(earned), time.Duration(b.cores*float64(maxSaving))), now
 }
 
-// scheduleTurns is called when the list of turns stops being empty, and by takeTurns while it stays so.
+// scheduleTurns is called when the first payer starts to wait, and by takeTurns while any does.
 func (b *Budget) scheduleTurns() {
 	time.AfterFunc(max(time.Millisecond, time.Duration(float64(-b.balance)/b.cores)), b.takeTurns)
 }
 
 func (b *Budget) takeTurns() {
+	share := 1.0
+	if b.crowded != nil && b.crowded() {
+		share = crowdedShare
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.accrue(); b.balance > 0 && b.turns.Len() > 0; {
-		turn := b.turns.Front()
+	b.accrue(share)
+	for b.balance > 0 && len(b.payers) > 0 {
+		turns := &b.turns
+		if b.preferred.Len() > 0 && (b.preferredNext || turns.Len() == 0) {
+			turns = &b.preferred
+		}
+		b.preferredNext = turns == &b.turns
+		turn := turns.Front()
 		p := turn.Value.(*payer)
 		if first := p.payments.Front(); first != nil { // all may have been cancelled
 			m := first.Value.(*payment)
@@ -148,13 +178,13 @@ func (b *Budget) takeTurns() {
 			}
 		}
 		if p.payments.Len() > 0 {
-			b.turns.MoveToBack(turn)
+			turns.MoveToBack(turn)
 		} else {
-			b.turns.Remove(turn)
+			turns.Remove(turn)
 			delete(b.payers, p.key)
 		}
 	}
-	if b.turns.Len() > 0 {
+	if len(b.payers) > 0 {
 		b.scheduleTurns()
 	}
 }
