@@ -53,6 +53,8 @@ A replica compared its last commit with the base of the present epoch only. Afte
 Each replica now keeps the base of every epoch in the shard's history, up to 256, and gives them to a replica from another epoch. That one finds the base for the epoch of its last commit. If there is none, the history has nothing of that epoch, and it reports a loss.
 The list has a record of its own in the log, since the hard state is written again with most entries. This replaced the case in which a running replica reported a loss before it had entered the next epoch.
 
+The first version kept no list for a shard's only replica, but still consulted it. After two crashes in a row that replica erased itself (seed 36283883717859). A log that ends at the base is now never taken to have diverged.
+
 ## The last write
 
 A disk that returns with an entry beyond the base, and no record that the entry was committed, reports nothing. No design can report it without either false reports or a slower write. Take two runs, in which A leads and C is down.

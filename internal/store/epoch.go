@@ -101,7 +101,8 @@ func (r *replica) quiescent() bool {
 func (r *replica) enterEpoch(members raftlog.Members, from ancestry, term uint64) {
 	committed := r.committed()
 	kept, related := from.endOf(epochOf(committed.Term))
-	diverged := kept.Before(committed)
+	// The log from which the epoch began has lost nothing, whatever the ancestry leaves out. It may be the only copy.
+	diverged := r.log.End() != from.base && kept.Before(committed)
 	// Raft would take a log from a higher epoch for the newest.
 	outranks := r.log.End().Index > 0 && epochOf(r.log.End().Term) >= epochOf(term)
 

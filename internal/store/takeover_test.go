@@ -283,3 +283,19 @@ func TestFoundersDoNotStartASecondHistory(t *testing.T) {
 		t.Fatal("nothing was lost, yet a term was Suspect")
 	}
 }
+
+// The only replica keeps no earlier bases. It crashes before it has saved that the first entry of its second epoch is committed.
+func TestReplicaNeverDivergesFromItsOwnLog(t *testing.T) {
+	s := newSim(t, 1, 1, 1)
+	s.converge()
+	l := s.ledgers[0]
+	l.write(5)
+	for range 2 {
+		s.crash(a)
+		s.start(a)
+		s.until("a is Elected", func() bool { return len(l.terms) == 1 })
+	}
+	if s.converge(); l.losses > 0 {
+		t.Fatal("a loss was reported")
+	}
+}
