@@ -697,6 +697,7 @@ components:
         | 503 | `stream_broken` | yes | A stream was cut off. A repeat is a new run, and starts from its first part. |
         | 504 | `actor_timeout` | no | The handler overran its kind's own time limit. The call saved nothing. |
         | 504 | `timeout` | yes | No answer came in time. |
+        | 507 | `disk_full` | yes | A disk of the actor's home is full, or nearly so. Reads, deletes and destroys still work. |
       headers:
         Berth-Actor-Id: {$ref: "#/components/headers/Berth-Actor-Id"}
         Berth-Generation: {$ref: "#/components/headers/Berth-Generation"}
@@ -870,13 +871,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, dc, version, kinds, awake, draining, silent, slow]
+            required: [name, dc, version, kinds, awake, draining, silent, slow, full]
             properties:
               name: {type: string}
               dc: {type: string}
               version: {type: integer, description: "That it declared, or 0."}
               kinds: {type: array, items: {type: string}, description: Each is `namespace/name`.}
               awake: {type: integer, description: How many actors it has awake.}
+              full: {type: boolean, description: "It is near its memory budget, and gets no new actors."}
               draining: {type: boolean}
               silent: {type: boolean, description: "It has missed its heartbeats, and is about to lose its actors."}
               slow: {type: boolean, description: "It answers much more slowly than the other hosts of one of its kinds, and gets no new actors."}
@@ -920,6 +922,22 @@ components:
         version: {type: string}
         started: {type: string, format: date-time}
         disk_bytes: {type: integer}
+        memory:
+          description: Its memory budget, what it holds, and the same for each share of the budget.
+          type: object
+          required: [budget_bytes, resident_bytes, shares]
+          properties:
+            budget_bytes: {type: integer}
+            resident_bytes: {type: integer}
+            shares:
+              type: array
+              items:
+                type: object
+                required: [name, bytes, used_bytes]
+                properties:
+                  name: {type: string}
+                  bytes: {type: integer}
+                  used_bytes: {type: integer}
         decisions:
           description: Creates, destroys and moves that this node saw through, by whether one wide-area round was enough.
           type: object

@@ -67,13 +67,16 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Losing a node quickly](failover.md)
 - [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
+- [A disk that fills](full-disk.md)
 - [Overload, and a hot actor's neighbours](overload.md)
 - [What a cut costs those who are not cut off](cut.md)
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)
 - [Calls and alarms that kill hosts](poison.md)
 - [Backing up a large actor](large-backups.md)
 - [What a large write costs](heavy-writes.md)
+- [Catching up, and flow control between replicas](catching-up.md)
 - [What grows in a node and a host](memory-bounds.md)
+- [What grows in a node and a host](memory-bounds.md), and [one memory budget for each](memory-budget.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)
 - [Tidewell's whole peak](full-size.md), and [ten times that](ten-times.md)

@@ -203,6 +203,9 @@ each peer. Now a page is compared with one scan, which takes 3 s of CPU where it
 **A full disk ended the node** (known for the log; `TestAFullDiskRefusesWritesAndRecovers` then found that Pebble panics if it starts on one). Now a write that finds
 no room waits for it, a node waits for room to start, and errors name the disk.
 
+**A datacenter whose disks all filled never recovered** (a run of heavy writes on separate machines). Its nodes took no entries, so nothing could be read or deleted.
+Now callers' writes are refused first: see `full-disk.md`. Mutants: `space_*`.
+
 **A leader whose sync hung went on leading** (found by reading). Its heartbeats need no disk. Now it hands over after half a second: `TestLeaderWhoseSyncHangsStepsAside`.
 
 **So did a leader whose flush hung** (found by reading, once batches went to buffers). With its buffers full it proposed nothing, so it had no sync to be slow, and it said that it was ready.
@@ -535,6 +538,7 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).
 
 **The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seed 1099511627909.
+**A leader whose commits had stalled kept another copy of every Save in flight each 400 ms,** because each repeat waited for the commit too, and only batches made it congested. A node grew by about 50 MB a second at 3,000 calls a second. A repeat is now dropped while the first waits, and waiting answers count towards congestion. Found by reading, after a node was killed at 32 GB, and confirmed by [a heap profile](memory-budget.md#the-leak).
 **A poison alarm killed a third host after 40 s,** and so did a poison call that was sent again after 18 s. The first quarantine now [lasts an hour](poison.md#a-third-host-was-one-too-many) unless chance could well explain the death. A suspension during a trial also counted as a death. Found by review.
 
 **If only the hosts restarted, 600 with 100 methods each still took 29 s to get sessions.** Sessions of ordinary size now have a reserve of 16 MiB. Charging only sessions that end young was rejected: a host that kept its sessions alive could then start huge ones without limit. Found by review.
@@ -545,3 +549,7 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
 **A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
 It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).
+
+**A follower never caught up under continuous writes.** The log after its snapshot was trimmed before that was installed, and any election threw the transfer away. Found by a run on 35 machines:
+`TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
+**A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).

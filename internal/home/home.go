@@ -74,6 +74,7 @@ type actor struct {
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 	place      int32  // in session.actors
+	committing int32  // Saves that wait for a commit before they are acknowledged
 	load       *load
 	size       wire.Size // as in its placement
 	tenant     *audited  // nil until its first Save
@@ -170,6 +171,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		}
 		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
+		}
+		if h.t.OutOfMemory != nil && h.t.OutOfMemory() {
+			return Route{}, wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
 		}
 		s, err := h.place(b.Key, last, avoid)
 		if err != nil {

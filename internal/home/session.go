@@ -30,6 +30,7 @@ type session struct {
 	heardAt   time.Duration
 	draining  bool
 	load      uint64
+	full      bool // it is near its memory budget
 	roundTrip health.Level
 	expiry    timer.Timer
 	actors    []*actor // those of Home.awake that are placed on it, in no order
@@ -111,6 +112,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.noteDraining(s)
 	}
 	s.load = m.Load
+	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	h.heard(s)
 	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}

@@ -35,6 +35,8 @@ const (
 	smallInFlight = 2
 	fullBatch     = 1 << 20
 	maxInFlight   = 16
+	// maxWaiters bounds the answers that wait for a commit. Many write nothing, and so would never fill a batch.
+	maxWaiters = 1 << 16
 
 	// A batch starts with room for about as many bytes as recent ones have had, within these bounds.
 	minBatchRoom, maxBatchRoom = 512, 64 << 10
@@ -75,10 +77,16 @@ type Config struct {
 	// Elsewhere returns a namespace's quotas, and what all other shards have reported that it uses. If it is nil, usage is
 	// counted and no quota is enforced.
 	Elsewhere func(namespace string) wire.Standing
+	// Space returns how much disk space the shard has left. If it is nil, or returns nil, there is enough.
+	Space func() *wire.Space
 	// Note counts an event, for metrics and to show which rare branches a test reached.
 	Note func(event string)
 	// Refused is optional. It counts a host's frame that was dropped because its namespace was over a budget.
 	Refused func(namespace string)
+	// CacheBytes bounds the cache of bindings. 0 picks a default.
+	CacheBytes int
+	// OutOfMemory is optional. While it reports true no actor is created or woken, since each takes some of the node's memory.
+	OutOfMemory func() bool
 }
 
 // Term is a leader's view of its shard's data and of the time, and the messages that wait for its writes.
@@ -98,6 +106,7 @@ type Term struct {
 	open        *batch        // nil until something is written or awaited
 	lingering   timer.Timer
 	inFlight    []*batch
+	waiters     int    // in those, and in the open one
 	spare       *batch // the last to commit, for its slices
 	usualBatch  int    // a moving average of their bytes
 	dirty       map[string]write
@@ -271,6 +280,7 @@ func (t *Term) await(b *batch, w waiter) {
 	switch {
 	case b != nil:
 		b.waiters = append(b.waiters, w)
+		t.waiters++
 	case w.fn != nil:
 		w.fn()
 	default:
@@ -300,7 +310,7 @@ func (t *Term) batch() *batch {
 func (t *Term) Idle() bool { return t.open == nil && len(t.inFlight) == 0 }
 
 // Congested reports that the store is far behind, and that no more work should be taken on.
-func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight }
+func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight || t.waiters >= maxWaiters }
 
 // Flush proposes what has been written, unless it is better to gather more.
 // It is called between events, so all that one event writes commits together.
@@ -353,6 +363,7 @@ func (t *Term) Committed() {
 			delete(t.dirty, key)
 		}
 	}
+	t.waiters -= len(b.waiters)
 	for _, w := range b.waiters {
 		t.await(nil, w)
 	}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,6 +97,10 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		return nil, err
 	}
 	n := &node{Config: cfg, limits: lim, environment: env, askedAt: map[wire.Addr]time.Duration{}}
+	n.usedBytes = new(atomic.Int64)
+	if cfg.MaxBytes > 0 {
+		cfg.FS = cappedFS{cfg.FS, cfg.MaxBytes, n.usedBytes}
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, n.close(false))
@@ -106,7 +112,7 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		return nil, err
 	}
 	if n.state, err = state.Open(n.disk, state.Config{
-		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: lim.bufferBytes(), Log: cfg.Log, Fail: env.fail,
+		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: cmp.Or(cfg.BufferBytes, lim.bufferBytes()), Log: cfg.Log, Fail: env.fail,
 	}); err != nil {
 		return nil, err
 	}

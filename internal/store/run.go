@@ -9,6 +9,9 @@ import (
 	"berth.dev/berth/internal/store/disk"
 )
 
+// sizeEvery is how often the shards' sizes are estimated.
+const sizeEvery = 2 * time.Second
+
 // Run drives the store until ctx ends, and then calls HandOver. It returns early if the disk fails.
 // Either way every term has been Deposed by then. Call it once.
 func (s *Store) Run(ctx context.Context) error {
@@ -18,7 +21,12 @@ func (s *Store) Run(ctx context.Context) error {
 		s.HandOver()
 		s.end()
 	})()
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	s.workers.Go(func() { s.reclaim(background) })
+	s.workers.Go(func() { s.measureFiles(background) })
+	s.workers.Go(func() { s.sizeShards(background) })
 	s.keepTime()
+	stopBackground()
 
 	s.running.Store(false)
 	s.mu.Lock()
@@ -102,6 +110,10 @@ func (s *Store) takeTurn() {
 	if n.log.Due() {
 		s.sync()
 	}
+	if n.paced {
+		n.paced = false
+		s.retryLater()
+	}
 	if n.regrouped {
 		n.regrouped = false
 		s.members.Store(new(n.members()))
@@ -109,11 +121,37 @@ func (s *Store) takeTurn() {
 	if s.ticked {
 		s.ready.Store(new(n.readiness()))
 		s.willing.Store(n.willing())
-		s.lags.Store(new(n.lags()))
+		s.spaces.Store(n.spaces())
+		s.vitals.Store(&vitals{n.lags(), n.snapshots})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
 	if n.stopped() {
 		s.noteHandedOver()
+	}
+}
+
+func (s *Store) retryLater() {
+	if s.retry == nil {
+		s.retry = time.AfterFunc(paceRetry, s.wake)
+	} else {
+		s.retry.Reset(paceRetry)
+	}
+}
+
+// sizeShards tells the node how large each shard is, until ctx ends. It has its own goroutine because it may wait for the disk.
+func (s *Store) sizeShards(ctx context.Context) {
+	ticker := time.NewTicker(sizeEvery)
+	defer ticker.Stop()
+	for {
+		for _, r := range s.node.replicas {
+			size := s.node.state.Size(r.shard)
+			s.post(input{call: func() { r.size = size }})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

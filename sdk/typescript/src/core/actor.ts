@@ -82,6 +82,8 @@ export class Actor implements Generation {
   }
 
   onState(page: wire.State): void {
+    // Many large actors may have begun to load while there was room. One that owes a hook for its destroy needs all its state.
+    if (this.phase === "loading" && this.shard.host.outOfMemory && !this.#destroying) this.stop();
     if (this.phase === "loading" && page.session === this.shard.session && this.storage.takePage(page)) {
       this.#question.answered();
       if (!this.storage.loading) {
@@ -131,6 +133,9 @@ export class Actor implements Generation {
     this.checkWatch();
     this.locals?.clear();
     this.storage.receipts?.expire(Number.POSITIVE_INFINITY);
+    // Timers keep this object for up to half a minute, and its state must not stay with it.
+    this.storage.entries.clear();
+    this.encodedState = undefined;
     this.shard.busy.delete(this);
   }
 
@@ -138,6 +143,17 @@ export class Actor implements Generation {
   checkWatch(): void {
     this.watch?.();
     this.watch = undefined;
+  }
+
+  /** Whether it is on its way to sleep, or has stopped. */
+  get leaving(): boolean {
+    return this.phase === "serving" ? this.sleepAfter === 0 : this.phase !== "loading";
+  }
+
+  /** Has an idle actor go to sleep as if its time had come. */
+  sleepSoon(): void {
+    this.sleepAfter = 0;
+    this.#setTimer();
   }
 
   /** Fails whatever is out of time. */

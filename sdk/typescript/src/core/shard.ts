@@ -68,6 +68,11 @@ export class Shard {
     return this.#awake;
   }
 
+  /** With those that are over, and still remembered. */
+  get actors(): Iterable<Actor> {
+    return this.#actors.values();
+  }
+
   send(node: number, message: Message): void {
     this.host.send(node, this.#index, message);
   }
@@ -119,19 +124,19 @@ export class Shard {
         this.#onRequest({ node: from, seq: m.seq, stream: m.stream, arrived: this.host.now() }, m);
         break;
       case "berth.v1.Lease":
-        for (const quota of m.quotas) this.quotas.learn(quota);
+        for (const quota of m.quotas) this.quotas.learn(quota, this.host.now());
         this.#onLease(m);
         break;
       case "berth.v1.Order":
         this.#onOrder(m);
         break;
       case "berth.v1.State":
-        this.quotas.learn(m.quota);
+        this.quotas.learn(m.quota, this.host.now());
         this.#meet(m)?.onState(m);
         break;
       case "berth.v1.Saved":
         if (m.beat > this.#witnessed.beat) this.#witnessed = m;
-        this.quotas.learn(m.quota);
+        this.quotas.learn(m.quota, this.host.now());
         this.#find(m)?.onSaved(m);
         break;
       case "berth.v1.Recalled":
@@ -200,7 +205,8 @@ export class Shard {
     // Only the home makes generations, and it speaks of one only after the last is durably over.
     if (old) this.#evict(old);
 
-    const kind = this.#stage === "serving" ? this.host.kinds.get(named.key.split("/", 2).join("/")) : undefined;
+    const welcome = this.#stage === "serving" && !this.host.outOfMemory;
+    const kind = welcome ? this.host.kinds.get(named.key.split("/", 2).join("/")) : undefined;
     const actor = new Actor(this, named, kind);
     this.#actors.set(actor.id, actor);
     this.#awake++;
