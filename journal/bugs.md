@@ -527,6 +527,17 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
 
+**Generations that were given out on an operator's word were given again** if the disks and the hosts forgot them before the heal. [They now come from a life that other datacenters know](vouched-numbers.md). Found by review: `TestNumbersFromAVouchAreNotRepeatedThoughNobodyRemembersThem`.
+
+**A loss that showed late missed the actors that had moved away, and told those that had come since.** [It now names the rejoin that lost the writes](late-witnesses.md). Found by review: `TestAnActorThatMovedAwayIsToldOfALateLoss`, `TestALateLossSparesActorsThatCameAfterIt`.
+
+**A disk that returned after two takeovers did not report its extra commits,** if a snapshot refilled it. Found by review: `TestMissingDiskIsJudgedAfterSeveralTakeovers`.
+
+**A copy of a founder's disk from before its first start voted again, and one key got two actors.** [A new shard now asks the other datacenters first](founders.md). Found by review: `TestAFoundersDiskDoesNotVoteAgain`, `TestFoundersDoNotStartASecondHistory`.
+
+**A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).
+
+**The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seed 1099511627909.
 **A leader whose commits had stalled kept another copy of every Save in flight each 400 ms,** because each repeat waited for the commit too, and only batches made it congested. A node grew by about 50 MB a second at 3,000 calls a second. A repeat is now dropped while the first waits, and waiting answers count towards congestion. Found by reading, after a node was killed at 32 GB, and confirmed by [a heap profile](memory-budget.md#the-leak).
 **A poison alarm killed a third host after 40 s,** and so did a poison call that was sent again after 18 s. The first quarantine now [lasts an hour](poison.md#a-third-host-was-one-too-many) unless chance could well explain the death. A suspension during a trial also counted as a death. Found by review.
 

@@ -28,6 +28,7 @@ func Lead(cfg lead.Config, now time.Duration) *Leader {
 	dir := directory.Open(t)
 	l := &Leader{t: t, dir: dir, home: home.Open(t, dir)}
 	dir.Changed, dir.Rejoined, dir.Newest = l.onBinding, l.home.OnRejoined, l.home.Newest
+	dir.LateLosses, dir.HeardOfLosses = l.home.LateLosses, l.home.OnLateLosses
 	return l
 }
 
@@ -86,8 +87,6 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Witness:
 		if m.Seal == l.t.Seal(m.Beat) {
 			l.dir.Witness(m.Beat)
-		} else {
-			l.dir.Hint(m.Beat)
 		}
 	case *wire.Define:
 		l.onDefine(f.From, m)

@@ -265,3 +265,37 @@ func healTwoHistories(t *testing.T, restarted ...int) {
 	l.mayLose = false
 	s.converge()
 }
+
+// The shard has moved to d, e and f. a, b and c are put back to before their first start, and cannot reach those.
+func TestFoundersDoNotStartASecondHistory(t *testing.T) {
+	s, l := withSpares(t, 6)
+	l.swap(a, d)
+	l.swap(b, e)
+	l.swap(c, f)
+	s.converge()
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, nil)
+		must(t, Create(s.config(s.machines[i])))
+	}
+	s.keepApart(a, b, c)
+	l.write(1)
+	if s.converge(); l.suspects > 0 {
+		t.Fatal("nothing was lost, yet a term was Suspect")
+	}
+}
+
+// The only replica keeps no earlier bases. It crashes before it has saved that the first entry of its second epoch is committed.
+func TestReplicaNeverDivergesFromItsOwnLog(t *testing.T) {
+	s := newSim(t, 1, 1, 1)
+	s.converge()
+	l := s.ledgers[0]
+	l.write(5)
+	for range 2 {
+		s.crash(a)
+		s.start(a)
+		s.until("a is Elected", func() bool { return len(l.terms) == 1 })
+	}
+	if s.converge(); l.losses > 0 {
+		t.Fatal("a loss was reported")
+	}
+}
