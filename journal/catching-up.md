@@ -27,7 +27,7 @@ The store did trust its caller for that bound, and now has its own.
 ## What was built
 
 **Flow control** (`flow.go`). Each packet ends with running totals of the entry bytes sent and received, and with the rate at which its sender can take more. Totals need no retransmission.
-A link holds 1 MiB, or what it lately delivered in 25 ms. The rate is unlimited until flushes fall behind, and then falls continuously to zero at full buffers. A leader applies its own rate to its proposals.
+A link holds 1 MiB, or what it lately delivered in 25 ms. The rate is unlimited until flushes or compactions fall behind, and then falls continuously to zero at full buffers, or at 96 layers in level 0. A leader applies its own rate to its proposals.
 
 - *Delaying acknowledgements at the follower* lost: the follower would have to hold what it had delayed, 2 MiB for each shard, and the link would still be full.
 - *Tokens returned for each Raft entry,* as in CockroachDB, lost: one shard that drops appends would keep the tokens of all, and each change of term must return them.
@@ -74,4 +74,3 @@ There the limit is CPU: reading a shard through Pebble took 3.7 ms a MiB, most o
 
 - A snapshot's tables hold their values inline, so the first compaction into them rewrites those values once.
 - A transfer does not resume after its sender or receiver restarts.
-- The rate follows flushes. It sees compactions only once they hold up a flush.

@@ -53,3 +53,13 @@ func TestStopDoesNotWaitForALargeFlushThatHasNoRoom(t *testing.T) {
 		t.Fatalf("the flush ended with %v", err)
 	}
 }
+
+func TestPressureRisesWithLevelZero(t *testing.T) {
+	db := &DB{fs: new(pacedFS), bufferBytes: 1 << 20}
+	for sublevels, want := range map[int64]float64{0: 0, pressingSublevels: 0, 64: 0.5, fullSublevels: 1, 200: 1} {
+		db.fs.sublevels.Store(sublevels)
+		if got := db.Pressure(); got != want {
+			t.Errorf("with %d sublevels the pressure is %v, want %v", sublevels, got, want)
+		}
+	}
+}

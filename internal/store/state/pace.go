@@ -28,10 +28,11 @@ const (
 // pacedFS limits how fast tables and blobs are written.
 type pacedFS struct {
 	vfs.FS
-	limiter *rate.Limiter
-	given   atomic.Int64 // bytes since the pace was last set
-	hurried atomic.Int32
-	behind  func() bool // pacing would now cost more than a slow sync does
+	limiter   *rate.Limiter
+	given     atomic.Int64 // bytes since the pace was last set
+	sublevels atomic.Int64 // of level 0, when the pace was last set
+	hurried   atomic.Int32
+	behind    func() bool // pacing would now cost more than a slow sync does
 }
 
 func newPacedFS(fs vfs.FS, behind func() bool) *pacedFS {
@@ -54,7 +55,8 @@ func (fs *pacedFS) regulate(db *pebble.DB, stop <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
-		if db.Metrics().Levels[0].Sublevels > easySublevels {
+		fs.sublevels.Store(int64(db.Metrics().Levels[0].Sublevels))
+		if fs.sublevels.Load() > easySublevels {
 			boost = min(2*boost, maxBoost)
 		} else {
 			boost = max(1, 0.9*boost)
