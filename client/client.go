@@ -10,8 +10,8 @@
 // While a datacenter that a request needs is cut off, or its shard cannot serve soon, the request
 // is tried only three times: at once, about two seconds later, and when a fifth of its time is left.
 //
-// Overload is the exception: a client retries about one request in ten for that, and
-// fails the rest at once with [ErrOverloaded], so that it does not add to the load.
+// Overload is the exception: a client retries about a second's worth of requests for that, and
+// then fails the excess at once with [ErrOverloaded], so that it does not add to the load.
 //
 // Requests fail with an [*Error], which says whether they may have taken effect.
 //
@@ -30,8 +30,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"berth.dev/berth/internal/attempt"
 	"berth.dev/berth/internal/bearer"
-	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/pki"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
@@ -70,9 +70,8 @@ type Client struct {
 
 	requests atomic.Uint64 // how many were started
 	sockets  atomic.Uint32 // and how many were dialled
-	retries  budget
-	brakes   []brake // by shard
-	own      ownClock
+	retries  attempt.Budget
+	windows  windows
 	stripes  [stripes]stripe
 	streams  streams
 
@@ -100,14 +99,12 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		datacenter: first.welcome.Datacenter,
 		shards:     int(first.welcome.Shards),
 		leaders:    make([]atomic.Int32, first.welcome.Shards),
-		brakes:     make([]brake, first.welcome.Shards),
 		tls:        cfg.TLS,
 		tokens:     tokens,
 		trace:      cfg.Trace,
 		keyPrefix:  rand.Text()[:16],
 	}
-	c.retries.funds.Store(reserve)
-	c.own.last.Store(&wound{at: clock.Now()})
+	c.windows.byNamespace.Store(&map[string][]attempt.Window{})
 	c.life, c.end = context.WithCancel(context.Background())
 	for i := range c.stripes {
 		c.stripes[i].pending, c.stripes[i].resting = map[uint64]*request{}, map[uint64]*request{}

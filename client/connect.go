@@ -73,7 +73,7 @@ func (k *connect) pursue(ctx context.Context) (*Socket, error) {
 		}
 		step := k.plan.Answered(refusal, clock.Now())
 		overload := refusal.Error.Code == wire.CodeOverloaded && !k.plan.InDoubt()
-		if ctx.Err() == nil && (step.Result != nil || overload && !k.client.retries.spend()) {
+		if ctx.Err() == nil && (step.Result != nil || overload && !k.client.retries.Spend(clock.Now())) {
 			_, err := outcome(refusal, nil)
 			return nil, k.blame(err)
 		}

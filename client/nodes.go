@@ -6,9 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/transport"
-	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -58,11 +56,10 @@ type link struct {
 	address       string
 	silent, ended atomic.Bool
 	leads         atomic.Pointer[wire.Status]
-	throttle
 }
 
 func newLink(conn *transport.Conn, address string) *link {
-	return &link{conn: conn, address: address, throttle: throttle{valve: valve.New(queueTarget)}}
+	return &link{conn: conn, address: address}
 }
 
 func (l *link) healthy() bool { return l != nil && !l.silent.Load() }
@@ -147,22 +144,19 @@ func (c *Client) followLeaders() {
 }
 
 // send tries the healthy nodes in turn, from the given one on, and returns the link that took the frame.
-// It stops at a node that is behind: the others would only pass the work to it.
-func (c *Client) send(f wire.Frame, from int, now time.Duration, must bool) (_ *link, number int64, behind bool) {
+func (c *Client) send(f wire.Frame, from int) *link {
 	nodes := c.nodes()
 	for i := range nodes {
 		l := nodes[(from+i)%len(nodes)].link.Load()
 		if !l.healthy() {
 			continue
 		}
-		if number = l.enter(now, must); number == 0 {
-			return nil, 0, true
-		}
-		if l.conn.Send(f) {
-			return l, number, false
+		sent := l.conn.Send(f)
+		if sent {
+			return l
 		}
 	}
-	return nil, 0, false
+	return nil
 }
 
 // watch looks for frozen nodes and overdue requests.
@@ -181,11 +175,6 @@ func (c *Client) watch() {
 				silent = silent || l.silent.Load()
 			}
 			n.callRoll()
-		}
-		c.own.wind(clock.Now())
-		c.retries.age()
-		for i := range c.brakes {
-			c.brakes[i].adjust()
 		}
 		c.sweep(silent)
 	}

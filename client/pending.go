@@ -40,14 +40,13 @@ type request struct {
 	done   func(Result, error)
 	number uint64
 	shard  wire.Shard
+	window *attempt.Window
 
 	plan     attempt.Plan
 	attempts uint16
-	detours  int           // how many nodes to pass over, after the one that leads the shard
-	link     *link         // that the attempt in flight was sent on, if there is one
-	sent     time.Duration // when, on the client's own clock
-	place    int64         // among that link's attempts
-	traced   *Attempt      // that attempt, if anyone is watching
+	detours  int      // how many nodes to pass over, after the one that leads the shard
+	link     *link    // that the attempt in flight was sent on, if there is one
+	traced   *Attempt // that attempt, if anyone is watching
 
 	result *wire.Reply
 	cause  error // of giving up, if it was not Berth's doing
@@ -67,8 +66,9 @@ func (c *Client) start(ctx context.Context, intent attempt.Intent, done func(Res
 	if trace.SpanContextFromContext(ctx).IsValid() {
 		intent.Trace, r.done = traced(ctx, intent, done)
 	}
-	c.retries.earn()
 	now := clock.Now()
+	c.retries.Earn(now)
+	r.window = c.window(intent.Key, r.shard)
 	r.plan = attempt.New(intent, now, timeLeft(ctx), rand.Uint64)
 
 	r.update(func() {
@@ -123,11 +123,6 @@ func (c *Client) receive(from *link, shard wire.Shard, reply *wire.Reply) {
 	if reply.Opened {
 		c.streams.add(from, shard, reply.Seq)
 	}
-	own := c.own.read(now)
-	r.link.observe(r.place, own, r.sent, own-r.sent-reply.Held())
-	if !reply.Error.GetFull() {
-		c.brakes[r.shard].taken.Add(1)
-	}
 	r.answered(reply, now)
 	over := r.result != nil
 	s.mu.Unlock()
@@ -181,7 +176,8 @@ func (r *request) attempt(now time.Duration) {
 	}
 	req := &r.client.stripe(r.number).scratch
 	r.plan.Next(req, now)
-	if !r.plan.InDoubt() && !r.client.brakes[r.shard].admits(req.Key) {
+	room := r.plan.Admitted() || r.window.Admits(now)
+	if !room {
 		req.Body = nil
 		r.heed(overloaded("the key's shard is full"), now)
 		return
@@ -191,17 +187,14 @@ func (r *request) attempt(now time.Duration) {
 	r.traced = r.describe(req)
 	// Sending each shard to the node that leads it saves a hop, and keeps each route in one cache.
 	first := int(r.client.leaders[r.shard].Load()) + r.detours
-	r.sent = r.client.own.read(now)
-	l, place, behind := r.client.send(wire.Frame{Shard: r.shard, Body: req}, first, r.sent, r.plan.InDoubt())
+	r.link = r.client.send(wire.Frame{Shard: r.shard, Body: req}, first)
 	req.Body = nil
-	switch r.link, r.place = l, place; {
-	case behind:
-		r.heed(overloaded("the node is behind"), now)
-	case l == nil:
+	if r.link == nil {
 		r.unsent(now)
-	default:
-		r.traceSent()
+		return
 	}
+	r.window.Sent(r.plan.BodySize())
+	r.traceSent()
 }
 
 // unsent waits for a node to send to, unless an operator has stopped this client. No retry could get past that.
@@ -219,28 +212,21 @@ func overloaded(why string) *wire.Reply {
 }
 
 func (r *request) answered(reply *wire.Reply, now time.Duration) {
-	r.land(reply)
+	r.land(reply, now)
 	if reply.Error.GetCode() == wire.CodeUnavailable && !reply.Error.CutOff {
 		r.detours++ // the trouble may be that node's alone
 	}
 	r.heed(reply, now)
 }
 
-// heed follows the plan, but for a retry of overload that the client cannot afford. A request in doubt is owed its answer.
 func (r *request) heed(reply *wire.Reply, now time.Duration) {
-	step := r.plan.Answered(reply, now)
-	if err := reply.Error; step.Result == nil && err.GetCode() == wire.CodeOverloaded && !r.plan.InDoubt() && !r.client.retries.spend() {
-		step.Result = r.plan.Abandon(err.Code, err.Detail)
-		if err.Full {
-			r.client.brakes[r.shard].fail(r.plan.Key())
-		}
-	}
-	r.follow(step, now)
+	r.follow(r.plan.AnsweredWithin(&r.client.retries, reply, now), now)
 }
 
 // land ends the attempt in flight.
-func (r *request) land(reply *wire.Reply) {
+func (r *request) land(reply *wire.Reply, now time.Duration) {
 	r.traceAnswered(reply)
+	r.window.Ended(now, r.plan.BodySize(), reply.Error.GetFull())
 	r.link = nil
 }
 
@@ -286,7 +272,7 @@ func (r *request) expire(now time.Duration) bool {
 
 func (r *request) abandon(code, detail string, cause error) {
 	if r.link != nil {
-		r.land(&wire.Reply{Error: r.plan.Unanswered(code, detail)})
+		r.land(&wire.Reply{Error: r.plan.Unanswered(code, detail)}, clock.Now())
 	}
 	r.cause = cause
 	r.finish(r.plan.Abandon(code, detail))

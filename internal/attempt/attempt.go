@@ -66,6 +66,7 @@ type Plan struct {
 	doubted   bool          // some attempt at a move of that version may have
 	inFlight  bool          // an attempt awaits its outcome
 	sentAt    time.Duration // of the last attempt at the intent itself, or the first that may have taken effect
+	admitted  bool          // some attempt got past a gateway's admission, or may have
 	failures  int
 	waitedOut bool // it has waited for a cut once
 }
@@ -99,17 +100,20 @@ func NeedsIdempotencyKey(op wire.Op) bool { return op == wire.Op_CALL || changes
 // Deadline is when to Abandon the plan. It never changes, so any goroutine may ask.
 func (p *Plan) Deadline() time.Duration { return p.deadline }
 
-// Key is the intent's.
-func (p *Plan) Key() string { return p.intent.Key }
-
 // InDoubt reports whether an earlier attempt may have taken effect.
 func (p *Plan) InDoubt() bool { return p.maybe }
+
+// Admitted reports whether a gateway may have started on the request. Its later attempts are then not refused for overload.
+func (p *Plan) Admitted() bool { return p.admitted }
+
+// BodySize is that of the intent's body.
+func (p *Plan) BodySize() int { return len(p.intent.Body) }
 
 // Next fills req, but for its Seq, with the attempt to send now.
 func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	in := &p.intent
 	*req = wire.Request{Op: p.op, Key: in.Key, TimeoutMs: uint32(max((p.deadline - p.margin - now).Milliseconds(), 1))}
-	req.TimeoutFrom = int64(now)
+	req.TimeoutFrom, req.Resumed = int64(now), p.admitted
 	req.FailsOver, req.Tombstone, req.Trace = true, p.tombstone, in.Trace
 	p.inFlight = true
 	switch p.op {
@@ -138,6 +142,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 // lost, pass a reply that holds Unanswered's error with a retryable code.
 func (p *Plan) Answered(reply *wire.Reply, now time.Duration) Step {
 	p.inFlight = false
+	p.admitted = p.admitted || reply.Error.GetCode() != wire.CodeOverloaded
 	switch {
 	case reply.Error.GetCode() == wire.CodeConfirmActor && reply.Binding.GetDestroyed():
 		p.tombstone, p.maybe = reply.Binding.Version, p.maybe || reply.Error.Maybe && p.op == p.intent.Op

@@ -34,6 +34,7 @@ type httpCaller struct {
 	tokens    *bearer.Keeper
 	keyPrefix string
 	requests  atomic.Uint64
+	retries   attempt.Budget
 }
 
 func newHTTPCaller(urls []string, tokens *bearer.Keeper) *httpCaller {
@@ -64,6 +65,7 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 	defer cancel()
 	defer time.AfterFunc(timeout, cancel).Stop() // a flight's deadline has no timer behind it
 
+	c.retries.Earn(clock.Now())
 	plan := attempt.New(intent, clock.Now(), timeout, mathrand.Uint64)
 	var req wire.Request
 	for number := 1; ; number++ {
@@ -82,7 +84,7 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 		if neverLeft(err) {
 			step = plan.Unsent(clock.Now())
 		} else {
-			step = plan.Answered(reply, clock.Now())
+			step = plan.AnsweredWithin(&c.retries, reply, clock.Now())
 		}
 		if step.Result != nil {
 			return step.Result

@@ -8,25 +8,43 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// How long a queue may stand before new requests are refused. Each is well short of the patience
-// of whoever waits behind it, so overload sets off no repeats.
-const (
-	transitTarget = 50 * time.Millisecond
-	abroadTarget  = 300 * time.Millisecond // a round trip may double
-	saveTarget    = 100 * time.Millisecond
-	createTarget  = 400 * time.Millisecond // and the nearest datacenters may be down
+// A gateway limits the cost of the requests that it has under way, once a queue stands anywhere on their path: before the
+// node reads them, on the way to and from the hosts, or at the shard's leader and its disks. The excess waits in the
+// admission queue (queue.go), where it costs nothing, so the node stays responsive and can refuse at once.
+//
+// A queue that only one destination has is no reason to hold back calls to others. So each host and each remote home has
+// a limit of its own, as do creates, and a request that finds its destination full is refused.
 
-	maxPending      = 1 << 15
-	maxPendingBytes = 64 << 20
+// How long a queue may stand once a limit is in force. Each is well short of the timeout of whoever waits behind it, so
+// overload sets off no repeats.
+const (
+	shardTarget  = 10 * time.Millisecond
+	hostTarget   = 50 * time.Millisecond
+	abroadTarget = 300 * time.Millisecond // a round trip may double
+	createTarget = 400 * time.Millisecond // and the nearest datacenters may be down
 )
 
-// valves refuse new work for whatever is the bottleneck. None of them counts the time
+const (
+	// These bound all that one gateway holds: the requests under way, and those in its admission queue and its lines.
+	maxPending      = 1 << 15
+	maxPendingBytes = 64 << 20
+
+	// A leader repeats its report of a backlog sooner than this.
+	backlogLife = 150 * time.Millisecond
+	// With no reply from a host for this long, the limit goes by the other queues alone.
+	transitLife = 100 * time.Millisecond
+)
+
+// valves limit new work for whatever is the bottleneck. None of them counts the time
 // that a call waits for its actor or runs in its handler, which its reply tells.
 type valves struct {
-	transit valve.Valve // to all hosts at once: this node is behind, or all of them are
-	saves   valve.Valve // the shard's leader and its disks
+	limit   valve.Valve // of all requests
 	creates valve.Valve // the shard's leaders everywhere
 	ways    map[ends]*way
+
+	readWait           valve.Gauge   // from when requests were sent until this node read them
+	backlog, backlogAt time.Duration // the leader's last report
+	transitAt          time.Duration // when a host last replied
 }
 
 // ends names a way by the host or the gateway abroad that it leads to, and by who is handed its frames.
@@ -39,28 +57,54 @@ type way struct {
 }
 
 func newValves() valves {
-	return valves{
-		transit: valve.New(transitTarget), saves: valve.New(saveTarget), creates: valve.New(createTarget),
-		ways: map[ends]*way{},
-	}
+	return valves{limit: valve.New(shardTarget), creates: valve.New(createTarget), ways: map[ends]*way{}}
 }
+
+func costOf(m *wire.Request) int { return valve.Cost(len(m.Body)) }
 
 // overloaded says why a new request is refused, if it is.
 func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
-	switch load := g.weighLoad(own, g.load(), own.load()); {
+	switch {
 	case g.weigh(g.requests, own.requests) >= maxPending || g.weigh(g.pendingBytes, own.pendingBytes) >= maxPendingBytes:
 		return g.full(tooManyRequests, "too many requests are waiting at this node")
 	case m.Stream && (g.weigh(g.streams, own.streams) >= maxRelays || g.weigh(g.unread, own.unread) >= maxUnread):
 		return g.refusal(tooManyStreams, "too many streams are open at this node")
-	case m.Op == wire.Op_DECLARE_LOST:
-	case !g.transit.Admits(g.now, load) && !g.spared(own):
-		return g.full(nodeBehind, "this node or its hosts are behind")
-	case !g.saves.Admits(g.now, load) && !g.spared(own):
-		return g.full(savesBehind, "the key's shard is behind with its writes")
-	case !g.creates.Admits(g.now, load) && !g.routed(m):
+	case m.Op == wire.Op_DECLARE_LOST, m.Resumed:
+	case g.queueFull(own):
+		return g.behind()
+	case !g.creates.Admits(g.now, g.weigh(g.load, own.load)) && !g.routed(m):
 		return g.refusal(createsBehind, "the key's shard is behind with its creates")
 	}
 	return nil
+}
+
+// behind is the refusal of a request for which the admission queue has no room or no time.
+func (g *Gateway) behind() *wire.Error {
+	if g.leaderBacklog() > shardTarget {
+		return g.full(savesBehind, "the key's shard is behind with its writes")
+	}
+	return g.full(nodeBehind, "this node or its hosts are behind")
+}
+
+func (g *Gateway) leaderBacklog() time.Duration {
+	if g.now-g.backlogAt >= backlogLife {
+		return 0
+	}
+	return g.backlog
+}
+
+// sharedWait is the longest queue that is known to stand apart from the way to the hosts.
+func (g *Gateway) sharedWait() time.Duration { return max(g.readWait.Read(g.now), g.leaderBacklog()) }
+
+// timeArrival notes how long a request took to be read. A sender can exaggerate only its own wait, and the least counts.
+func (g *Gateway) timeArrival(m *wire.Request) {
+	if m.TimeoutFrom != 0 {
+		g.readWait.Add(g.now, g.now-time.Duration(m.TimeoutFrom))
+	}
+	// While calls are being answered they supply the samples. One that left out their transit would hide that queue.
+	if g.now-g.transitAt >= transitLife {
+		g.limit.Observe(g.now, g.now, g.sharedWait(), g.load)
+	}
 }
 
 // routed reports whether a request is a call with a cached route, and so creates nothing.
@@ -88,23 +132,25 @@ func (g *Gateway) pass(r *request, to wire.Addr, m *wire.Request, wait time.Dura
 	w := g.ways[ends{to, via}]
 	if w == nil {
 		if w = (&way{Valve: valve.New(abroadTarget)}); to.IsHost() {
-			w.Valve = valve.New(transitTarget)
+			w.Valve = valve.New(hostTarget)
 		}
 		g.ways[ends{to, via}] = w
 	}
-	if !r.maybe && r.standing != calledUp && !w.Admits(g.now, g.weighLoad(r.tenant, w.load, r.tenant.requests-1)) {
-		err := g.refusal(wayFull, "the way to "+g.describe(to)+" is full")
-		err.Full = to.IsHost() && (g.transit.Shut(g.now) || g.saves.Shut(g.now)) // it is not this host alone
-		g.finish(r, &wire.Reply{Error: err})
+	if !r.maybe && r.standing != calledUp && !w.Admits(g.now, g.weigh(w.load, r.tenant.cost-r.cost)) {
+		g.finish(r, &wire.Reply{Error: g.refusal(wayFull, "the way to "+g.describe(to)+" is full")})
 		return
 	}
 	r.way = w
-	w.load++
+	w.load += r.cost
 	g.send(r, to, m, wait)
 }
 
 // onTimer does not repeat a call that is known to be in a queue, which would only lengthen that.
 func (g *Gateway) onTimer(r *request) {
+	if r.standing == unadmitted {
+		g.finish(r, &wire.Reply{Error: g.behind()})
+		return
+	}
 	if r.way != nil && g.now < r.deadline && g.queued(r) {
 		g.Note("kept waiting behind a queue")
 		g.timers.Set(&r.timer, min(r.deadline, g.now+patience))
@@ -119,14 +165,14 @@ func (g *Gateway) onTimer(r *request) {
 // queued reports whether an unanswered call is most likely still in a queue. It is not in one that all hosts share if later
 // calls have been answered: then its own host may have frozen.
 func (g *Gateway) queued(r *request) bool {
-	return r.way.Shut(g.now) || r.to.IsHost() && (g.transit.Holds(g.now, r.sent) || g.saves.Holds(g.now, r.sent))
+	return r.way.Shut(g.now) || r.to.IsHost() && g.limit.Holds(g.now, r.sent)
 }
 
 // waitFor takes a request out of the load while it waits for another datacenter. It is in no queue here,
 // and in the first seconds of a cut there are so many that they would fill any valve against local calls.
 func (g *Gateway) waitFor(r *request, to wire.Addr) {
 	if r.away = !to.IsHost() && to.DC() != g.Self.DC(); r.away {
-		g.use(r.tenant, usage{away: 1})
+		g.use(r.tenant, usage{load: -r.cost})
 	}
 }
 
@@ -134,10 +180,10 @@ func (g *Gateway) waitFor(r *request, to wire.Addr) {
 func (g *Gateway) leaveWay(r *request) {
 	if r.away {
 		r.away = false
-		g.use(r.tenant, usage{away: -1})
+		g.use(r.tenant, usage{load: r.cost})
 	}
 	if r.way != nil {
-		r.way.load--
+		r.way.load -= r.cost
 		r.way = nil
 	}
 }
@@ -151,25 +197,25 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	if a == nil || a.seq != m.Seq || a.way == nil {
 		return
 	}
-	load, transit := g.load(), g.now-a.sent-m.Held()
-	a.way.Observe(g.now, a.sent, transit-g.shared(a.to), a.way.load)
-	if a.to.IsHost() {
-		g.transit.Observe(g.now, a.sent, transit, load)
+	transit := g.now - a.sent - m.Held()
+	a.way.Done(r.cost)
+	if !a.to.IsHost() {
+		a.way.Observe(g.now, a.sent, transit, a.way.load)
+		return
 	}
-	saving := time.Duration(m.SavingUs) * time.Microsecond
-	if a.to.IsHost() && max(transit, saving) >= feltWait {
-		r.tenant.felt = feltReviews
-	}
-	if r.standing >= placed && a.to.IsHost() {
-		g.timeLine(r, transit-a.way.Base(), m.Held()-saving)
-	}
-	if saving != 0 {
-		g.saves.Observe(g.now, g.now-saving, saving, load)
+	// What all hosts share is kept from this one's valve, or that would refuse one namespace for another's flood.
+	a.way.Observe(g.now, a.sent, transit-g.limit.Standing(), a.way.load)
+	// A host can exaggerate only its own transit, and the least counts.
+	g.transitAt = g.now
+	g.limit.Observe(g.now, a.sent, max(transit, g.sharedWait()), g.load)
+	if r.standing >= placed {
+		g.timeLine(r, transit-a.way.Base(), m.Held()-time.Duration(m.SavingUs)*time.Microsecond)
 	}
 }
 
 func (g *Gateway) timeCreate(r *request) {
-	g.creates.Observe(g.now, r.sent, g.now-r.sent, g.load())
+	g.creates.Done(r.cost)
+	g.creates.Observe(g.now, r.sent, g.now-r.sent, g.load)
 }
 
 // forgetWays drops the valves of hosts that have gone.

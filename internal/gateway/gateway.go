@@ -8,8 +8,8 @@
 // A request starts here, and retry.go makes each attempt at it. call.go sends a call by a route, resolve.go asks the shard,
 // and change.go asks a home for a destroy, move or reschedule. stream.go relays the parts of a streamed reply.
 //
-// It refuses new requests while a queue stands beyond it (admit.go), first those of the namespace that has most there
-// (tenant.go). It keeps a hot actor's callers in a line (line.go).
+// It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
+// namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go).
 package gateway
 
 import (
@@ -85,6 +85,7 @@ type request struct {
 	span     Span    // nil unless it is traced here
 	tenant   *tenant
 	number   uint64
+	cost     int
 	arrived  time.Duration
 	started  time.Duration
 	deadline time.Duration
@@ -175,6 +176,7 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	}
 	if err == nil {
 		span = g.trace(m)
+		g.timeArrival(m)
 		own, err = g.admit(m)
 	}
 	if err != nil {
@@ -185,13 +187,13 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	}
 	g.lastNumber++
 	r := &request{Request: m, done: done, number: g.lastNumber, arrived: now, started: now, deadline: deadline, home: home, pin: m.Id}
-	r.caller, r.span, r.tenant = caller, span, own
+	r.caller, r.span, r.tenant, r.cost = caller, span, own, costOf(m)
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
 	r.seq = r.number << attemptBits
 	r.timer.Fire = func() { g.onTimer(r) }
 	g.pending[r.number] = r
-	g.use(own, usage{requests: 1, pendingBytes: len(m.Body)})
-	g.try(r)
+	g.use(own, usage{requests: 1, pendingBytes: len(m.Body), cost: r.cost})
+	g.enter(r)
 }
 
 // Takes reports whether a message is for a gateway, as opposed to a shard's leader.
@@ -229,7 +231,9 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Push, *wire.Sweep:
 		g.sockets.Receive(f)
 	case *wire.Answer:
-		if m.Seq == 0 {
+		if m.BacklogUs != 0 {
+			g.backlog, g.backlogAt = time.Duration(m.BacklogUs)*time.Microsecond, now
+		} else if m.Seq == 0 {
 			g.recall(m)
 		} else if r := g.pending[m.Seq>>attemptBits]; r != nil && r.awaits(m.Seq) {
 			g.onAnswer(r, f.From.DC(), m)
@@ -245,6 +249,7 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.timers.Run(now)
 	g.routes.age(now)
 	g.review(now)
+	g.admitQueued()
 	g.sockets.Tick()
 }
 

@@ -67,7 +67,8 @@ func (l *line) hopeless(left time.Duration) bool {
 type standing uint8
 
 const (
-	outside standing = iota
+	outside    standing = iota
+	unadmitted          // it is in the admission queue, and has not got as far as a line
 	waiting
 	placed   // without waiting
 	calledUp // after waiting
@@ -93,7 +94,7 @@ func (g *Gateway) place(r *request) bool {
 	default:
 		g.next(r)
 		r.standing, r.lastErr, l.waiting = waiting, errStillInLine, append(l.waiting, r)
-		g.use(r.tenant, usage{inLine: 1})
+		g.use(r.tenant, usage{inLine: 1, load: -r.cost})
 		g.timers.Set(&r.timer, r.deadline)
 	}
 	g.lines[r.Key] = l
@@ -118,9 +119,12 @@ func (g *Gateway) timeLine(r *request, queued, served time.Duration) {
 // leaveLine gives a finished call's places to those that have waited longest.
 func (g *Gateway) leaveLine(r *request) {
 	was := r.standing
-	if r.standing = outside; was == waiting {
-		g.use(r.tenant, usage{inLine: -1})
-		r.Request, r.done = nil, nil // it stays in the line until its turn, and its body is no longer counted
+	r.standing = outside
+	if was == waiting {
+		g.use(r.tenant, usage{inLine: -1, load: r.cost})
+	}
+	if was == waiting || was == unadmitted {
+		r.Request, r.done = nil, nil // it stays in its queue until its turn, and its body is no longer counted
 	}
 	if was < placed {
 		return
@@ -132,7 +136,7 @@ func (g *Gateway) leaveLine(r *request) {
 		if w := l.waiting[0]; w.standing == waiting {
 			l.seat(w, calledUp)
 			next = append(next, w)
-			g.use(r.tenant, usage{inLine: -1})
+			g.use(w.tenant, usage{inLine: -1, load: w.cost})
 		}
 	}
 	if g.lines[r.Key] = l; l.places == 0 {

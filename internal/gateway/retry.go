@@ -217,7 +217,8 @@ func (g *Gateway) fail(r *request, err *wire.Error) {
 // finish is the one way in which a request that was admitted ends.
 func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	delete(g.pending, r.number)
-	g.use(r.tenant, usage{requests: -1, pendingBytes: -len(r.Body)})
+	g.use(r.tenant, usage{requests: -1, pendingBytes: -len(r.Body), cost: -r.cost})
+	g.release(r)
 	g.timers.Stop(&r.timer)
 	g.leaveWay(r)
 	reply.Seq, reply.HeldUs, reply.SavingUs = r.Seq, wire.Microseconds(g.now-r.arrived), 0
@@ -230,4 +231,5 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	g.account(r.Request, r.span, reply)
 	r.done(reply)
 	g.leaveLine(r)
+	g.admitQueued()
 }

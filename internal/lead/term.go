@@ -272,6 +272,25 @@ func (t *Term) Idle() bool { return t.open == nil && len(t.inFlight) == 0 }
 // Congested reports that the store is far behind, and that no more work should be taken on.
 func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight }
 
+// Backlog returns how long the oldest uncommitted write has waited, or 0 if less than a full batch is uncommitted.
+// Below that, larger batches absorb more load, so a wait is the store's own latency and refusals would not shorten it.
+func (t *Term) Backlog() time.Duration {
+	if len(t.inFlight) == 0 {
+		return 0
+	}
+	bytes := 0
+	if t.open != nil {
+		bytes = len(t.open.writes)
+	}
+	for _, b := range t.inFlight {
+		bytes += len(b.writes)
+	}
+	if bytes < fullBatch {
+		return 0
+	}
+	return t.Now - t.inFlight[0].proposed
+}
+
 // Flush proposes what has been written, unless it is better to gather more.
 // It is called between events, so all that one event writes commits together.
 func (t *Term) Flush() {

@@ -158,6 +158,7 @@ func (l *leader) takeTurn() {
 			l.prefetch(now, letters)
 		}
 		for _, m := range letters {
+			l.core.Waited(now, m.Body, now-m.at)
 			if !m.stale(now) {
 				l.core.Receive(now, m.Frame)
 			}

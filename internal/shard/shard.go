@@ -20,6 +20,8 @@ type Leader struct {
 	t    *lead.Term
 	dir  *directory.Directory
 	home *home.Home
+
+	backlog backlog
 }
 
 // Lead begins a term. Call Settle next.
@@ -127,7 +129,7 @@ func (l *Leader) Settle(now time.Duration) time.Duration {
 	l.t.Timers.Run(now)
 	l.t.Flush()
 	next, _ := l.t.Timers.Next() // a term always has periodic work
-	return next
+	return min(next, l.reportBacklog(now))
 }
 
 // Vouch takes an operator's word that the shard's disks have lost nothing, so that it serves its own actors although it

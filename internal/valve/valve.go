@@ -4,9 +4,9 @@
 // the usual wait. But while a queue stands, even the quickest request waits. So a valve watches the
 // least wait of each round, over the least that it has ever seen, and is open until that is well past its target.
 //
-// Then it limits the requests under way. By Little's law, the rate of answers times the wait over the
-// target is how many are queued in excess, and each round moves the limit by a part of that.
-// The queue stays long enough to keep the bottleneck busy. journal/overload.md has the measurements.
+// Then it limits the cost of the requests under way, which counts their bytes. By Little's law, the rate of answers
+// times the wait over the target is how much is queued in excess, and each round moves the limit by a part of that.
+// The queue stays long enough to keep the bottleneck busy. journal/admission-control.md has the measurements.
 package valve
 
 import (
@@ -22,13 +22,22 @@ const (
 	// It opens once no queue has stood, and its limit has not been reached, for this long.
 	holdTime = time.Second
 	// An excess is worked off over at least this many targets. Any faster, and the limit would swing.
-	damping  = 2
-	minLimit = 4
+	damping = 2
+	// While no queue stands, a limit that is reached grows by at least this part of itself in each round.
+	// Otherwise slow handlers, which give no answers to grow by, would keep it low.
+	growth   = 0.25
+	minLimit = 2 * RequestCost
 	// What is tolerated fades over this many rounds in which a queue stands.
 	fadeRounds = 100
 )
 
-// Valve guards one queue. Its owner counts the requests under way, which is the load.
+// RequestCost is what a request costs besides its body, in bytes that take about as long to carry.
+const RequestCost = 4 << 10
+
+// Cost is what a request with a body of the given size adds to a load.
+func Cost(bodyBytes int) int { return RequestCost + bodyBytes }
+
+// Valve guards one queue. Its owner adds up the Cost of the requests under way, which is the load.
 type Valve struct {
 	target    time.Duration
 	base      time.Duration // the least wait ever: distance, or a disk's own speed
@@ -45,8 +54,8 @@ type Valve struct {
 type round struct {
 	began   time.Duration
 	oldest  time.Duration // when its first sample was sent
-	answers int
-	samples int // the answers that were not long overtaken
+	done    int           // the cost of the requests that have ended
+	samples int
 	least   time.Duration
 	peak    int  // of the load
 	asked   bool // for room
@@ -78,15 +87,21 @@ func (v *Valve) Admits(now time.Duration, load int) bool {
 	return !v.Shut(now) || float64(load) < v.limit
 }
 
-// Observe takes an answer: when its request was sent, and how much of the time since it spent in the queue.
+// Limit is the load at which a valve that is shut admits no more.
+func (v *Valve) Limit() int { return int(min(v.limit, math.MaxInt32)) }
+
+// Done counts a request that has left the queue.
+func (v *Valve) Done(cost int) { v.done += cost }
+
+// Observe takes a sample: when a request was sent, and how much of the time since it spent in the queue.
 func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
-	v.answers, v.peak = v.answers+1, max(v.peak, load)
+	v.peak = max(v.peak, load)
 	if v.overtaken(sent) {
 		return // what it says of the queue is old news
 	}
 	wait = max(wait, 0) // it may be the difference of two clocks' readings
 	if v.samples == 0 {
-		v.began, v.oldest, v.least = now, sent, wait
+		v.began, v.oldest, v.least, v.done = now, sent, wait, 0
 	}
 	v.samples++
 	v.newest, v.base, v.least = max(v.newest, sent), min(v.base, wait), min(v.least, wait)
@@ -130,13 +145,20 @@ func (v *Valve) tolerate(now time.Duration) {
 // adjust moves the limit down by a part of the requests that are queued in excess, or up if the queue is short of its
 // target.
 func (v *Valve) adjust(now time.Duration) {
-	excess, span := v.excess(), damping*v.target
-	if excess > 0 || float64(v.peak) >= v.limit {
+	excess, reached := v.excess(), float64(v.peak) >= v.limit
+	if excess > 0 || reached {
 		v.opens = now + holdTime + 2*v.least
 	}
+	rate := float64(v.done) / float64(now-v.began) * float64(roundTime)
+	span := max(roundTime, damping*v.target)
 	if excess > 0 {
-		v.limit = min(v.limit, float64(v.peak))
-		span += v.least // a cut shows only a whole wait later, and the answers until then must not make it twice
+		// A cut shows only a whole wait later, and the answers until then must not make it twice.
+		v.limit = max(minLimit, min(v.limit, float64(v.peak))-rate*float64(excess)/float64(span+v.least))
+		return
 	}
-	v.limit = max(minLimit, v.limit-float64(v.answers)*float64(excess)/float64(span))
+	step := rate * float64(-excess) / float64(span)
+	if reached && -excess > v.target/2 {
+		step = max(step, growth*v.limit)
+	}
+	v.limit += step
 }

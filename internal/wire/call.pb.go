@@ -144,6 +144,8 @@ type Request struct {
 	Stream bool `protobuf:"varint,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Of a call by an actor: the IDs of all the actors that wait for it, outermost first. A client's is ignored.
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
+	// An earlier attempt at the same operation was admitted, so an overloaded gateway queues this one and does not refuse it.
+	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// Of a call: the `sub` of the token that let it in. The node that checked the token sets it, whatever the caller said.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The token that let it in may not create actors. The node that checked the token sets it.
@@ -317,6 +319,13 @@ func (x *Request) GetChain() []string {
 		return x.Chain
 	}
 	return nil
+}
+
+func (x *Request) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 func (x *Request) GetSubject() string {
@@ -556,7 +565,7 @@ type Error struct {
 	Maybe bool `protobuf:"varint,3,opt,name=maybe,proto3" json:"maybe,omitempty"`
 	// A datacenter that the request needs has been out of reach for seconds, or its shard cannot serve soon. A prompt retry would be wasted.
 	CutOff bool `protobuf:"varint,130,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	// The gateway is short of room for all requests of this shard, and not only for this key or its host.
+	// The gateway's admission queue is full for this namespace and shard, and not only for this key or its host.
 	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
 	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
 	Quarantined   bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
@@ -808,6 +817,8 @@ type Answer struct {
 	Done bool `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
 	// The reply that an inquest found.
 	Receipt *Reply `protobuf:"bytes,9,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With no seq: how long the leader's work has been waiting, in its inbox or for a commit. Nothing else is set.
+	BacklogUs uint32 `protobuf:"varint,55,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	// The actor had no host until this was asked. Only for traces.
 	Woke          bool `protobuf:"varint,120,opt,name=woke,proto3" json:"woke,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -907,6 +918,13 @@ func (x *Answer) GetReceipt() *Reply {
 	return nil
 }
 
+func (x *Answer) GetBacklogUs() uint32 {
+	if x != nil {
+		return x.BacklogUs
+	}
+	return 0
+}
+
 func (x *Answer) GetWoke() bool {
 	if x != nil {
 		return x.Woke
@@ -918,7 +936,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x8f\x05\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xa9\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -945,6 +963,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
+	"\aresumed\x187 \x01(\bR\aresumed\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
@@ -993,7 +1012,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
 	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
-	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xae\x02\n" +
+	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xcd\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1006,7 +1025,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04done\x18\b \x01(\bR\x04done\x12)\n" +
-	"\areceipt\x18\t \x01(\v2\x0f.berth.v1.ReplyR\areceipt\x12\x12\n" +
+	"\areceipt\x18\t \x01(\v2\x0f.berth.v1.ReplyR\areceipt\x12\x1d\n" +
+	"\n" +
+	"backlog_us\x187 \x01(\rR\tbacklogUs\x12\x12\n" +
 	"\x04woke\x18x \x01(\bR\x04woke*\xab\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +

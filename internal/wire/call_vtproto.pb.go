@@ -42,6 +42,7 @@ func (m *Request) CloneVT() *Request {
 	r.Tombstone = m.Tombstone
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
+	r.Resumed = m.Resumed
 	r.Subject = m.Subject
 	r.CreateForbidden = m.CreateForbidden
 	r.Trace = m.Trace.CloneVT()
@@ -184,6 +185,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Generation = m.Generation
 	r.Done = m.Done
 	r.Receipt = m.Receipt.CloneVT()
+	r.BacklogUs = m.BacklogUs
 	r.Woke = m.Woke
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -270,6 +272,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Resumed {
+		i--
+		if m.Resumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Chain) > 0 {
 		for iNdEx := len(m.Chain) - 1; iNdEx >= 0; iNdEx-- {
@@ -852,6 +866,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.BacklogUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Receipt != nil {
 		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -997,6 +1018,9 @@ func (m *Request) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Resumed {
+		n += 3
 	}
 	l = len(m.Subject)
 	if l > 0 {
@@ -1211,6 +1235,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Receipt != nil {
 		l = m.Receipt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BacklogUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogUs))
 	}
 	if m.Woke {
 		n += 3
@@ -1706,6 +1733,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Chain = append(m.Chain, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resumed = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
@@ -3157,6 +3204,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogUs", wireType)
+			}
+			m.BacklogUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Woke", wireType)

@@ -1,0 +1,58 @@
+package attempt
+
+import (
+	"sync/atomic"
+	"time"
+
+	"berth.dev/berth/internal/valve"
+)
+
+const (
+	// A limit grows by this part of itself, and by half a request, for each growEvery in which it is reached.
+	windowGrowth = 16
+	growEvery    = 50 * time.Millisecond
+	// A limit is lifted once it has not been reached for this long.
+	windowLife = time.Second
+)
+
+// Window is one client's share of a gateway's limit, for one namespace. When the gateway says that it is full, the share
+// is what the client still has under way there. The client then refuses the excess itself, at no cost to the node, and
+// probes for more room. It is safe for concurrent use, and its zero value has no limit.
+type Window struct {
+	load    atomic.Int64 // the cost of the attempts under way
+	limit   atomic.Int64
+	until   atomic.Int64 // when the limit is lifted
+	grownAt atomic.Int64
+}
+
+// Admits reports whether there is room for another request.
+func (w *Window) Admits(now time.Duration) bool {
+	if int64(now) >= w.until.Load() {
+		return true
+	}
+	limit := w.limit.Load()
+	if w.load.Load() < limit {
+		return true
+	}
+	if now-time.Duration(w.grownAt.Load()) >= growEvery {
+		w.set(now, limit+limit/windowGrowth+valve.RequestCost/2)
+	}
+	return false
+}
+
+// Sent counts an attempt until Ended is called with the same size.
+func (w *Window) Sent(bodyBytes int) { w.load.Add(int64(valve.Cost(bodyBytes))) }
+
+// Ended takes an attempt out of the window. If the gateway was full, the rest are all that it has room for.
+func (w *Window) Ended(now time.Duration, bodyBytes int, full bool) {
+	load := w.load.Add(-int64(valve.Cost(bodyBytes)))
+	if full {
+		w.set(now, max(load, 1))
+	}
+}
+
+func (w *Window) set(now time.Duration, limit int64) {
+	w.limit.Store(limit)
+	w.grownAt.Store(int64(now))
+	w.until.Store(int64(now + windowLife))
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A request that is over the gateway's limit is either refused at once, or queued and then served. A burst, a stall or an
+// election must fail nothing, so a namespace's queue may hold a few seconds of its usual work. A queue that outgrows that
+// shows lasting overload. The namespace is then shedding: its queue is kept short, and the rest is refused on arrival.
+
+const (
+	// A burst may be as much as the namespace has had served in about this long, and its oldest request this old.
+	burstTime = 2 * time.Second
+	// minBurst is the cost that may be queued in any case.
+	minBurst = 4 << 20
+	// Shedding ends once no request has had to wait or been refused for this long.
+	shedTime = time.Second
+)
+
+// admissionQueue holds one namespace's requests that are waiting for room under the limit.
+type admissionQueue struct {
+	requests  []*request // oldest first; some may have ended
+	cost      int        // of those that have not
+	served    int        // the cost of the requests that ended in about the last burstTime
+	shedUntil time.Duration
+}
+
+// age is called every reviewEvery.
+func (q *admissionQueue) age() { q.served -= q.served / int(burstTime/reviewEvery) }
+
+// oldest returns nil if no request is waiting.
+func (q *admissionQueue) oldest() *request {
+	for len(q.requests) > 0 && q.requests[0].standing != unadmitted {
+		q.requests[0], q.requests = nil, q.requests[1:]
+	}
+	if len(q.requests) == 0 {
+		return nil
+	}
+	return q.requests[0]
+}
+
+// queueFull reports whether a namespace's next request must be refused.
+func (g *Gateway) queueFull(own *tenant) bool {
+	q := &own.queue
+	if q.cost == 0 {
+		return false
+	}
+	if g.now >= q.shedUntil && q.cost < max(minBurst, q.served) && g.now-q.oldest().arrived < burstTime {
+		return false
+	}
+	q.shedUntil = g.now + shedTime
+	// One limit's worth is enough to refill it when a commit releases all of its requests together.
+	return q.cost >= g.limit.Limit()
+}
+
+func (g *Gateway) hasRoom(own *tenant) bool { return g.limit.Admits(g.now, g.weigh(g.load, own.load)) }
+
+// enter starts a new request if there is room, and otherwise queues it.
+func (g *Gateway) enter(r *request) {
+	q := &r.tenant.queue
+	if q.cost == 0 && g.hasRoom(r.tenant) || r.Op == wire.Op_DECLARE_LOST {
+		g.use(r.tenant, usage{load: r.cost})
+		g.try(r)
+		return
+	}
+	g.Note("queued a request for admission")
+	if !slices.Contains(g.queueing, r.tenant) {
+		g.queueing = append(g.queueing, r.tenant)
+	}
+	r.standing = unadmitted
+	q.requests, q.cost = append(q.requests, r), q.cost+r.cost
+	// With less than half of its time left it might time out at its actor, and that would turn a sure no into a maybe.
+	g.timers.Set(&r.timer, g.now+(r.deadline-g.now)/2)
+}
+
+// release takes a request that has ended out of the load, or out of the admission queue.
+func (g *Gateway) release(r *request) {
+	q := &r.tenant.queue
+	if r.standing == unadmitted {
+		q.cost -= r.cost
+		return
+	}
+	q.served += r.cost
+	g.limit.Done(r.cost)
+	g.use(r.tenant, usage{load: -r.cost})
+}
+
+// admitQueued starts queued requests while there is room, first those of the namespace that has least under way.
+func (g *Gateway) admitQueued() {
+	if len(g.queueing) == 0 || g.admitting { // a request may end as it starts, and the recursion would have no bound
+		return
+	}
+	g.admitting = true
+	for own := g.nextToAdmit(); own != nil && g.hasRoom(own); own = g.nextToAdmit() {
+		r := own.queue.oldest()
+		r.standing, own.queue.cost = outside, own.queue.cost-r.cost
+		g.use(own, usage{load: r.cost})
+		g.try(r)
+	}
+	g.admitting = false
+}
+
+func (g *Gateway) nextToAdmit() *tenant {
+	g.queueing = slices.DeleteFunc(g.queueing, func(t *tenant) bool { return t.queue.oldest() == nil })
+	if len(g.queueing) == 0 {
+		return nil
+	}
+	return slices.MinFunc(g.queueing, func(a, b *tenant) int { return a.load - b.load })
+}

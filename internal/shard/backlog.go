@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	reportEvery = 50 * time.Millisecond
+	// A shorter backlog is not worth a message: it is under any gateway's target.
+	minBacklog = 5 * time.Millisecond
+)
+
+// backlog is how far a leader is behind. It tells its datacenter's gateways, which then admit less.
+type backlog struct {
+	// These time the inbox. They are apart because senders take turns there, so Saves may queue while Asks do not.
+	asks, saves valve.Gauge
+	reportAt    time.Duration
+}
+
+// Waited says how long a message was in the inbox before it was given to Receive.
+func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
+	switch m.(type) {
+	case *wire.Ask:
+		l.backlog.asks.Add(now, wait)
+	case *wire.Save:
+		l.backlog.saves.Add(now, wait)
+	}
+}
+
+// reportBacklog returns when it must be called again at the latest. A gateway forgets a report that is not repeated.
+func (l *Leader) reportBacklog(now time.Duration) time.Duration {
+	b := &l.backlog
+	wait := max(b.asks.Read(now), b.saves.Read(now), l.t.Backlog())
+	if wait < minBacklog {
+		return math.MaxInt64
+	}
+	if now >= b.reportAt {
+		b.reportAt = now + reportEvery
+		for _, node := range l.t.Roster.NodesOf(l.t.DC()) {
+			l.t.SendNow(node, &wire.Answer{BacklogUs: wire.Microseconds(wait)})
+		}
+	}
+	return b.reportAt
+}
