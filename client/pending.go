@@ -226,7 +226,7 @@ func (r *request) heed(reply *wire.Reply, now time.Duration) {
 // land ends the attempt in flight.
 func (r *request) land(reply *wire.Reply, now time.Duration) {
 	r.traceAnswered(reply)
-	r.window.Ended(now, r.plan.BodySize(), reply.Error.GetFull())
+	r.window.Ended(now, r.plan.BodySize(), reply)
 	r.link = nil
 }
 

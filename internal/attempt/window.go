@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/wire"
 )
 
 const (
@@ -15,9 +16,9 @@ const (
 	windowLife = time.Second
 )
 
-// Window is one client's share of a gateway's limit, for one namespace. When the gateway says that it is full, the share
-// is what the client still has under way there. The client then refuses the excess itself, at no cost to the node, and
-// probes for more room. It is safe for concurrent use, and its zero value has no limit.
+// Window is one client's share of a gateway's limit, for one namespace. It shrinks when a reply says that the gateway is
+// congested or full, and grows otherwise. The client refuses the excess itself, at once and at no cost to the node.
+// It is safe for concurrent use, and its zero value has no limit.
 type Window struct {
 	load    atomic.Int64 // the cost of the attempts under way
 	limit   atomic.Int64
@@ -43,12 +44,26 @@ func (w *Window) Admits(now time.Duration) bool {
 // Sent counts an attempt until Ended is called with the same size.
 func (w *Window) Sent(bodyBytes int) { w.load.Add(int64(valve.Cost(bodyBytes))) }
 
-// Ended takes an attempt out of the window. If the gateway was full, the rest are all that it has room for.
-func (w *Window) Ended(now time.Duration, bodyBytes int, full bool) {
-	load := w.load.Add(-int64(valve.Cost(bodyBytes)))
-	if full {
-		w.set(now, max(load, 1))
+// Ended takes an attempt out of the window, and heeds what its reply says of the gateway.
+func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
+	cost := int64(valve.Cost(bodyBytes))
+	load := w.load.Add(-cost)
+	full := reply.Error.GetFull()
+	if !full && !reply.Congested {
+		return
 	}
+	// A refusal shows that the rest are all that there is room for. A window's worth of warnings takes a quarter off.
+	limit := load
+	if !full {
+		limit += cost
+	}
+	if int64(now) < w.until.Load() {
+		limit = min(limit, w.limit.Load())
+	}
+	if !full {
+		limit -= cost / 4
+	}
+	w.set(now, max(limit, 1))
 }
 
 func (w *Window) set(now time.Duration, limit int64) {

@@ -18,7 +18,7 @@ import (
 // How long a queue may stand once a limit is in force. Each is well short of the timeout of whoever waits behind it, so
 // overload sets off no repeats.
 const (
-	shardTarget  = 10 * time.Millisecond
+	shardTarget  = 40 * time.Millisecond
 	hostTarget   = 50 * time.Millisecond
 	abroadTarget = 300 * time.Millisecond // a round trip may double
 	createTarget = 400 * time.Millisecond // and the nearest datacenters may be down
@@ -31,6 +31,8 @@ const (
 
 	// A leader repeats its report of a backlog sooner than this.
 	backlogLife = 150 * time.Millisecond
+	// The time that commits take is forgotten if no reply has shown it for this long.
+	commitLife = 300 * time.Millisecond
 	// With no reply from a host for this long, the limit goes by the other queues alone.
 	transitLife = 100 * time.Millisecond
 )
@@ -44,6 +46,7 @@ type valves struct {
 
 	readWait           valve.Gauge   // from when requests were sent until this node read them
 	backlog, backlogAt time.Duration // the leader's last report
+	commit, commitAt   time.Duration // how long Saves have lately waited at the leader, on average
 	transitAt          time.Duration // when a host last replied
 }
 
@@ -80,7 +83,7 @@ func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
 
 // behind is the refusal of a request for which the admission queue has no room or no time.
 func (g *Gateway) behind() *wire.Error {
-	if g.leaderBacklog() > shardTarget {
+	if g.leaderWait() > shardTarget {
 		return g.full(savesBehind, "the key's shard is behind with its writes")
 	}
 	return g.full(nodeBehind, "this node or its hosts are behind")
@@ -93,8 +96,24 @@ func (g *Gateway) leaderBacklog() time.Duration {
 	return g.backlog
 }
 
-// sharedWait is the longest queue that is known to stand apart from the way to the hosts.
-func (g *Gateway) sharedWait() time.Duration { return max(g.readWait.Read(g.now), g.leaderBacklog()) }
+// leaderWait is how long work now waits at the shard's leader. A stalled leader sends no replies, but still reports.
+func (g *Gateway) leaderWait() time.Duration {
+	if g.now-g.commitAt >= commitLife {
+		return g.leaderBacklog()
+	}
+	return max(g.commit, g.leaderBacklog())
+}
+
+// sharedWait is the queueing that a request can expect, apart from that on the way to and from its host.
+func (g *Gateway) sharedWait() time.Duration { return max(0, g.readWait.Read(g.now)) + g.leaderWait() }
+
+// timeCommit takes the wait of a reply that the leader has sent for a host. A host's own word might be a lie.
+func (g *Gateway) timeCommit(wait time.Duration) {
+	if g.now-g.commitAt >= commitLife {
+		g.commit = wait
+	}
+	g.commit, g.commitAt = g.commit+(wait-g.commit)/8, g.now
+}
 
 // timeArrival notes how long a request took to be read. A sender can exaggerate only its own wait, and the least counts.
 func (g *Gateway) timeArrival(m *wire.Request) {
@@ -189,7 +208,7 @@ func (g *Gateway) leaveWay(r *request) {
 }
 
 // timeCall tells the valves what an attempt at a call waited for. The longest queues show only in one that was given up on.
-func (g *Gateway) timeCall(r *request, m *wire.Reply) {
+func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
 	a := &r.attempt
 	if !r.awaits(m.Seq) {
 		a = r.overdue
@@ -205,11 +224,15 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	}
 	// What all hosts share is kept from this one's valve, or that would refuse one namespace for another's flood.
 	a.way.Observe(g.now, a.sent, transit-g.limit.Standing(), a.way.load)
+	saving := time.Duration(m.SavingUs) * time.Microsecond
+	if saving != 0 && !from.IsHost() {
+		g.timeCommit(saving)
+	}
 	// A host can exaggerate only its own transit, and the least counts.
 	g.transitAt = g.now
-	g.limit.Observe(g.now, a.sent, max(transit, g.sharedWait()), g.load)
+	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
-		g.timeLine(r, transit-a.way.Base(), m.Held()-time.Duration(m.SavingUs)*time.Microsecond)
+		g.timeLine(r, transit-a.way.Base(), m.Held()-saving)
 	}
 }
 

@@ -70,7 +70,7 @@ func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
 
 // onReply takes the answer to an attempt at a call: from a host, from the home on its behalf, or from a gateway abroad.
 func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
-	g.timeCall(r, m)
+	g.timeCall(r, from, m)
 	switch {
 	case r.Op != wire.Op_CALL, m.Seq <= r.void:
 	case !m.Error.Retryable():

@@ -15,9 +15,11 @@ const (
 	// A burst may be as much as the namespace has had served in about this long, and its oldest request this old.
 	burstTime = 2 * time.Second
 	// minBurst is the cost that may be queued in any case.
-	minBurst = 4 << 20
+	minBurst = 1 << 20
 	// Shedding ends once no request has had to wait or been refused for this long.
 	shedTime = time.Second
+	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
+	shedQueue = 4
 )
 
 // admissionQueue holds one namespace's requests that are waiting for room under the limit.
@@ -52,8 +54,13 @@ func (g *Gateway) queueFull(own *tenant) bool {
 		return false
 	}
 	q.shedUntil = g.now + shedTime
-	// One limit's worth is enough to refill it when a commit releases all of its requests together.
-	return q.cost >= g.limit.Limit()
+	return q.cost >= shedQueue*g.limit.Limit()
+}
+
+// congested reports whether a namespace's clients should send less. Half a limit's worth is left in the queue, to take the
+// place of the requests that a commit releases together.
+func (g *Gateway) congested(own *tenant) bool {
+	return g.now < own.queue.shedUntil && own.queue.cost > g.limit.Limit()/2
 }
 
 func (g *Gateway) hasRoom(own *tenant) bool { return g.limit.Admits(g.now, g.weigh(g.load, own.load)) }

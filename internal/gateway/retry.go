@@ -222,6 +222,7 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	g.timers.Stop(&r.timer)
 	g.leaveWay(r)
 	reply.Seq, reply.HeldUs, reply.SavingUs = r.Seq, wire.Microseconds(g.now-r.arrived), 0
+	reply.Congested = g.congested(r.tenant)
 	if r.Stream {
 		stream.Unopened(reply)
 	}

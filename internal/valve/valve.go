@@ -21,12 +21,11 @@ const (
 	margin = 100 * time.Millisecond
 	// It opens once no queue has stood, and its limit has not been reached, for this long.
 	holdTime = time.Second
+	// It opens this long after a queue last stood, whatever the load. Slow handlers give no answers to raise a limit by.
+	longestHold = 2 * time.Second
 	// An excess is worked off over at least this many targets. Any faster, and the limit would swing.
-	damping = 2
-	// While no queue stands, a limit that is reached grows by at least this part of itself in each round.
-	// Otherwise slow handlers, which give no answers to grow by, would keep it low.
-	growth   = 0.25
-	minLimit = 2 * RequestCost
+	damping  = 2
+	minLimit = 4 * RequestCost
 	// What is tolerated fades over this many rounds in which a queue stands.
 	fadeRounds = 100
 )
@@ -48,6 +47,7 @@ type Valve struct {
 	limit   float64
 	floored time.Duration // since when it has been minLimit
 	opens   time.Duration
+	latest  time.Duration // to which reaching the limit may put that off
 	round
 }
 
@@ -101,7 +101,7 @@ func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
 	}
 	wait = max(wait, 0) // it may be the difference of two clocks' readings
 	if v.samples == 0 {
-		v.began, v.oldest, v.least, v.done = now, sent, wait, 0
+		v.began, v.oldest, v.least = now, sent, wait
 	}
 	v.samples++
 	v.newest, v.base, v.least = max(v.newest, sent), min(v.base, wait), min(v.least, wait)
@@ -115,11 +115,8 @@ func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
 		v.tolerate(now)
 		v.adjust(now)
 	case v.excess() > margin:
-		v.limit, v.floored = float64(v.peak), now
+		v.limit, v.floored = max(minLimit, float64(v.peak)), now
 		v.adjust(now)
-	}
-	if !v.asked { // a burst is draining, and the limit would follow it down to nothing
-		v.limit = math.Inf(1)
 	}
 	v.round = round{}
 }
@@ -145,20 +142,21 @@ func (v *Valve) tolerate(now time.Duration) {
 // adjust moves the limit down by a part of the requests that are queued in excess, or up if the queue is short of its
 // target.
 func (v *Valve) adjust(now time.Duration) {
-	excess, reached := v.excess(), float64(v.peak) >= v.limit
-	if excess > 0 || reached {
-		v.opens = now + holdTime + 2*v.least
-	}
-	rate := float64(v.done) / float64(now-v.began) * float64(roundTime)
-	span := max(roundTime, damping*v.target)
+	excess, span := v.excess(), max(roundTime, damping*v.target)
 	if excess > 0 {
+		v.opens, v.latest = now+holdTime+2*v.least, now+longestHold+2*v.least
+	} else if float64(v.peak) >= v.limit {
+		v.opens = max(v.opens, min(now+holdTime, v.latest))
+	}
+	// Valves that share a queue all move by the same part of their limits, so one that had fallen behind would stay there.
+	// This bonus is a larger part of a small limit, and so evens them out.
+	bonus := math.Sqrt(v.limit * RequestCost)
+	switch {
+	case excess > 0 && v.asked: // if nobody asks, a burst is draining, and the limit would follow it down to nothing
 		// A cut shows only a whole wait later, and the answers until then must not make it twice.
-		v.limit = max(minLimit, min(v.limit, float64(v.peak))-rate*float64(excess)/float64(span+v.least))
-		return
+		cut := min(float64(v.done)*float64(excess)/float64(span+v.least), v.limit/2)
+		v.limit = max(minLimit, v.limit-max(cut-bonus, cut/4))
+	case excess <= 0 && float64(v.peak) >= v.limit/2:
+		v.limit += float64(v.done)*float64(-excess)/float64(span) + bonus
 	}
-	step := rate * float64(-excess) / float64(span)
-	if reached && -excess > v.target/2 {
-		step = max(step, growth*v.limit)
-	}
-	v.limit += step
 }

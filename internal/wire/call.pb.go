@@ -429,6 +429,9 @@ type Reply struct {
 	HeldUs uint32 `protobuf:"varint,14,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
 	// Host to gateway: the part of that in which the result waited for a Save. At least 1 if it did.
 	SavingUs uint32 `protobuf:"varint,15,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
+	// Gateway to client: the gateway is in lasting overload, and more of this namespace's requests are queued than it needs.
+	// A client that then sends less is spared refusals.
+	Congested bool `protobuf:"varint,55,opt,name=congested,proto3" json:"congested,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened        bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -547,6 +550,13 @@ func (x *Reply) GetSavingUs() uint32 {
 		return x.SavingUs
 	}
 	return 0
+}
+
+func (x *Reply) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
 }
 
 func (x *Reply) GetOpened() bool {
@@ -970,7 +980,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xe0\x02\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xfe\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -987,7 +997,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\abinding\x18\n" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
-	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x16\n" +
+	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1c\n" +
+	"\tcongested\x187 \x01(\bR\tcongested\x12\x16\n" +
 	"\x06opened\x18( \x01(\bR\x06opened\"\x9b\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +

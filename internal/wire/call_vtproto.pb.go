@@ -102,6 +102,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Binding = m.Binding.CloneVT()
 	r.HeldUs = m.HeldUs
 	r.SavingUs = m.SavingUs
+	r.Congested = m.Congested
 	r.Opened = m.Opened
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -503,6 +504,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Congested {
+		i--
+		if m.Congested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Opened {
 		i--
@@ -1107,6 +1120,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavingUs))
 	}
 	if m.Opened {
+		n += 3
+	}
+	if m.Congested {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2364,6 +2380,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Opened = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Congested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
