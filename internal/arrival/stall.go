@@ -26,6 +26,8 @@ const (
 	tickEvery = 20 * time.Millisecond
 	// maxStalls bounds the history. Sockets are checked after each stall, so only the last few matter.
 	maxStalls = 64
+	// After a check of all sockets, the next waits this many times as long as that took, up to maxCheckPause.
+	checkPause, maxCheckPause = 20, time.Second
 )
 
 // stall is a period in which the process may not have been running.
@@ -94,7 +96,10 @@ var process = sync.OnceValue(func() *detector {
 	thawed := make(chan struct{}, 1)
 	go func() {
 		for range thawed {
+			start := clock.Now()
 			checkOpenSockets()
+			// A saturated process stalls all the time, and these checks would then add a tenth to its load.
+			time.Sleep(min(maxCheckPause, checkPause*(clock.Now()-start)))
 		}
 	}()
 	go func() {

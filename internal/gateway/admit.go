@@ -18,7 +18,7 @@ import (
 // How long a queue may stand once a limit is in force. Each is well short of the timeout of whoever waits behind it, so
 // overload sets off no repeats.
 const (
-	shardTarget  = 40 * time.Millisecond
+	shardTarget  = 80 * time.Millisecond
 	hostTarget   = 50 * time.Millisecond
 	abroadTarget = 300 * time.Millisecond // a round trip may double
 	createTarget = 400 * time.Millisecond // and the nearest datacenters may be down
@@ -29,9 +29,12 @@ const (
 	maxPending      = 1 << 15
 	maxPendingBytes = 64 << 20
 
+	// A refusal waits for a processor too, and so would the next heartbeat. So that wait counts this many times over.
+	runWaitWeight = 4
+
 	// A leader repeats its report of a backlog sooner than this.
 	backlogLife = 150 * time.Millisecond
-	// The time that commits take is forgotten if no reply has shown it for this long.
+	// The time that commits take is forgotten if no reply has shown it for that time and this much more.
 	commitLife = 300 * time.Millisecond
 	// With no reply from a host for this long, the limit goes by the other queues alone.
 	transitLife = 100 * time.Millisecond
@@ -98,14 +101,20 @@ func (g *Gateway) leaderBacklog() time.Duration {
 
 // leaderWait is how long work now waits at the shard's leader. A stalled leader sends no replies, but still reports.
 func (g *Gateway) leaderWait() time.Duration {
-	if g.now-g.commitAt >= commitLife {
+	if g.now-g.commitAt >= commitLife+g.commit {
 		return g.leaderBacklog()
 	}
 	return max(g.commit, g.leaderBacklog())
 }
 
 // sharedWait is the queueing that a request can expect, apart from that on the way to and from its host.
-func (g *Gateway) sharedWait() time.Duration { return max(0, g.readWait.Read(g.now)) + g.leaderWait() }
+func (g *Gateway) sharedWait() time.Duration {
+	wait := max(0, g.readWait.Read(g.now)) + g.leaderWait()
+	if g.RunWait == nil {
+		return wait
+	}
+	return max(wait, runWaitWeight*g.RunWait(g.now))
+}
 
 // timeCommit takes the wait of a reply that the leader has sent for a host. A host's own word might be a lie.
 func (g *Gateway) timeCommit(wait time.Duration) {

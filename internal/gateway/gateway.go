@@ -54,6 +54,8 @@ type Config struct {
 	Note func(event string)
 	// Allow is optional. It counts a request against its namespace's rate, or refuses it.
 	Allow func(now time.Duration, namespace string) *wire.Error
+	// RunWait is optional. It says how long work in this process now waits for a processor.
+	RunWait func(now time.Duration) time.Duration
 	// StoreReady is optional. It says what this node's replicas wait for, so that a refusal can tell its caller.
 	StoreReady func() error
 	// Trace is optional. It may start a span for a valid request that has a Trace, and replace that with the span's own.

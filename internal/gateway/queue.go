@@ -15,9 +15,9 @@ const (
 	// A burst may be as much as the namespace has had served in about this long, and its oldest request this old.
 	burstTime = 2 * time.Second
 	// minBurst is the cost that may be queued in any case.
-	minBurst = 1 << 20
+	minBurst = 256 << 10
 	// Shedding ends once no request has had to wait or been refused for this long.
-	shedTime = time.Second
+	shedTime = 10 * time.Second
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
 	shedQueue = 4
 )
@@ -63,7 +63,11 @@ func (g *Gateway) congested(own *tenant) bool {
 	return g.now < own.queue.shedUntil && own.queue.cost > g.limit.Limit()/2
 }
 
-func (g *Gateway) hasRoom(own *tenant) bool { return g.limit.Admits(g.now, g.weigh(g.load, own.load)) }
+// hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.
+// Otherwise the requests at its end would be refused after seconds.
+func (g *Gateway) hasRoom(own *tenant) bool {
+	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/shedQueue
+}
 
 // enter starts a new request if there is room, and otherwise queues it.
 func (g *Gateway) enter(r *request) {

@@ -62,6 +62,7 @@ type node struct {
 	tenants     *limit.Tenants
 	forgeries   rate.Sometimes // keeps them from filling the log
 
+	scheduler schedulerProbe
 	lanes     []*lane
 	leaders   []*leader
 	senders   *senders

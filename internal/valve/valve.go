@@ -26,8 +26,10 @@ const (
 	// An excess is worked off over at least this many targets. Any faster, and the limit would swing.
 	damping  = 2
 	minLimit = 4 * RequestCost
+	// A wait is tolerated once it has outlasted this long at minLimit. Others who share the queue need time to cut too.
+	floorTime = time.Second
 	// What is tolerated fades over this many rounds in which a queue stands.
-	fadeRounds = 100
+	fadeRounds = 30
 )
 
 // RequestCost is what a request costs besides its body, in bytes that take about as long to carry.
@@ -132,7 +134,7 @@ func (v *Valve) tolerate(now time.Duration) {
 	}
 	switch {
 	case v.excess() <= 0:
-	case v.oldest > v.floored:
+	case v.oldest > v.floored+floorTime:
 		v.tolerated = min(v.tolerated+2*v.excess(), v.least-v.base)
 	default:
 		v.tolerated -= v.tolerated / fadeRounds
@@ -155,8 +157,12 @@ func (v *Valve) adjust(now time.Duration) {
 	case excess > 0 && v.asked: // if nobody asks, a burst is draining, and the limit would follow it down to nothing
 		// A cut shows only a whole wait later, and the answers until then must not make it twice.
 		cut := min(float64(v.done)*float64(excess)/float64(span+v.least), v.limit/2)
-		v.limit = max(minLimit, v.limit-max(cut-bonus, cut/4))
-	case excess <= 0 && float64(v.peak) >= v.limit/2:
+		cut = max(cut-bonus, cut/4)
+		if excess > margin { // a queue that hardly moves gives few answers to cut by
+			cut = max(cut, v.limit/4)
+		}
+		v.limit = max(minLimit, v.limit-cut)
+	case excess <= 0 && v.done > 0 && float64(v.peak) >= v.limit/2:
 		v.limit += float64(v.done)*float64(-excess)/float64(span) + bonus
 	}
 }
