@@ -177,6 +177,7 @@ func (c *Client) watch() {
 			n.callRoll()
 		}
 		c.sweep(silent)
+		c.acknowledge()
 	}
 }
 
