@@ -70,15 +70,9 @@ type Client struct {
 
 	requests atomic.Uint64 // how many were started
 	sockets  atomic.Uint32 // and how many were dialled
-<<<<<<< HEAD
 	retries  attempt.Budget
 	windows  windows
-=======
-	retries  budget
-	brakes   []brake   // by shard
 	tickets  []tickets // by shard
-	own      ownClock
->>>>>>> main
 	stripes  [stripes]stripe
 	streams  streams
 
@@ -106,11 +100,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		datacenter: first.welcome.Datacenter,
 		shards:     int(first.welcome.Shards),
 		leaders:    make([]atomic.Int32, first.welcome.Shards),
-<<<<<<< HEAD
-=======
-		brakes:     make([]brake, first.welcome.Shards),
 		tickets:    make([]tickets, first.welcome.Shards),
->>>>>>> main
 		tls:        cfg.TLS,
 		tokens:     tokens,
 		trace:      cfg.Trace,

@@ -253,11 +253,8 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.timers.Run(now)
 	g.routes.age(now)
 	g.review(now)
-<<<<<<< HEAD
 	g.admitQueued()
-=======
 	g.sendTickets()
->>>>>>> main
 	g.sockets.Tick()
 }
 

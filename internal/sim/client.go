@@ -13,6 +13,7 @@ import (
 const (
 	watchEvery = 100 * time.Millisecond
 	maxSilence = 750 * time.Millisecond
+	maxShards  = 2
 )
 
 // client is all the callers of one datacenter. It never fails, since it keeps the record.
@@ -21,6 +22,8 @@ type client struct {
 	lastSeq  uint64
 	awaiting map[uint64]func(*wire.Reply)
 	readers  map[uint64]*stream.Reader
+	retries  attempt.Budget
+	windows  [maxShards]attempt.Window
 }
 
 func (w *world) newClient(dc *datacenter) *client {
@@ -106,6 +109,7 @@ func (c *client) persist(op *operation, done func(*wire.Reply)) {
 		intent.KeepReceipt = intent.Op == wire.Op_MOVE && op.Number%2 == 0 || intent.Op == wire.Op_CALL && op.Number%8 == 0
 	}
 	p := &pursuit{client: c, op: op, done: done, plan: attempt.New(intent, c.clock(), op.timeout, c.w.Uint64)}
+	c.retries.Earn(c.clock())
 	p.attempt()
 }
 
@@ -134,11 +138,19 @@ func (p *pursuit) attempt() {
 	}
 	request, sent := new(wire.Request), p.w.now
 	p.plan.Next(request, p.clock())
+	window := &p.windows[p.op.key.shard]
+	room := p.plan.Admitted() || window.Admits(p.clock())
+	if !room {
+		p.w.note("sim: a client refused for overload")
+		p.follow(p.plan.AnsweredWithin(&p.retries, &wire.Reply{Error: &wire.Error{Code: wire.CodeOverloaded}}, p.clock()))
+		return
+	}
 	left := p.exchange(p.op.key.shard, request, p.plan.Deadline(), func(reply *wire.Reply) {
 		if reply == nil {
 			p.w.note("sim: a client lost touch with its node")
 			reply = &wire.Reply{Error: p.plan.Unanswered(wire.CodeUnavailable, "lost touch with the node")}
 		}
+		window.Ended(p.clock(), p.plan.BodySize(), reply)
 		a := check.Attempt{Op: p.op.Number, Key: p.op.Key, Sent: sent, Answered: p.w.now, ID: check.IDOf(reply.Id)}
 		a.Code, a.Flags = outcome(reply.Error)
 		if request.Op == wire.Op_INQUEST {
@@ -147,7 +159,7 @@ func (p *pursuit) attempt() {
 		}
 		p.op.held = p.op.held || reply.Error.GetCode() == wire.CodeHeld
 		p.w.history.AddAttempt(a)
-		step := p.plan.Answered(reply, p.clock())
+		step := p.plan.AnsweredWithin(&p.retries, reply, p.clock())
 		if step.Result != nil && reply.Ticket != 0 {
 			p.acknowledge(p.op.key.shard, reply.Ticket)
 		}
@@ -155,7 +167,9 @@ func (p *pursuit) attempt() {
 	})
 	if !left {
 		p.follow(p.plan.Unsent(p.clock()))
+		return
 	}
+	window.Sent(p.plan.BodySize())
 }
 
 func (p *pursuit) follow(step attempt.Step) {

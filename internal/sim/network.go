@@ -31,6 +31,8 @@ type network struct {
 	slow   int // faults that double the wide-area delay
 	noisy  int // faults that lose, hold and repeat frames
 	noise  int // one frame in so many suffers each of those
+
+	expires time.Duration // when the frame that is being delivered becomes too old
 }
 
 // cable is one direction between two machines.
@@ -136,6 +138,7 @@ func (w *world) carry(from, to *process, encoded []byte, f wire.Frame) {
 		case to.state != running:
 			to.do(arrive)
 		case w.cable(from, to).cuts == 0:
+			w.network.expires = expires
 			to.hear(from, parse(encoded))
 		case w.oneIn(2): // it is sent again, and gets through if the cut is short
 			w.after(w.upTo(time.Second), arrive)

@@ -19,6 +19,8 @@ type node struct {
 	leaders  []*leader
 	joined   bool // its replicas have heard from both of their peers since it started
 
+	busyUntil time.Duration // see serve
+
 	store *nodeStore // nil unless the seed has storeSeeds
 }
 
@@ -30,7 +32,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 	}
 	addr := wire.NodeAddr(dc.index, index)
 	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil}
-	n.receive, n.hangUp, n.restart = n.onFrame, n.closeLinks, func() { w.startNode(dc, index) }
+	n.receive, n.hangUp, n.restart = n.serve, n.closeLinks, func() { w.startNode(dc, index) }
 	n.mesh = mesh.New(w.cluster, n.addr, n.clock())
 	for shard := range wire.Shard(w.cluster.Shards) {
 		n.leaders = append(n.leaders, newLeader(n, shard))

@@ -15,6 +15,7 @@
 // and at the end package check judges the record against P1 to P7. From SocketSeeds on there are WebSockets too (visitors.go), and deeds.go checks P8.
 // A seed with the bit alarmSeeds adds alarms, which alarm.go checks; one with agentSeeds adds streams, hooks and calls
 // between actors (agent.go, quests.go); one with deploySeeds gives hosts versions (deploy.go);
+// one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
 
@@ -76,6 +77,10 @@ func (w *world) play() (err error) {
 	w.found()
 	w.runFor(warmUp)
 
+	if w.surge != nil {
+		w.runSurge()
+		w.surgeAmidFaults()
+	}
 	w.turmoil = true
 	w.offerWork()
 	if w.agents != nil {

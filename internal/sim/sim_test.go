@@ -36,9 +36,9 @@ var (
 		"surveyed an empty datacenter again", "erased a partial restore",
 		"erased a copy that had lost pages", "let a restore replace older state", "quarantined an actor",
 	}
-	// They take more requests at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
+	// They take more frames at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{
-		"kept waiting behind a queue", "refused for overload", "waited for word of a new name",
+		"waited for word of a new name",
 		"left a method out of a full catalog", "left versions out of a Renew", "dropped a host's frame that was over its namespace's budget",
 		"caught a host understating an actor's size",
 	}
@@ -60,7 +60,8 @@ func TestSeeds(t *testing.T) {
 	for _, note := range notesInSource(t, corePackages...) {
 		t.Logf("%10d %s", reached[note], note)
 		excused := slices.Contains(neverReached, note) || seeds < soakSeeds && slices.Contains(reachedOnlyInSoak, note)
-		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) {
+		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
+			!aboutSurges(note) {
 			t.Errorf("no seed reached %q", note)
 		}
 	}
@@ -193,6 +194,29 @@ func TestRealStore(t *testing.T) {
 		}
 	}
 }
+
+func TestSurges(t *testing.T) {
+	seeds := uint64(shortSeeds / 20)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 50
+	}
+	reached := sweep(t, func(yield func(uint64) bool) {
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(surgeSeeds+seed); seed++ {
+		}
+	})
+	for _, note := range notesInSource(t, corePackages...) {
+		if !aboutSurges(note) {
+			continue
+		}
+		t.Logf("%10d %s", reached[note], note)
+		if reached[note] == 0 && !t.Failed() && *count == 0 {
+			t.Errorf("no seed reached %q", note)
+		}
+	}
+}
+
+// aboutSurges tells the notes that TestSurges must reach.
+var aboutSurges = regexp.MustCompile(`overload|for admission|behind a queue`).MatchString
 
 // aboutTheStore tells the notes that TestRealStore must reach.
 func aboutTheStore(note string) bool { return strings.HasPrefix(note, "sim: store: ") }

@@ -38,6 +38,7 @@ type world struct {
 	alarms   alarms
 	deploys  deploys
 	agents   *agents   // nil unless the seed has agentSeeds
+	surge    *surge    // nil unless it has surgeSeeds
 	operator *operator // nil unless it has restoreSeeds
 
 	diskWillWitness bool // a drill has kept a disk that will show a loss
@@ -88,10 +89,13 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&deploySeeds != 0 {
 		w.planDeploys()
 	}
+	if seed&surgeSeeds != 0 {
+		w.planSurge()
+	}
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(surgeSeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)

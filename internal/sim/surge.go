@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/wire"
+)
+
+// surgeSeeds is the bit of the seeds in which the first datacenter is offered more than it can carry: once with no
+// faults, when its throughput and its recovery are judged, and again amid the faults.
+const surgeSeeds = 1 << 50
+
+const (
+	// A key takes only maxWaiting operations at a time, so this bounds what the surge can have under way.
+	surgeKeys = 200
+	// In a surge a node takes this long over a Save, a reply or a Load from a host, and a tenth of that over a request.
+	serviceTime = 8 * time.Millisecond
+
+	// Throughput is judged after surgeOnset. Nothing may fail from surgeRecovery after the surge on.
+	surgeLength, surgeOnset, surgeRecovery = 10 * time.Second, 4 * time.Second, 5 * time.Second
+)
+
+// surge is the state of a seed with surgeSeeds.
+type surge struct {
+	keys []*key
+	slow bool // the first datacenter's nodes take serviceTime
+}
+
+func (w *world) planSurge() {
+	w.surge = new(surge)
+	w.plan.datacenters, w.plan.shards, w.plan.sleepAfter = 3, 1, 20*time.Second
+	w.plan.callTimeout, w.plan.bigState, w.plan.bigSurvey = wire.MaxTimeout, false, false
+}
+
+// serve handles a frame once the node has worked through those before it.
+func (n *node) serve(from *process, f wire.Frame) {
+	w, handle := n.w, func() { n.onFrame(from, f) }
+	if w.surge == nil || n.dc.index != 0 || !w.surge.slow && w.now >= n.busyUntil {
+		handle()
+		return
+	}
+	cost := serviceTime / 10
+	switch f.Body.(type) {
+	case *wire.Save, *wire.Reply, *wire.Load:
+		if from.addr.IsHost() {
+			cost = serviceTime
+		}
+	}
+	n.busyUntil = max(n.busyUntil, w.now) + cost
+	// As on a real connection, a frame that has become too old is lost. It may have been held up on its way too.
+	expires := w.network.expires
+	w.after(n.busyUntil-w.now, func() {
+		n.do(func() {
+			if w.now < expires {
+				handle()
+			}
+		})
+	})
+}
+
+// offerCalls makes calls in the first datacenter for a while, at a multiple of what one of its nodes can carry.
+func (w *world) offerCalls(times float64, length time.Duration, done func(*operation)) {
+	dc, end := w.datacenters[0], w.now+length
+	var next func()
+	next = func() {
+		if w.now >= end || dc.loss != nil {
+			return
+		}
+		w.after(w.upTo(time.Duration(2*float64(serviceTime)/times)), next)
+		k := pick(w, w.surge.keys...)
+		if k.waiting[dc.index] >= maxWaiting {
+			return
+		}
+		op := w.newOperation(dc, k, wire.Op_CALL)
+		op.plain = w.oneIn(3)
+		if !w.oneIn(3) {
+			op.Flags |= check.Write
+		}
+		w.perform(op, func(*wire.Reply) { done(op) })
+	}
+	next()
+}
+
+// runSurge requires that the datacenter keeps answering, lets nothing time out, and is soon back to normal.
+func (w *world) runSurge() {
+	for range surgeKeys {
+		w.surge.keys = append(w.surge.keys, w.newKey())
+	}
+	w.require(func(e errands) {
+		for _, k := range w.surge.keys {
+			e.do(w.datacenters[0], k, wire.Op_CALL)
+		}
+	})
+
+	w.surge.slow = true
+	start, answered := w.now, 0
+	w.offerCalls(pick(w, 2.0, 4.0)*float64(w.plan.nodes), surgeLength, func(op *operation) {
+		switch {
+		case op.Code == check.OK && w.now > start+surgeOnset && w.now <= start+surgeLength:
+			answered++
+		case op.Failed() && (op.Code != check.Overloaded || op.Has(check.Maybe)):
+			w.failf("in a surge, operation %d was neither answered nor refused: %v", op.Number, op.Code)
+		}
+	})
+	w.runFor(surgeLength)
+	// Reading the requests, refused or not, takes up to a half of the leader's time.
+	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried/2 {
+		w.failf("in a surge, %d calls were answered of the %d that a node can carry", answered, carried)
+	}
+
+	w.offerCalls(0.3, surgeRecovery+2*time.Second, func(op *operation) {
+		if op.Sent >= start+surgeLength+surgeRecovery && (op.Failed() || op.Answered-op.Sent > time.Second/2) {
+			w.failf("after a surge, operation %d ended as %v after %v", op.Number, op.Code, op.Answered-op.Sent)
+		}
+	})
+	w.runFor(surgeRecovery + 3*time.Second)
+	w.surge.slow = false
+}
+
+// surgeAmidFaults counts as trouble on the datacenter's machines, so its refusals break no promise about cuts.
+func (w *world) surgeAmidFaults() {
+	w.surge.slow = true
+	w.inflict(check.Fault{Kind: check.Pause, In: w.everyone()}, func() { w.surge.slow = false })
+	w.offerCalls(2*float64(w.plan.nodes), w.plan.length, func(*operation) {})
+}
