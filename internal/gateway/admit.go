@@ -32,6 +32,9 @@ const (
 	// A refusal waits for a processor too, and so would the next heartbeat. So that wait counts this many times over.
 	runWaitWeight = 4
 
+	// An attempt is not repeated until it is this many times as old as the shared queue is long. That may be growing.
+	queuedFactor = 4
+
 	// A leader repeats its report of a backlog sooner than this.
 	backlogLife = 150 * time.Millisecond
 	// The time that commits take is forgotten if no reply has shown it for that time and this much more.
@@ -63,7 +66,9 @@ type way struct {
 }
 
 func newValves() valves {
-	return valves{limit: valve.New(shardTarget), creates: valve.New(createTarget), ways: map[ends]*way{}}
+	v := valves{limit: valve.New(shardTarget), creates: valve.New(createTarget), ways: map[ends]*way{}}
+	v.limit.Queued = true
+	return v
 }
 
 func costOf(m *wire.Request) int { return valve.Cost(len(m.Body)) }
@@ -109,11 +114,14 @@ func (g *Gateway) leaderWait() time.Duration {
 
 // sharedWait is the queueing that a request can expect, apart from that on the way to and from its host.
 func (g *Gateway) sharedWait() time.Duration {
-	wait := max(0, g.readWait.Read(g.now)) + g.leaderWait()
+	return max(max(0, g.readWait.Read(g.now))+g.leaderWait(), runWaitWeight*g.runWait())
+}
+
+func (g *Gateway) runWait() time.Duration {
 	if g.RunWait == nil {
-		return wait
+		return 0
 	}
-	return max(wait, runWaitWeight*g.RunWait(g.now))
+	return g.RunWait(g.now)
 }
 
 // timeCommit takes the wait of a reply that the leader has sent for a host. A host's own word might be a lie.
@@ -173,13 +181,13 @@ func (g *Gateway) pass(r *request, to wire.Addr, m *wire.Request, wait time.Dura
 	g.send(r, to, m, wait)
 }
 
-// onTimer does not repeat a call that is known to be in a queue, which would only lengthen that.
+// onTimer does not repeat an attempt that is known to be in a queue, which would only lengthen that.
 func (g *Gateway) onTimer(r *request) {
 	if r.standing == unadmitted {
 		g.finish(r, &wire.Reply{Error: g.behind()})
 		return
 	}
-	if r.way != nil && g.now < r.deadline && g.queued(r) {
+	if r.to != 0 && g.now < r.deadline && g.queued(r) {
 		g.Note("kept waiting behind a queue")
 		g.timers.Set(&r.timer, min(r.deadline, g.now+patience))
 		return
@@ -190,10 +198,17 @@ func (g *Gateway) onTimer(r *request) {
 	g.again(r)
 }
 
-// queued reports whether an unanswered call is most likely still in a queue. It is not in one that all hosts share if later
-// calls have been answered: then its own host may have frozen.
+// queued reports whether an unanswered attempt is most likely still in a queue. Once it is much older than the queue that
+// all requests share, it has been lost, or its own host has frozen.
 func (g *Gateway) queued(r *request) bool {
-	return r.way.Shut(g.now) || r.to.IsHost() && g.limit.Holds(g.now, r.sent)
+	if r.way != nil && r.way.Shut(g.now) {
+		return true
+	}
+	wait := g.sharedWait()
+	if g.limit.Shut(g.now) {
+		wait = max(wait, g.limit.Standing())
+	}
+	return g.now-r.sent < queuedFactor*wait
 }
 
 // waitFor takes a request out of the load while it waits for another datacenter. It is in no queue here,
@@ -247,7 +262,7 @@ func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
 
 func (g *Gateway) timeCreate(r *request) {
 	g.creates.Done(r.cost)
-	g.creates.Observe(g.now, r.sent, g.now-r.sent, g.load)
+	g.creates.Observe(g.now, r.sent, g.now-r.sent-g.limit.Standing(), g.load) // a queue that all share is the limit's concern
 }
 
 // forgetWays drops the valves of hosts that have gone.

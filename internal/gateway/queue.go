@@ -16,6 +16,8 @@ const (
 	burstTime = 2 * time.Second
 	// minBurst is the cost that may be queued in any case.
 	minBurst = 256 << 10
+	// A process that is this far behind has no time for a burst: the rest of the queue is in its sockets.
+	maxRunWait = 500 * time.Millisecond
 	// Shedding ends once no request has had to wait or been refused for this long.
 	shedTime = 10 * time.Second
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
@@ -50,7 +52,8 @@ func (g *Gateway) queueFull(own *tenant) bool {
 	if q.cost == 0 {
 		return false
 	}
-	if g.now >= q.shedUntil && q.cost < max(minBurst, q.served) && g.now-q.oldest().arrived < burstTime {
+	burst := q.cost < max(minBurst, q.served) && g.now-q.oldest().arrived < burstTime && g.runWait() < maxRunWait
+	if burst && g.now >= q.shedUntil {
 		return false
 	}
 	q.shedUntil = g.now + shedTime

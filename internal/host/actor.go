@@ -72,6 +72,7 @@ type work struct {
 
 	askedIn uint64        // the term in which its Load, Save or Stopped was last sent
 	askAt   time.Duration // when to send it again
+	repeats uint8         // how often it has been sent again to this leader
 
 	savingBytes int
 	bulky       question
@@ -170,7 +171,12 @@ func (s *Shard) ask(a *actor) {
 	default:
 		return
 	}
-	w.askedIn, w.askAt = s.term, s.now+w.bulky.patience()
+	if w.askedIn != s.term || w.askAt == 0 {
+		w.repeats = 0
+	} else if w.repeats < maxResendDoublings {
+		w.repeats++
+	}
+	w.askedIn, w.askAt = s.term, s.now+min(w.bulky.patience()<<w.repeats, resendEvery<<maxResendDoublings)
 }
 
 // onlyRiderWaits reports whether the actor has just one call, whose reply rides with the Save in flight.

@@ -44,6 +44,9 @@ const (
 
 const (
 	resendEvery = 400 * time.Millisecond
+	// That doubles with each repeat. At a fixed interval, a leader that had fallen one interval behind would be sent
+	// copies faster than it could read them, and would never catch up.
+	maxResendDoublings = 3
 	// A lease with this much left can wait for a lazy heartbeat and a lazy answer, and then still outlast an election.
 	ampleLease = 1800 * time.Millisecond
 	// An actor that was called this recently will probably be called again before a lazy Saved arrives.

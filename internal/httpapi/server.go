@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/internal/arrival"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -201,7 +202,10 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.meter.wasted(n)
 	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.
 	if c.socket != nil && len(bytes.TrimLeft(p[:n], "\r\n")) > 0 {
-		c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
+		first := c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
+		if first {
+			loop.AwaitTurn()
+		}
 	}
 	if n > 0 && !c.handling.Load() && !c.roomForHeaders(p[:n]) {
 		writeProblem(c.Conn, wire.Errorf(wire.CodeOverloaded, "the node has no room for more requests with large headers"))

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func newLane(n *node, shard wire.Shard) *lane {
 		Cluster: n.cluster, Self: n.self, Shard: shard,
 		View: n.view.Load, Transmit: n.transmit, Random: rand.Uint64, Note: n.metrics.note, Trace: n.tracer.Start,
 		Allow:      n.tenants.Allow,
-		RunWait:    n.scheduler.wait,
+		RunWait:    loop.RunWait,
 		StoreReady: func() error { return n.store.Ready() }, // the store is opened after the lanes are made
 		Connected:  func(host wire.Addr) bool { return n.host(host) != nil },
 	})}

@@ -62,7 +62,6 @@ type node struct {
 	tenants     *limit.Tenants
 	forgeries   rate.Sometimes // keeps them from filling the log
 
-	scheduler schedulerProbe
 	lanes     []*lane
 	leaders   []*leader
 	senders   *senders

@@ -211,7 +211,7 @@ func (n *node) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		n.scheduler.measure()
+		loop.MeasureRunWait()
 		loop.Supervise() // leaders and the store read the disk
 		n.tellMesh(func(*mesh.Mesh) {})
 		// Reconsidering visits every pending request, so it is done once for all the hosts that left since the last tick.

@@ -61,6 +61,7 @@ func (l *leader) run() {
 		return
 	}
 	for _, f := range frames {
+		l.core.Waited(now, f.Body, n.runWait(now))
 		l.core.Receive(now, f)
 	}
 	if next := l.core.Settle(now); !l.roused {

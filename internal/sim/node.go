@@ -39,6 +39,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{
 			Cluster: w.cluster, Self: n.addr, Shard: shard,
 			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.note,
+			RunWait:   n.runWait,
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },
 		}))
 	}

@@ -14,7 +14,7 @@ const surgeSeeds = 1 << 50
 const (
 	// A key takes only maxWaiting operations at a time, so this bounds what the surge can have under way.
 	surgeKeys = 200
-	// In a surge a node takes this long over a Save, a reply or a Load from a host, and a tenth of that over a request.
+	// In a surge a node takes this long over a Save, and a tenth of that over any other frame.
 	serviceTime = 8 * time.Millisecond
 
 	// Throughput is judged after surgeOnset. Nothing may fail from surgeRecovery after the surge on.
@@ -41,11 +41,8 @@ func (n *node) serve(from *process, f wire.Frame) {
 		return
 	}
 	cost := serviceTime / 10
-	switch f.Body.(type) {
-	case *wire.Save, *wire.Reply, *wire.Load:
-		if from.addr.IsHost() {
-			cost = serviceTime
-		}
+	if _, save := f.Body.(*wire.Save); save {
+		cost = serviceTime
 	}
 	n.busyUntil = max(n.busyUntil, w.now) + cost
 	// As on a real connection, a frame that has become too old is lost. It may have been held up on its way too.
@@ -59,7 +56,9 @@ func (n *node) serve(from *process, f wire.Frame) {
 	})
 }
 
-// offerCalls makes calls in the first datacenter for a while, at a multiple of what one of its nodes can carry.
+func (n *node) runWait(time.Duration) time.Duration { return max(0, n.busyUntil-n.w.now) }
+
+// offerCalls makes calls in the first datacenter for a while, at a multiple of what the node that leads its one shard can carry.
 func (w *world) offerCalls(times float64, length time.Duration, done func(*operation)) {
 	dc, end := w.datacenters[0], w.now+length
 	var next func()
@@ -95,7 +94,7 @@ func (w *world) runSurge() {
 
 	w.surge.slow = true
 	start, answered := w.now, 0
-	w.offerCalls(pick(w, 2.0, 4.0)*float64(w.plan.nodes), surgeLength, func(op *operation) {
+	w.offerCalls(pick(w, 2.0, 4.0, 10.0), surgeLength, func(op *operation) {
 		switch {
 		case op.Code == check.OK && w.now > start+surgeOnset && w.now <= start+surgeLength:
 			answered++
@@ -104,8 +103,8 @@ func (w *world) runSurge() {
 		}
 	})
 	w.runFor(surgeLength)
-	// Reading the requests, refused or not, takes up to a half of the leader's time.
-	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried/2 {
+	// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
+	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried*4/5 {
 		w.failf("in a surge, %d calls were answered of the %d that a node can carry", answered, carried)
 	}
 
@@ -122,5 +121,5 @@ func (w *world) runSurge() {
 func (w *world) surgeAmidFaults() {
 	w.surge.slow = true
 	w.inflict(check.Fault{Kind: check.Pause, In: w.everyone()}, func() { w.surge.slow = false })
-	w.offerCalls(2*float64(w.plan.nodes), w.plan.length, func(*operation) {})
+	w.offerCalls(2, w.plan.length, func(*operation) {})
 }

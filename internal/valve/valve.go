@@ -40,6 +40,9 @@ func Cost(bodyBytes int) int { return RequestCost + bodyBytes }
 
 // Valve guards one queue. Its owner adds up the Cost of the requests under way, which is the load.
 type Valve struct {
+	// Queued says that the owner queues a burst that is over the limit, so the limit need not be lifted for one.
+	Queued bool
+
 	target    time.Duration
 	base      time.Duration // the least wait ever: distance, or a disk's own speed
 	tolerated time.Duration // beyond that
@@ -70,9 +73,6 @@ func New(target time.Duration) Valve {
 
 // Shut reports whether a queue has stood lately, and is moving.
 func (v *Valve) Shut(now time.Duration) bool { return now < v.opens }
-
-// Holds reports whether a queue stands that a request may still be in.
-func (v *Valve) Holds(now, sent time.Duration) bool { return v.Shut(now) && !v.overtaken(sent) }
 
 // overtaken reports whether a request that was sent well after this one has been answered.
 func (v *Valve) overtaken(sent time.Duration) bool { return sent+roundTime < v.newest }
@@ -120,6 +120,9 @@ func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
 		v.limit, v.floored = max(minLimit, float64(v.peak)), now
 		v.adjust(now)
 	}
+	if !v.asked && !v.Queued { // a burst is draining, and the limit would follow it down to nothing
+		v.limit = math.Inf(1)
+	}
 	v.round = round{}
 }
 
@@ -150,15 +153,21 @@ func (v *Valve) adjust(now time.Duration) {
 	} else if float64(v.peak) >= v.limit {
 		v.opens = max(v.opens, min(now+holdTime, v.latest))
 	}
+	if math.IsInf(v.limit, 1) {
+		if excess <= 0 {
+			return
+		}
+		v.limit = max(minLimit, float64(v.peak))
+	}
 	// Valves that share a queue all move by the same part of their limits, so one that had fallen behind would stay there.
 	// This bonus is a larger part of a small limit, and so evens them out.
 	bonus := math.Sqrt(v.limit * RequestCost)
 	switch {
-	case excess > 0 && v.asked: // if nobody asks, a burst is draining, and the limit would follow it down to nothing
+	case excess > 0:
 		// A cut shows only a whole wait later, and the answers until then must not make it twice.
 		cut := min(float64(v.done)*float64(excess)/float64(span+v.least), v.limit/2)
 		cut = max(cut-bonus, cut/4)
-		if excess > margin { // a queue that hardly moves gives few answers to cut by
+		if excess > margin && float64(v.done) < v.limit/4 { // a queue that hardly moves gives few answers to cut by
 			cut = max(cut, v.limit/4)
 		}
 		v.limit = max(minLimit, v.limit-cut)

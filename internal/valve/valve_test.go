@@ -47,7 +47,8 @@ func (w *world) offer(times float64, length time.Duration) (t tally) {
 		for ; len(w.answers) > 0 && w.answers[0].at <= w.now; w.answers = w.answers[1:] {
 			a := w.answers[0]
 			w.valves[a.valve].Observe(a.at, a.sent, a.wait, w.loads[a.valve])
-			w.loads[a.valve]--
+			w.valves[a.valve].Done(RequestCost)
+			w.loads[a.valve] -= RequestCost
 			t.answered++
 		}
 		v := w.random.IntN(len(w.valves))
@@ -57,7 +58,7 @@ func (w *world) offer(times float64, length time.Duration) (t tally) {
 		}
 		w.busyUntil = max(w.busyUntil, w.now) + w.service
 		t.longest = max(t.longest, w.busyUntil-w.now)
-		w.loads[v]++
+		w.loads[v] += RequestCost
 		a := answer{valve: v, sent: w.now, at: w.busyUntil + w.distance, wait: w.busyUntil + w.distance - w.now}
 		if w.random.IntN(10) == 0 {
 			a.at += w.handler

@@ -1,13 +1,18 @@
 import type { Load, Save, Stopped } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { MIN_BULK, PAGE_BYTES, patience, type Ticket } from "./bulk.js";
+import { RESEND_EVERY } from "./host.js";
 import { asHost } from "./origin.js";
+
+/** The wait doubles with each repeat, up to this. At a fixed interval, copies would keep a leader that is behind from catching up. */
+const LONGEST_PATIENCE = 8 * RESEND_EVERY;
 
 /** Says when to send an actor's one open question to the leader: a Load, a Save or Stopped. */
 export class Question {
   readonly #actor: Actor;
   #askedIn: bigint | undefined;
   #againAt = 0;
+  #repeats = 0;
   #ticket: Ticket | undefined;
 
   constructor(actor: Actor) {
@@ -32,8 +37,9 @@ export class Question {
   ask(message: Load | Save | Stopped): void {
     const { shard } = this.#actor;
     shard.send(shard.leader, message);
+    this.#repeats = this.#askedIn === shard.term ? this.#repeats + 1 : 0;
     this.#askedIn = shard.term;
-    this.#againAt = shard.host.now() + patience(this.#ticket);
+    this.#againAt = shard.host.now() + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
   }
 
   answered(): void {
