@@ -57,12 +57,14 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 **Speed**
 
 - [How `berth bench` measures](bench.md), and [the delay proxy](dev-proxy.md)
+- [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
 - [The baseline](baseline.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
 - [Writing less, and more evenly](disk-writes.md), and then [buffers in front of Pebble](state-engine.md)
 - [Fewer round trips to a host](host-round-trips.md)
 - [What a create costs](create-cost.md), and [why it waits for three commits](three-commits.md)
 - [Losing a node quickly](failover.md)
+- [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
 - [Overload, and a hot actor's neighbours](overload.md)
 - [What a cut costs those who are not cut off](cut.md)

@@ -43,7 +43,11 @@ func (s *stage) answer(calls []wire.Frame, like *wire.Reply) {
 	for _, f := range calls {
 		reply := like.CloneVT()
 		reply.Seq = f.Body.(*wire.Request).Seq
-		s.g.Receive(s.now, wire.Frame{From: f.To, Body: reply})
+		from := f.To
+		if reply.Id != "" { // the leader sends it for the host
+			from = self
+		}
+		s.g.Receive(s.now, wire.Frame{From: from, Body: reply})
 	}
 }
 
@@ -63,24 +67,32 @@ func (c crowd) trickle(like *wire.Reply, slow ...wire.Addr) {
 		c.wait(300 * ms)
 		c.answer(late, like)
 	}
+	c.drain(like)
 	c.replies = nil
 }
 
-// refused calls every other actor from the first on, and counts the refusals.
+// drain answers calls until none is left in the admission queue.
+func (c crowd) drain(like *wire.Reply) {
+	for len(c.sent) > 0 {
+		c.answer(c.take(), like)
+	}
+}
+
+// refused calls every other actor from the first on, and counts the calls that are refused or held back.
 func (c crowd) refused(first int) int {
 	c.Helper()
 	for actor := first; actor < crowdSize; actor += 2 {
 		c.submit(callOf(actor))
 	}
-	refusals := c.replies
-	for _, r := range refusals {
+	for _, r := range c.replies {
 		if r.Error.GetCode() != wire.CodeOverloaded || r.Error.Maybe {
 			c.Fatalf("replied %v", r)
 		}
 	}
-	c.answer(c.take(), new(wire.Reply))
+	passed := len(c.sent)
+	c.drain(new(wire.Reply))
 	c.replies = nil
-	return len(refusals)
+	return crowdSize/2 - passed
 }
 
 func TestOnlyAStandingQueueIsOverload(t *testing.T) {
@@ -94,7 +106,7 @@ func TestOnlyAStandingQueueIsOverload(t *testing.T) {
 		{"slow handlers", &wire.Reply{HeldUs: all}, []wire.Addr{host1, host2}, false, false},
 		{"one host is behind", &wire.Reply{}, []wire.Addr{host1}, true, false},
 		{"both are", &wire.Reply{}, []wire.Addr{host1, host2}, true, true},
-		{"the disk is", &wire.Reply{HeldUs: all, SavingUs: all}, []wire.Addr{host1}, true, true},
+		{"the disk is", &wire.Reply{Id: x, HeldUs: all, SavingUs: all}, []wire.Addr{host1}, true, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCrowd(t)
@@ -136,8 +148,8 @@ func TestCallsThatWaitForAnotherDatacenterFillNoValve(t *testing.T) {
 	c.callerGets(outcome{id: x})
 
 	c.wait(wire.MaxTimeout)
-	if c.g.away != 0 || c.g.load() != 0 {
-		t.Errorf("%d are still away, and the load is %d", c.g.away, c.g.load())
+	if c.g.usage != (usage{}) {
+		t.Errorf("%+v is left", c.g.usage)
 	}
 }
 
@@ -152,7 +164,7 @@ func TestAnswersThatWereGivenUpOnShowAQueueToo(t *testing.T) {
 		c.wait(50 * ms)
 		c.answer(ten, new(wire.Reply))
 	}
-	if !c.g.transit.Shut(c.now) {
+	if !c.g.limit.Shut(c.now) {
 		t.Error("the valve is open")
 	}
 }
@@ -335,12 +347,12 @@ func TestACallToASilentHostIsRepeatedDuringAnOverload(t *testing.T) {
 		}
 		calls := c.take()
 		if c.wait(250 * ms); len(c.sent) > 0 {
-			if ask := takeSent[*wire.Ask](c.stage, leader); ask.Key != stranded.Key || !c.g.saves.Shut(c.now) {
+			if ask := takeSent[*wire.Ask](c.stage, leader); ask.Key != stranded.Key || !c.g.limit.Shut(c.now) {
 				t.Errorf("asked %v, or there is no overload", ask)
 			}
 			return
 		}
-		c.answer(calls, &wire.Reply{HeldUs: 250_000, SavingUs: 250_000})
+		c.answer(calls, &wire.Reply{Id: x, HeldUs: 250_000, SavingUs: 250_000})
 	}
 	t.Error("it waits behind a queue that later calls have been through")
 }

@@ -72,7 +72,7 @@ func (w *world) offerCalls(times float64, length time.Duration, done func(*opera
 			return
 		}
 		op := w.newOperation(dc, k, wire.Op_CALL)
-		op.plain = w.oneIn(3)
+		op.plain = w.oneIn(3) && times <= 4 // at ten times, refusing callers who have no window takes a third of a node
 		if !w.oneIn(3) {
 			op.Flags |= check.Write
 		}
