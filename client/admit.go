@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"berth.dev/berth/internal/attempt"
+	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -14,10 +14,10 @@ import (
 // namespace alone. Every request reads the map, and few add to it, so it is copied to be changed.
 type windows struct {
 	adding      sync.Mutex
-	byNamespace atomic.Pointer[map[string][]attempt.Window]
+	byNamespace atomic.Pointer[map[string][]throttle.Window]
 }
 
-func (c *Client) window(key string, shard wire.Shard) *attempt.Window {
+func (c *Client) window(key string, shard wire.Shard) *throttle.Window {
 	w := &c.windows
 	namespace, _, _ := strings.Cut(key, "/")
 	if known := (*w.byNamespace.Load())[namespace]; known != nil {
@@ -27,7 +27,7 @@ func (c *Client) window(key string, shard wire.Shard) *attempt.Window {
 	defer w.adding.Unlock()
 	all := maps.Clone(*w.byNamespace.Load())
 	if all[namespace] == nil {
-		all[strings.Clone(namespace)] = make([]attempt.Window, c.shards)
+		all[strings.Clone(namespace)] = make([]throttle.Window, c.shards)
 	}
 	w.byNamespace.Store(&all)
 	return &all[namespace][shard]

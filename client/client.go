@@ -30,9 +30,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"berth.dev/berth/internal/attempt"
 	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/pki"
+	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -70,7 +70,7 @@ type Client struct {
 
 	requests atomic.Uint64 // how many were started
 	sockets  atomic.Uint32 // and how many were dialled
-	retries  attempt.Budget
+	retries  throttle.Budget
 	windows  windows
 	tickets  []tickets // by shard
 	stripes  [stripes]stripe
@@ -106,7 +106,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		trace:      cfg.Trace,
 		keyPrefix:  rand.Text()[:16],
 	}
-	c.windows.byNamespace.Store(&map[string][]attempt.Window{})
+	c.windows.byNamespace.Store(&map[string][]throttle.Window{})
 	c.life, c.end = context.WithCancel(context.Background())
 	for i := range c.stripes {
 		c.stripes[i].pending, c.stripes[i].resting = map[uint64]*request{}, map[uint64]*request{}

@@ -14,6 +14,7 @@ import (
 
 	"berth.dev/berth/internal/attempt"
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -40,7 +41,7 @@ type request struct {
 	done   func(Result, error)
 	number uint64
 	shard  wire.Shard
-	window *attempt.Window
+	window *throttle.Window
 
 	plan     attempt.Plan
 	attempts uint16

@@ -186,3 +186,20 @@ func (p *Plan) Unanswered(code, detail string) *wire.Error {
 	reads := p.op == wire.Op_LOOKUP || p.op == wire.Op_LOOKUP_AUTHORITATIVE || p.op == wire.Op_INQUEST || p.op == wire.Op_LIST
 	return &wire.Error{Code: code, Detail: detail, Maybe: p.inFlight && !reads}
 }
+
+// Budget decides whether a client can afford to retry a request that was refused as overloaded.
+type Budget interface{ Spend(now time.Duration) bool }
+
+// AnsweredWithin is Answered, except that it gives up on overload if the budget allows no retry.
+// A request that may have taken effect is owed its answer, and is always retried.
+func (p *Plan) AnsweredWithin(budget Budget, reply *wire.Reply, now time.Duration) Step {
+	step := p.Answered(reply, now)
+	if step.Result != nil || reply.Error.GetCode() != wire.CodeOverloaded || p.maybe {
+		return step
+	}
+	affordable := budget.Spend(now)
+	if affordable {
+		return step
+	}
+	return p.fail(reply.Error)
+}

@@ -21,6 +21,7 @@ import (
 	"berth.dev/berth/internal/bench/report"
 	"berth.dev/berth/internal/bench/testactor"
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -34,7 +35,7 @@ type httpCaller struct {
 	tokens    *bearer.Keeper
 	keyPrefix string
 	requests  atomic.Uint64
-	retries   attempt.Budget
+	retries   throttle.Budget
 }
 
 func newHTTPCaller(urls []string, tokens *bearer.Keeper) *httpCaller {

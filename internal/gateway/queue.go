@@ -16,6 +16,8 @@ const (
 	burstTime = 2 * time.Second
 	// minBurst is the cost that may be queued in any case.
 	minBurst = 256 << 10
+	// A modest namespace may queue this many times more. Its requests pile up behind the first wave of another's flood.
+	modestFactor = 4
 	// A process that is this far behind has no time for a burst: the rest of the queue is in its sockets.
 	maxRunWait = 500 * time.Millisecond
 	// Shedding ends once no request has had to wait or been refused for this long.
@@ -52,7 +54,11 @@ func (g *Gateway) queueFull(own *tenant) bool {
 	if q.cost == 0 {
 		return false
 	}
-	burst := q.cost < max(minBurst, q.served) && g.now-q.oldest().arrived < burstTime && g.runWait() < maxRunWait
+	allowance := max(minBurst, q.served)
+	if own.modest {
+		allowance *= modestFactor
+	}
+	burst := q.cost < allowance && g.now-q.oldest().arrived < burstTime && g.runWait() < maxRunWait
 	if burst && g.now >= q.shedUntil {
 		return false
 	}

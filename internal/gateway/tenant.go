@@ -40,6 +40,8 @@ type tenant struct {
 	usage
 	queue       admissionQueue
 	counts      *Counts
+	asked       int  // the cost of its requests since the last review
+	modest      bool // before that, it asked for under half of an equal part
 	idleReviews int
 }
 
@@ -67,18 +69,23 @@ func (t *tenants) use(own *tenant, more usage) {
 // weigh returns what a namespace is judged by, given how much of something there is in all, and how much is its own.
 func (t *tenants) weigh(all, own int) int { return min(all, own*t.busy) }
 
-// review updates each namespace's rate, and forgets the idle. Nothing in it depends on the map's order.
+// review works out which namespaces are modest, and forgets the idle. Nothing in it depends on the map's order.
 func (t *tenants) review(now time.Duration) {
 	if now < t.reviewAt {
 		return
 	}
 	t.reviewAt = now + reviewEvery
+	asked, askers := 0, 0
+	for _, one := range t.byNamespace {
+		asked, askers = asked+one.asked, askers+min(one.asked, 1)
+	}
 	for namespace, one := range t.byNamespace {
 		one.queue.age()
 		one.idleReviews++
-		if !one.idle() {
+		if one.asked > 0 || !one.idle() {
 			one.idleReviews = 0
 		}
+		one.modest, one.asked = 2*askers*one.asked < asked, 0
 		if one.idleReviews >= maxIdleReviews {
 			delete(t.byNamespace, namespace)
 		}
@@ -105,6 +112,6 @@ func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 	if cameInHere {
 		own.counts.Requests++
 	}
-	own.idleReviews = 0
+	own.asked += costOf(m)
 	return own, g.overloaded(m, own)
 }

@@ -75,3 +75,13 @@ func TestBulkyQuestionsTakeTurnsAndSmallOnesPass(t *testing.T) {
 		t.Fatalf("left over: %+v", b)
 	}
 }
+
+func TestAnUnansweredSaveIsRepeatedLessAndLessOften(t *testing.T) {
+	c := newCrowd(t)
+	c.load("a", "", "")
+	c.finish("done", "k", "v")
+	for range 100 {
+		c.pass(100 * time.Millisecond)
+	}
+	c.wantAsked("a", "a", "a", "a", "a", "a") // at 0, 0.4, 1.2, 2.8, 6 and 9.2 s
+}

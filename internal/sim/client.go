@@ -7,6 +7,7 @@ import (
 	"berth.dev/berth/internal/attempt"
 	"berth.dev/berth/internal/check"
 	"berth.dev/berth/internal/stream"
+	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -22,8 +23,8 @@ type client struct {
 	lastSeq  uint64
 	awaiting map[uint64]func(*wire.Reply)
 	readers  map[uint64]*stream.Reader
-	retries  attempt.Budget
-	windows  [maxShards]attempt.Window
+	retries  throttle.Budget
+	windows  [maxShards]throttle.Window
 }
 
 func (w *world) newClient(dc *datacenter) *client {

@@ -1,4 +1,6 @@
-package attempt
+// Package throttle is a client's side of admission control: how much it may have under way at an overloaded gateway, and
+// how often it may retry a refusal. It has no clock or goroutine, so the simulator runs it too.
+package throttle
 
 import (
 	"sync/atomic"
@@ -10,7 +12,7 @@ import (
 
 const (
 	// A limit grows by this part of itself, and by half a request, for each growEvery in which it is reached.
-	windowGrowth = 16
+	windowGrowth = 12
 	growEvery    = 50 * time.Millisecond
 	// A limit is lifted once it has not been reached for this long.
 	windowLife = time.Second
@@ -24,6 +26,7 @@ type Window struct {
 	limit   atomic.Int64
 	until   atomic.Int64 // when the limit is lifted
 	grownAt atomic.Int64
+	warned  atomic.Bool // by the last reply
 }
 
 // Admits reports whether there is room for another request.
@@ -35,9 +38,14 @@ func (w *Window) Admits(now time.Duration) bool {
 	if w.load.Load() < limit {
 		return true
 	}
-	if now-time.Duration(w.grownAt.Load()) >= growEvery {
-		w.set(now, limit+limit/windowGrowth+valve.RequestCost/2)
+	if now-time.Duration(w.grownAt.Load()) < growEvery {
+		return false
 	}
+	// Replies come in bunches, one for each commit. Growing between those would undo their warnings.
+	if !w.warned.Load() {
+		limit += limit/windowGrowth + valve.RequestCost/2
+	}
+	w.set(now, limit)
 	return false
 }
 
@@ -49,10 +57,14 @@ func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
 	cost := int64(valve.Cost(bodyBytes))
 	load := w.load.Add(-cost)
 	full := reply.Error.GetFull()
-	if !full && !reply.Congested {
+	warned := full || reply.Congested
+	if w.warned.Load() != warned {
+		w.warned.Store(warned)
+	}
+	if !warned {
 		return
 	}
-	// A refusal shows that the rest are all that there is room for. A window's worth of warnings takes a quarter off.
+	// A refusal shows that the rest are all that there is room for. A window's worth of warnings takes half off.
 	limit := load
 	if !full {
 		limit += cost
@@ -61,7 +73,7 @@ func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
 		limit = min(limit, w.limit.Load())
 	}
 	if !full {
-		limit -= cost / 4
+		limit -= cost / 2
 	}
 	w.set(now, max(limit, 1))
 }

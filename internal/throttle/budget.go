@@ -1,10 +1,8 @@
-package attempt
+package throttle
 
 import (
 	"sync/atomic"
 	"time"
-
-	"berth.dev/berth/internal/wire"
 )
 
 const (
@@ -52,18 +50,4 @@ func (b *Budget) Spend(now time.Duration) bool {
 	b.surplus.Add(retryCost)
 	b.exhaustedUntil.Store(int64(now + exhaustion))
 	return false
-}
-
-// AnsweredWithin is Answered, except that it gives up on overload if the budget allows no retry.
-// A request that may have taken effect is owed its answer, and is always retried.
-func (p *Plan) AnsweredWithin(budget *Budget, reply *wire.Reply, now time.Duration) Step {
-	step := p.Answered(reply, now)
-	if step.Result != nil || reply.Error.GetCode() != wire.CodeOverloaded || p.maybe {
-		return step
-	}
-	affordable := budget.Spend(now)
-	if affordable {
-		return step
-	}
-	return p.fail(reply.Error)
 }
