@@ -24,6 +24,8 @@ const (
 	shedTime = 10 * time.Second
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
 	shedQueue = 4
+	// At least this part of a queue is under way. A quarter of a full burst stood long enough for hosts to repeat their Saves.
+	drainTrips = 10
 )
 
 // admissionQueue holds one namespace's requests that are waiting for room under the limit.
@@ -75,7 +77,7 @@ func (g *Gateway) congested(own *tenant) bool {
 // hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.
 // Otherwise the requests at its end would be refused after seconds.
 func (g *Gateway) hasRoom(own *tenant) bool {
-	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/shedQueue
+	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips
 }
 
 // enter starts a new request if there is room, and otherwise queues it.
