@@ -5,11 +5,18 @@
 #   docs/measure.sh quarter
 #   docs/measure.sh load 0.4      # at another scale
 #
+#   docs/measure.sh surge         # twice what one core can carry, by the Go client
+#   docs/measure.sh surge-http    # the same over HTTP
+#   docs/measure.sh surge-10      # ten times, by the Go client
+#
+# A surge's scale suits a core that carries 6,000 operations a second, or 2,400 over HTTP: the surge is 435,200 times the scale.
+# NODE_CORES and HOST_CORES are the surging datacenter's, OTHER_CORES are for all else, and PORT is the cluster's first.
+#
 # BERTH names another binary, and COMMIT the commit that it was built from.
 set -euo pipefail
 
 name=$1 scale=${2:-0.25} berth=${BERTH:-bin/berth}
-file=$name concurrency=2048 cores=
+file=$name concurrency=2048 cores= flags=()
 
 # Most runs are cut to a tenth of the actors, or to less time. None has fewer awake but `load`.
 tenth='.population = 4000000'
@@ -21,13 +28,16 @@ flat | steep | one-region | abroad) edit="$tenth | .phases[0].duration_s = 10 | 
 big-payloads) edit='.population = 400000 | .awake = 40000 | .phases[].duration_s = 10' ;;
 big-states) edit='.population = 20000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 25' concurrency=32 ;;
 overload) edit=. scale=${2:-0.15} concurrency=1024 cores=4 ;;
+surge) edit="$tenth | .awake = 200000" scale=${2:-0.028} concurrency=64 ;;
+surge-http) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.011} concurrency=64 flags=(--http) ;;
+surge-10) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.14} concurrency=64 ;;
 *) edit=$tenth concurrency=4096 ;;
 esac
 
 dir=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 jq "$edit" "workloads/$file.json" >"$dir/workload.json"
-bench=("$berth" bench "$dir/workload.json" --scale "$scale" --concurrency "$concurrency" --json "$dir/report.json")
+bench=("$berth" bench "$dir/workload.json" --scale "$scale" --concurrency "$concurrency" --json "$dir/report.json" "${flags[@]}")
 
 # A cluster can be overloaded only if it has fewer cores than its generator.
 if [ -n "$cores" ]; then
@@ -36,6 +46,17 @@ if [ -n "$cores" ]; then
 	until [ -f "$dir/cluster/cluster.json" ]; do kill -0 $! && sleep 0.3 || exit; done
 	jq '.processes[].pid' "$dir/cluster/cluster.json" | xargs -n1 taskset -apc "0-$((cores - 1))" >/dev/null
 	bench=(env GOMAXPROCS=8 "${others[@]}" "${bench[@]}" --cluster "$dir/cluster/cluster.json")
+fi
+
+# Only the datacenter that surges is short of cores. The others yield to the generator, whose lateness counts in every refusal.
+if [ "$file" = surge ]; then
+	others=(taskset -c "${OTHER_CORES:-3-$(($(nproc) - 1))}")
+	nice "${others[@]}" "$berth" dev --dir "$dir/cluster" --port "${PORT:-7700}" >&2 &
+	until [ -f "$dir/cluster/cluster.json" ]; do kill -0 $! && sleep 0.3 || exit; done
+	pin() { jq ".processes[] | select(.dc == \"eu-west\" and .role == \"$1\") | .pid" "$dir/cluster/cluster.json" | xargs -n1 taskset -apc "$2" >/dev/null; }
+	pin node "${NODE_CORES:-0}"
+	pin host "${HOST_CORES:-1-2}"
+	bench=("${others[@]}" "${bench[@]}" --cluster "$dir/cluster/cluster.json")
 fi
 
 steal() { awk '/^cpu /{print $9}' /proc/stat; }
@@ -63,7 +84,9 @@ def each(f): [.timeline[] | f];
     max_ms: (.calls.over_floor_ms.max | ms), last_failure_s: (.last_failure_s | ms)}]} else {} end
 + if $name == "storm" or $name == "failover" then {p99_each_second_ms: each(.over_floor_ms.p99 | round)} else {} end
 + if $name == "failover" then {max_each_second_ms: each(.over_floor_ms.max | round)} else {} end
-+ if $name == "overload" then {offered_each_second_k: each(.ops | thousands),
++ if ($name | startswith("surge")) then {timed_out: .timed.timed_out,
+    others_local_p99_ms: [.phases[1:][].origins[0].local_calls.over_floor_ms.p99 | ms]} else {} end
++ if $name == "overload" or ($name | startswith("surge")) then {offered_each_second_k: each(.ops | thousands),
     answered_each_second_k: each(.answered | thousands), failed_each_second_k: each(.failed | thousands)} else {} end
 + if $name == "cutoff" then {cut_off_local_p99_ms: [.phases[1:][].origins[2].local_calls.over_floor_ms.p99 | ms]} else {} end
 ' "$dir/report.json"

@@ -67,6 +67,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
 - [Overload, and a hot actor's neighbours](overload.md)
+- [Admission control: one limit, a queue for bursts, and a window in the client](admission-control.md)
 - [What a cut costs those who are not cut off](cut.md)
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)
 - [Calls and alarms that kill hosts](poison.md)

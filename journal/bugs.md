@@ -534,3 +534,13 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **The checker reported 82 lost edits that were not real,** because generators' clocks were 83 ms apart and it had been told 30. They now [follow one clock](separate-machines.md), and measure their own error: `TestAFollowedClockStaysWithinItsStatedUncertainty`.
 **A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
 It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).
+
+## Found by surges
+
+**Hosts' repeats kept a leader from ever catching up.** A host sent an unanswered Save again every 400 ms, so a leader that was further behind than that got copies faster than it could read them,
+long after the load had ended. The wait now doubles. Found by the simulator's first surges: `TestSurges`, `TestAnUnansweredSaveIsRepeatedLessAndLessOften`.
+
+**So did gateways' repeats of an Ask,** which made the answer to the first one useless too. They now wait while the leader reports a backlog: `TestAnAskIsNotRepeatedWhileTheLeaderIsBehind`.
+
+**A flood of HTTP requests starved the event loop.** Each has a goroutine, and the loop waited behind thousands of them, so commits took up to 9 s while next to nothing was admitted.
+They now [take turns with it](admission-control.md). Found by `surge.json` over HTTP.

@@ -1,0 +1,72 @@
+# Admission control
+
+**All real runs here are single runs on 6 cores of a machine whose other cores were very busy** (load averages of 50 to 270). `docs/measure.sh surge`, `surge-http` and `surge-10` repeat them at full length.
+The three nodes of eu-west shared one core, and its hosts another. The other datacenters and the generator shared four. The surge lasted 14 to 35 s, with one node frozen for part of it in the runs by the Go client.
+Only eu-west's rate was raised, and populations were small. That core carried about 6,000 operations a second by the Go client, and 2,400 over HTTP.
+
+## The problem
+
+[The first design](overload.md) had a valve and a brake in the client, and valves for transit, Saves, creates and each destination in a gateway. Each counted requests, and let 50 to 400 ms of queue stand.
+A node could refuse only after a request had waited behind those queues, so refusals took 2.4 s at p99. The simulator never reached any of it.
+
+## What others do
+
+- **Breakwater** (OSDI 2020) sizes a pool of credits by queueing delay, and hands them to clients. We kept the signal and the refusal in the client, but not the credits: a gateway would need state for each
+  client of each shard, and with many clients a share is less than one request. A mark on replies, as in TCP's ECN, needs no state.
+- **CockroachDB** queues work by tenant, and admits it by the scheduler's backlog and the store's health. We kept the queue and both signals.
+- **"Metastable Failures in Distributed Systems"** (HotOS 2021) says to look for whatever makes a slow system do more work. We found five: see below.
+
+## The design
+
+[The architecture](../docs/architecture.md#overload) describes it. The rule is that **a request is either refused at once, or queued and then served.** Hiding a hiccup by retries makes some refusals slow. Hiding it by a queue does not.
+It also makes a false alarm cheap, so one limit can act on every signal.
+
+It replaced the client's valve, its clock that stood still in a stall, and its brake; the gateway's valves for transit and for Saves; and two rules that exempted namespaces from those.
+The valves for each destination and for creates stayed, since they isolate a queue that others do not share. So did a hot actor's line, and the hard bounds on memory.
+
+## What we tried, by the Go client
+
+| Offered 8,000 to 13,000 a second | Answered a second | Refusals at p50 and p99, ms | Timeouts |
+|---|---|---|---|
+| The first design (offered 5,200) | 4,300 | 4, 480 | 0 |
+| The signal is the least trip to a host, with a target of 10 ms | 4,000 | 52, 9,600 | 1,680 |
+| Plus the time that commits take; 40 ms; marks on replies | 4,850 | 3, 4,900 | 0 |
+| Plus a bonus for small limits | 5,500 | 0.3, 4,800 | 0 |
+| 80 ms; shedding lasts 10 s and not 1 | 5,300 | 0.3, 57 | 0 |
+| A quarter of a long queue is always under way | 4,600 | 0.3, 192 | 0 |
+| **A tenth of it; a window does not grow after a mark** | 5,100 | 0.2, 2.6 | 0 |
+TENX
+
+- **My first guess was that a saturated node shows in the trip to a host.** It does not: the least trip stayed under 10 ms while commits took 500. Raft's traffic is what waits.
+- **A target of 40 ms was too low** for three processes on one core. Some shards' limits sat at the floor while others' were a hundred times higher, and requests left in their queues were refused after 4.8 s.
+  Limits are still uneven. One limit for the whole node would even them out, but would let one slow shard hold back the rest.
+- **Replies come in bunches,** so a window that grew whenever 50 ms passed with no mark outran the marks, and the node made 3% of the refusals.
+- **After the frozen node thaws,** it catches up on the same core, and throughput is 50 to 70% for about ten seconds. The averages include that.
+
+## Over HTTP
+
+| Offered 4,300 to 4,800 a second | Answered a second | Refusals at p50 and p99, ms | Timeouts | Recovered in 5 s |
+|---|---|---|---|---|
+| As the fourth row above | 260 | 8,000, 9,900 | 52,000 | no |
+| The wait for a processor is a signal; sockets are checked less often after stalls | 1,000 | 1,200, 9,600 | 15,000 | no |
+| A queue that hardly moves cuts the limit by a quarter | 1,900; 1,900; later 620 | 45, 4,800 | 0; 0; 99 | yes |
+| **Requests take turns with the event loop** | 1,700 | 550, 2,900 | 0 | yes |
+HTTPX
+
+**The target of 50 ms for a refusal is missed over HTTP.** `net/http` and its system calls took about 130 µs for each request, refused or not, which at twice the capacity is 60% of the core.
+Every request that waits makes its caller open another connection, which costs more. Without turns, refusals were quicker at p50, but in one run of three the loop starved and commits took 9 s.
+We chose to protect the loop. The next attack would be to refuse before `net/http` parses the request.
+
+## What amplified load
+
+1. Hosts repeated Saves every 400 ms. In the simulator a datacenter never recovered from that.
+2. Gateways repeated Asks every second, and then ignored the first answer.
+3. After each stall of 50 ms, a node polled all of its HTTP sockets. When saturated it stalls all the time, and that took 10% of its CPU time.
+4. Thousands of HTTP goroutines starved the event loop.
+5. Clients went on earning retries in a lasting overload, and the benchmark's HTTP caller had no budget at all.
+
+## In the simulator
+
+In a seed of `TestSurges`, one datacenter's nodes take 8 ms over a Save and 0.8 ms over any other frame, in order. It is offered 2, 4 or 10 times what it can carry. It must answer 80% of that,
+fail nothing except by a refusal, and be normal 5 s afterwards. Then it is overloaded again amid the seed's faults, and every promise is checked.
+At ten times, all callers have windows. When a third had none, refusing them left only 56 to 70%.
