@@ -188,7 +188,7 @@ func (r *request) attempt(now time.Duration) {
 		return
 	}
 	r.attempts++
-	req.Seq = r.seq()
+	req.Seq, req.Throttled = r.seq(), r.window.Limited(now)
 	r.traced = r.describe(req)
 	// Sending each shard to the node that leads it saves a hop, and keeps each route in one cache.
 	first := int(r.client.leaders[r.shard].Load()) + r.detours

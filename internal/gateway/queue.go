@@ -18,8 +18,8 @@ const (
 	minBurst = 256 << 10
 	// A modest namespace may queue this many times more. Its requests pile up behind the first wave of another's flood.
 	modestFactor = 4
-	// A process that is this far behind has no time for a burst: the rest of the queue is in its sockets.
-	maxRunWait = 500 * time.Millisecond
+	// See swamped.
+	maxRunWait, maxReadWait = 500 * time.Millisecond, 250 * time.Millisecond
 	// Shedding ends once no request has had to wait or been refused for this long.
 	shedTime = 10 * time.Second
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
@@ -51,7 +51,7 @@ func (q *admissionQueue) oldest() *request {
 }
 
 // queueFull reports whether a namespace's next request must be refused.
-func (g *Gateway) queueFull(own *tenant) bool {
+func (g *Gateway) queueFull(m *wire.Request, own *tenant) bool {
 	q := &own.queue
 	if q.cost == 0 {
 		return false
@@ -60,18 +60,24 @@ func (g *Gateway) queueFull(own *tenant) bool {
 	if own.modest {
 		allowance *= modestFactor
 	}
-	burst := q.cost < allowance && g.now-q.oldest().arrived < burstTime && g.runWait() < maxRunWait
-	if burst && g.now >= q.shedUntil {
+	burst := q.cost < allowance && g.now-q.oldest().arrived < burstTime && !g.swamped()
+	if burst && !m.Throttled && g.now >= q.shedUntil {
 		return false
 	}
 	q.shedUntil = g.now + shedTime
 	return q.cost >= shedQueue*g.limit.Limit()
 }
 
+// swamped reports whether requests come faster than the node can even read them. Most of the queue is then in its sockets,
+// and the admission queue would take a second to show that.
+func (g *Gateway) swamped() bool {
+	return g.runWait() >= maxRunWait || g.readWait.Read(g.now) >= maxReadWait && g.readWait.Rising()
+}
+
 // congested reports whether a namespace's clients should send less. Half a limit's worth is left in the queue, to take the
 // place of the requests that a commit releases together.
 func (g *Gateway) congested(own *tenant) bool {
-	return g.now < own.queue.shedUntil && own.queue.cost > g.limit.Limit()/2
+	return g.now < own.queue.shedUntil && (own.queue.cost > g.limit.Limit()/2 || g.swamped())
 }
 
 // hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.

@@ -146,6 +146,7 @@ func (p *pursuit) attempt() {
 		p.follow(p.plan.AnsweredWithin(&p.retries, &wire.Reply{Error: &wire.Error{Code: wire.CodeOverloaded}}, p.clock()))
 		return
 	}
+	request.Throttled = window.Limited(p.clock())
 	left := p.exchange(p.op.key.shard, request, p.plan.Deadline(), func(reply *wire.Reply) {
 		if reply == nil {
 			p.w.note("sim: a client lost touch with its node")

@@ -29,9 +29,12 @@ type Window struct {
 	warned  atomic.Bool // by the last reply
 }
 
+// Limited reports whether a limit is in force.
+func (w *Window) Limited(now time.Duration) bool { return int64(now) < w.until.Load() }
+
 // Admits reports whether there is room for another request.
 func (w *Window) Admits(now time.Duration) bool {
-	if int64(now) >= w.until.Load() {
+	if !w.Limited(now) {
 		return true
 	}
 	limit := w.limit.Load()
@@ -69,7 +72,7 @@ func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
 	if !full {
 		limit += cost
 	}
-	if int64(now) < w.until.Load() {
+	if w.Limited(now) {
 		limit = min(limit, w.limit.Load())
 	}
 	if !full {

@@ -31,3 +31,6 @@ func (g *Gauge) Read(now time.Duration) time.Duration {
 	}
 	return min(g.current, g.previous)
 }
+
+// Rising reports whether the queue is still growing. After a stall it is long, but shrinks.
+func (g *Gauge) Rising() bool { return g.current > g.previous }

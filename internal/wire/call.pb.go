@@ -146,6 +146,8 @@ type Request struct {
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
 	// An earlier attempt at the same operation was admitted, so an overloaded gateway queues this one and does not refuse it.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
+	Throttled bool `protobuf:"varint,56,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	// Of a call: the `sub` of the token that let it in. The node that checked the token sets it, whatever the caller said.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The token that let it in may not create actors. The node that checked the token sets it.
@@ -324,6 +326,13 @@ func (x *Request) GetChain() []string {
 func (x *Request) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
+	}
+	return false
+}
+
+func (x *Request) GetThrottled() bool {
+	if x != nil {
+		return x.Throttled
 	}
 	return false
 }
@@ -1001,7 +1010,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xa9\x05\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc7\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1028,7 +1037,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
-	"\aresumed\x187 \x01(\bR\aresumed\x12\x18\n" +
+	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
+	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +

@@ -43,6 +43,7 @@ func (m *Request) CloneVT() *Request {
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
 	r.Resumed = m.Resumed
+	r.Throttled = m.Throttled
 	r.Subject = m.Subject
 	r.CreateForbidden = m.CreateForbidden
 	r.Trace = m.Trace.CloneVT()
@@ -295,6 +296,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Throttled {
+		i--
+		if m.Throttled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Resumed {
 		i--
@@ -1107,6 +1120,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Resumed {
 		n += 3
 	}
+	if m.Throttled {
+		n += 3
+	}
 	l = len(m.Subject)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1857,6 +1873,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resumed = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Throttled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Throttled = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
