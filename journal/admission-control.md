@@ -35,7 +35,14 @@ The valves for each destination and for creates stayed, since they isolate a que
 | 80 ms; shedding lasts 10 s and not 1 | 5,300 | 0.3, 57 | 0 |
 | A quarter of a long queue is always under way | 4,600 | 0.3, 192 | 0 |
 | **A tenth of it; a window does not grow after a mark** | 5,100 | 0.2, 2.6 | 0 |
-TENX
+
+| Offered 58,000 a second for 30 s | Answered a second | Refusals at p50 and p99, ms | Refused by a node |
+|---|---|---|---|
+| As above | 4,500 | 0.4, 1,600 | 40,000, or 2.5% |
+| **Shed as soon as the wait to be read is long and rising, or the client is already throttled** | 4,900 | 0.5, 930 | 22,000, or 1.4% |
+
+Neither had a timeout. A node's refusals at ten times are slow, since they are of the backlog that forms in half a second, at the onset and again when a shard changes its leader.
+In a surge of 60 s they should be under 1%, but that has not been measured, and here the generator itself was 140 ms late at p99.
 
 - **My first guess was that a saturated node shows in the trip to a host.** It does not: the least trip stayed under 10 ms while commits took 500. Raft's traffic is what waits.
 - **A target of 40 ms was too low** for three processes on one core. Some shards' limits sat at the floor while others' were a hundred times higher, and requests left in their queues were refused after 4.8 s.

@@ -103,7 +103,7 @@ func (p *Plan) Deadline() time.Duration { return p.deadline }
 // InDoubt reports whether an earlier attempt may have taken effect.
 func (p *Plan) InDoubt() bool { return p.maybe }
 
-// Admitted reports whether a gateway may have started on the request. Its later attempts are then not refused for overload.
+// Admitted reports whether a gateway may have started on the request. Its later attempts then come before new requests.
 func (p *Plan) Admitted() bool { return p.admitted }
 
 // BodySize is that of the intent's body.

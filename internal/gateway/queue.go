@@ -65,7 +65,11 @@ func (g *Gateway) queueFull(m *wire.Request, own *tenant) bool {
 		return false
 	}
 	q.shedUntil = g.now + shedTime
-	return q.cost >= shedQueue*g.limit.Limit()
+	room := shedQueue * g.limit.Limit()
+	if m.Resumed { // it has only its sender's word for that, so the extra room is bounded
+		room += allowance
+	}
+	return q.cost >= room
 }
 
 // swamped reports whether requests come faster than the node can even read them. Most of the queue is then in its sockets,
@@ -86,10 +90,16 @@ func (g *Gateway) hasRoom(own *tenant) bool {
 	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips
 }
 
+// skipsQueue lets an actor's call to another go first, up to twice the limit. Otherwise the calls that wait for it could
+// fill the limit, and nothing would move.
+func (g *Gateway) skipsQueue(m *wire.Request, own *tenant) bool {
+	return m.Op == wire.Op_DECLARE_LOST || len(m.Chain) > 0 && g.limit.Admits(g.now, g.weigh(g.load, own.load)/2)
+}
+
 // enter starts a new request if there is room, and otherwise queues it.
 func (g *Gateway) enter(r *request) {
 	q := &r.tenant.queue
-	if q.cost == 0 && g.hasRoom(r.tenant) || r.Op == wire.Op_DECLARE_LOST {
+	if q.cost == 0 && g.hasRoom(r.tenant) || g.skipsQueue(r.Request, r.tenant) {
 		g.use(r.tenant, usage{load: r.cost})
 		g.try(r)
 		return

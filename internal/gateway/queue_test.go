@@ -109,3 +109,16 @@ func TestAnAskIsNotRepeatedWhileTheLeaderIsBehind(t *testing.T) {
 	s.wait(patience)
 	takeSent[*wire.Ask](s, leader)
 }
+
+func TestAnActorsCallDoesNotWaitForTheCallsThatWaitForIt(t *testing.T) {
+	c := newCrowd(t)
+	c.behindFor(time.Second)
+	for actor := range 20 {
+		c.submit(callOf(actor))
+	}
+	c.take()
+	nested := callOf(20)
+	nested.Chain = []string{y}
+	c.submit(nested)
+	takeSent[*wire.Request](c.stage, host1)
+}

@@ -144,7 +144,7 @@ type Request struct {
 	Stream bool `protobuf:"varint,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Of a call by an actor: the IDs of all the actors that wait for it, outermost first. A client's is ignored.
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
-	// An earlier attempt at the same operation was admitted, so an overloaded gateway queues this one and does not refuse it.
+	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
 	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
 	Throttled bool `protobuf:"varint,56,opt,name=throttled,proto3" json:"throttled,omitempty"`
