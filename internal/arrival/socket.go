@@ -15,6 +15,10 @@ import (
 	"berth.dev/berth/internal/clock"
 )
 
+// Once the accept backlog has stood for this long, connections whose callers have hung up are closed unread. Serving them
+// would keep the backlog long enough for the next callers to give up too, and it would never drain.
+const longBacklog = time.Second
+
 // Listen returns a listener whose connections are *Conn. Only one goroutine may accept from it.
 func Listen(l *net.TCPListener) net.Listener {
 	return &listener{TCPListener: l, stalls: process(), emptyAt: clock.Now()}
@@ -48,6 +52,10 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if before-l.emptyAt >= longBacklog && hasHungUp(conn) {
+			_ = conn.Close() // there is nobody to tell of a failure
+			continue
 		}
 		return newConn(conn, l.stalls, l.emptyAt)
 	}
@@ -149,15 +157,31 @@ func checkOpenSockets() {
 }
 
 // isEmpty reports whether a socket certainly has nothing to read or accept.
-func isEmpty(socket syscall.RawConn) (empty bool) {
+func isEmpty(socket syscall.RawConn) bool {
+	events, ok := poll(socket, unix.POLLIN)
+	return ok && events == 0
+}
+
+func hasHungUp(conn *net.TCPConn) bool {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	events, _ := poll(socket, peerClosed)
+	return events != 0
+}
+
+// poll returns which of the events, or of a hang-up or an error, a socket has now.
+func poll(socket syscall.RawConn, events int16) (found int16, ok bool) {
 	_ = socket.Control(func(fd uintptr) { // it fails only for a socket that has been closed
 		for {
-			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			fds := []unix.PollFd{{Fd: int32(fd), Events: events}}
+			_, err := unix.Poll(fds, 0)
 			if !errors.Is(err, syscall.EINTR) {
-				empty = ready == 0 && err == nil
+				found, ok = fds[0].Revents, err == nil
 				return
 			}
 		}
 	})
-	return empty
+	return found, ok
 }
