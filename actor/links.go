@@ -39,6 +39,8 @@ type links struct {
 	stage   stage
 	hangUps map[string]context.CancelFunc // by address
 	listed  []string                      // by the node's index; empty once it is removed
+
+	remembering sync.Mutex // keeps the writes of that list in order
 }
 
 func (s *server) connect(addresses []string, config *tls.Config) {
@@ -125,12 +127,26 @@ func (s *server) learn(welcome *wire.Welcome) {
 		}
 	}
 	if !slices.Equal(before, s.listed) {
-		present := slices.DeleteFunc(slices.Clone(s.listed), func(address string) bool { return address == "" })
-		for _, address := range present {
+		for _, address := range s.present() {
 			s.dial(address)
 		}
-		transport.RememberNodes(present)
+		s.dialers.Go(s.remember)
 	}
+}
+
+// present lists the nodes that have not been removed. The caller holds s.mu.
+func (s *server) present() []string {
+	return slices.DeleteFunc(slices.Clone(s.listed), func(address string) bool { return address == "" })
+}
+
+// remember waits for the disk, so it runs by itself: heartbeats must not wait with it.
+func (s *server) remember() {
+	s.remembering.Lock()
+	defer s.remembering.Unlock()
+	s.mu.Lock()
+	present := s.present()
+	s.mu.Unlock()
+	transport.RememberNodes(present)
 }
 
 // hangUp forgets the address, which a later node may have. The caller holds s.mu.
@@ -176,6 +192,7 @@ func (s *server) send(f wire.Frame) {
 // beat makes a heartbeat, and reports whether any actor is busy. The caller holds s.mu.
 func (s *server) beat() (beat *wire.Heartbeat, busy bool) {
 	beat = &wire.Heartbeat{AskedAt: int64(clock.Now()), Draining: s.stage >= draining, Gone: s.stage == gone, Patient: true}
+	beat.Full = s.memoryIsFull()
 	s.eachShard(func(core *host.Shard, now time.Duration) {
 		beat.Load += uint64(core.Awake())
 		beat.Patient, busy = beat.Patient && core.Patient(now), busy || core.Busy()

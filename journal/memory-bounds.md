@@ -1,5 +1,7 @@
 # What grows in a node and a host
 
+This list missed a leak, and many of its bounds have been replaced: see [the memory budget](memory-budget.md).
+
 ## The problem
 
 In one 30-minute run a node went from 249 to 360 MiB, and was still rising. A leak would look the same as a cache that fills slowly.

@@ -15,6 +15,7 @@
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
+//     late.go does that for an actor that had moved away when the loss showed.
 //   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
 //   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
@@ -56,7 +57,8 @@ type Home struct {
 
 	freeSessionsUntil time.Duration
 
-	losses  *wire.Losses    // replaced and never changed, since other threads read it
+	losses  *wire.Losses // replaced and never changed, since other threads read it
+	stopper stopper
 	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
 
 	backedUp bool // in this term
@@ -72,6 +74,7 @@ type actor struct {
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 	place      int32  // in session.actors
+	committing int32  // Saves that wait for a commit before they are acknowledged
 	load       *load
 	size       wire.Size // as in its placement
 	tenant     *audited  // nil until its first Save
@@ -169,6 +172,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
+		if h.t.OutOfMemory != nil && h.t.OutOfMemory() {
+			return Route{}, wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
+		}
 		s, err := h.place(b.Key, last, avoid)
 		if err != nil {
 			return Route{}, err
@@ -205,7 +211,8 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 		h.t.Get(lead.Placements, b.Key, &p)
 		s := h.sessions[p.Session]
 		if s == nil {
-			generation := max(p.Generation, directory.GenerationFloor(b, h.t.Life(h.t.DC())))
+			floor, _ := h.dir.Generations(b)
+			generation := max(p.Generation, floor)
 			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size()}
 		}
 		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size()}
@@ -307,6 +314,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
 		h.forgetSuspect(old.Key)
+		h.forgetLateMarks(old)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)
 		} else {
@@ -317,7 +325,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.outboxes.Depart(next)
 	}
 	if !stays && h.lacksCopy(next) {
-		h.dir.NoteForgottenWrite()
+		h.dir.NoteLostCopy(next)
 	}
 	h.settleArrival(next)
 	if c := h.changes[next.Key]; c != nil {
@@ -328,7 +336,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 // OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.
 func (h *Home) OnRejoined(lostData bool) {
 	h.t.Clear(lead.Sessions)
-	h.t.Progress.Sessions, h.freeSessionsUntil = 0, h.t.Now+freeSessionsFor
+	h.freeSessionsUntil = h.t.Now + freeSessionsFor
 	if lostData {
 		h.recordLoss()
 	} else {

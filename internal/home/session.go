@@ -30,6 +30,7 @@ type session struct {
 	heardAt   time.Duration
 	draining  bool
 	load      uint64
+	full      bool // it is near its memory budget
 	roundTrip health.Level
 	expiry    timer.Timer
 	actors    []*actor // those of Home.awake that are placed on it, in no order
@@ -103,7 +104,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.t.Progress.Sessions++
 		h.t.SaveProgress()
 		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion}
-		s = h.addSession(uint64(h.t.Life(h.t.DC()))<<32|uint64(h.t.Progress.Sessions), stored)
+		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 		h.noteReturn(host)
 	}
@@ -111,13 +112,10 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.noteDraining(s)
 	}
 	s.load = m.Load
+	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	h.heard(s)
 	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}
-	if !h.dir.Serving() {
-		lease.Beat = h.dir.FirstBeat()
-		lease.Seal = h.t.Seal(lease.Beat)
-	}
 	h.t.Once(lead.Sessions, lead.Number(s.number), func() {
 		// The session's expiry was set when the heartbeat came, and the host's clock started before that.
 		lease.Duration = int64(h.t.Lease(leaseLength))

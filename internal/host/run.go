@@ -79,6 +79,8 @@ func (s *Shard) refuse(a *actor) *wire.Error {
 		return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting for this actor")
 	case s.admitted.reaches(maxShardCalls, maxShardBytes):
 		return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting on this actor's host")
+	case s.outOfMemory():
+		return wire.Errorf(wire.CodeOverloaded, "this actor's host is short of memory")
 	}
 	return nil
 }
@@ -193,7 +195,7 @@ func (s *Shard) settle(c *Call, reply []byte, err *wire.Error) {
 		err = wire.Errorf(wire.CodeOverloaded, "this actor's host remembers too many recent writes")
 	}
 	if err == nil {
-		err = s.chargeGrowth(c)
+		err = s.chargeGrowth(c, reply)
 	}
 	s.settleLocals(a, err != nil)
 	if c.Event() != nil {

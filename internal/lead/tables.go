@@ -17,7 +17,7 @@ const (
 	Bindings   Table = 'b' // key → Record: its last decided version
 	Catalog    Table = 'c' // "namespace/name/method" → nothing
 	Feed       Table = 'f' // position → Binding: what other datacenters must hear of
-	Progress   Table = 'g' // one Progress: how this shard stands with the other datacenters
+	Progress   Table = 'g' // one Progress: how this shard stands with the other datacenters. See also Term.Beat
 	Arrivals   Table = 'i' // key → Arrival: a move to here that is not yet decided
 	Changes    Table = 'j' // position → Binding: every decision, in the order in which it was learned here
 	PeerMarks  Table = 'k' // datacenter → Grant: that home's latest marks
@@ -30,7 +30,7 @@ const (
 	Ages       Table = 't' // one duration: see Term.Age
 	Usages     Table = 'u' // namespace → Usage: how much of this shard it takes
 	Votes      Table = 'v' // key → Vote: its version in flight
-	Losses     Table = 'x' // one Losses: when this shard has lost data
+	Losses     Table = 'x' // one Losses: when this shard has lost data; and key → Loss: see home/late.go
 	Suspects   Table = 'z' // key → Suspect: it may have killed a host
 )
 

@@ -35,9 +35,14 @@ const (
 	smallInFlight = 2
 	fullBatch     = 1 << 20
 	maxInFlight   = 16
+	// maxWaiters bounds the answers that wait for a commit. Many write nothing, and so would never fill a batch.
+	maxWaiters = 1 << 16
 
 	// A batch starts with room for about as many bytes as recent ones have had, within these bounds.
 	minBatchRoom, maxBatchRoom = 512, 64 << 10
+
+	// beatKey is where, in the table Progress, Beat writes.
+	beatKey = "b"
 )
 
 // Config is what a Term is given by the node, or by the simulator.
@@ -51,6 +56,8 @@ type Config struct {
 	Suspect bool
 	// Lost says that it has been: a replica came back with commits that the shard went on without. It implies Suspect.
 	Lost bool
+	// LostEpochEnd is one more than the Epoch of those commits, or 0 if that is not known.
+	LostEpochEnd uint64
 	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
 	Epoch  uint64
 	Reader kv.Reader
@@ -70,10 +77,16 @@ type Config struct {
 	// Elsewhere returns a namespace's quotas, and what all other shards have reported that it uses. If it is nil, usage is
 	// counted and no quota is enforced.
 	Elsewhere func(namespace string) wire.Standing
+	// Space returns how much disk space the shard has left. If it is nil, or returns nil, there is enough.
+	Space func() *wire.Space
 	// Note counts an event, for metrics and to show which rare branches a test reached.
 	Note func(event string)
 	// Refused is optional. It counts a host's frame that was dropped because its namespace was over a budget.
 	Refused func(namespace string)
+	// CacheBytes bounds the cache of bindings. 0 picks a default.
+	CacheBytes int
+	// OutOfMemory is optional. While it reports true no actor is created or woken, since each takes some of the node's memory.
+	OutOfMemory func() bool
 }
 
 // Term is a leader's view of its shard's data and of the time, and the messages that wait for its writes.
@@ -93,6 +106,7 @@ type Term struct {
 	open        *batch        // nil until something is written or awaited
 	lingering   timer.Timer
 	inFlight    []*batch
+	waiters     int    // in those, and in the open one
 	spare       *batch // the last to commit, for its slices
 	usualBatch  int    // a moving average of their bytes
 	dirty       map[string]write
@@ -135,8 +149,9 @@ func Begin(cfg Config, now time.Duration) *Term {
 	for len(t.Progress.Seats) < len(cfg.Cluster.Datacenters) {
 		t.Progress.Seats = append(t.Progress.Seats, new(wire.Seat))
 	}
+	t.loadBeat()
 	if len(t.Progress.Secret) == 0 {
-		t.Progress.Secret = cfg.Secret // saved with the first beat
+		t.Progress.Secret = cfg.Secret // saved with the first session, and so before any host is given a seal
 	}
 	t.loadUsage()
 	t.lingering.Fire = func() {} // Flush follows
@@ -155,17 +170,39 @@ func (t *Term) SaveProgress() { t.Put(Progress, "", &t.Progress) }
 
 // Beat raises and saves this shard's beat, a count that it tells to other datacenters and to hosts. If one of them ever
 // shows it a higher beat than it has, its disk has gone back in time.
+//
+// It is called for most batches, so it saves only the beat and the two dates of the disk, and not the rest of Progress.
 func (t *Term) Beat() {
-	t.Progress.Seats[t.DC()].Beat++
-	t.SaveProgress()
+	own := t.Progress.Seats[t.DC()]
+	own.Beat++
+	value := make([]byte, 0, 3*8)
+	for _, field := range [...]uint64{own.Beat, t.Progress.CompleteUntil, t.Progress.WrittenUntil} {
+		value = binary.BigEndian.AppendUint64(value, field)
+	}
+	t.Write(kv.Put, Progress, beatKey, nil, value)
+}
+
+// loadBeat applies what Beat last saved, unless all of Progress has been saved since.
+func (t *Term) loadBeat() {
+	value, ok := t.Read(Progress, beatKey)
+	if !ok {
+		return
+	}
+	if own := t.Progress.Seats[t.DC()]; ParseNumber(value) > own.Beat {
+		own.Beat, t.Progress.CompleteUntil, t.Progress.WrittenUntil = ParseNumber(value), ParseNumber(value[8:]), ParseNumber(value[16:])
+	}
 }
 
 // Life returns the latest life that a datacenter's shard is known to be in. A shard begins another whenever it may have lost
 // data.
 func (t *Term) Life(dc wire.DC) uint32 { return t.Progress.Seats[dc].Life }
 
-// Number names this term. It rises from leader to leader, whatever has been lost.
-func (t *Term) Number() uint64 { return uint64(t.Life(t.DC()))<<32 | t.Elected }
+// Number names this term to hosts and gateways. It rises from one leader that serves to the next, whatever has been lost.
+func (t *Term) Number() uint64 { return t.Progress.HostBase + t.Elected }
+
+// NumberInLife names this term to other datacenters and nodes, which also hear from a leader that is rejoining.
+// It differs from Number during a rejoin, and after one that began with an operator's word.
+func (t *Term) NumberInLife() uint64 { return uint64(t.Life(t.DC()))<<32 | t.Elected }
 
 // Age is a clock that carries on from leader to leader. It never gains on real time, and loses some in each election.
 func (t *Term) Age() time.Duration { return t.startAge + t.Now - t.start }
@@ -243,6 +280,7 @@ func (t *Term) await(b *batch, w waiter) {
 	switch {
 	case b != nil:
 		b.waiters = append(b.waiters, w)
+		t.waiters++
 	case w.fn != nil:
 		w.fn()
 	default:
@@ -272,7 +310,7 @@ func (t *Term) batch() *batch {
 func (t *Term) Idle() bool { return t.open == nil && len(t.inFlight) == 0 }
 
 // Congested reports that the store is far behind, and that no more work should be taken on.
-func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight }
+func (t *Term) Congested() bool { return len(t.inFlight) >= maxInFlight || t.waiters >= maxWaiters }
 
 // Backlog returns how long the oldest uncommitted write has waited, or 0 if less than a full batch is uncommitted.
 // Below that, larger batches absorb more load, so a wait is the store's own latency and refusals would not shorten it.
@@ -344,6 +382,7 @@ func (t *Term) Committed() {
 			delete(t.dirty, key)
 		}
 	}
+	t.waiters -= len(b.waiters)
 	for _, w := range b.waiters {
 		t.await(nil, w)
 	}

@@ -77,8 +77,8 @@ func (t *Term) saveUsage(b *batch) {
 // So does the first of a new life: after a loss of data, other nodes may have heard higher terms of the old life, and
 // would go on counting what was lost.
 func (t *Term) TakeUsage() *wire.ShardUsage {
-	if t.usage.reportedIn != t.Number() {
-		t.usage.reportedIn = t.Number()
+	if t.usage.reportedIn != t.NumberInLife() {
+		t.usage.reportedIn = t.NumberInLife()
 		for _, namespace := range slices.Sorted(maps.Keys(t.usage.counts)) {
 			t.count(namespace)
 		}
@@ -86,7 +86,7 @@ func (t *Term) TakeUsage() *wire.ShardUsage {
 	if len(t.usage.unreported) == 0 {
 		return nil
 	}
-	report := &wire.ShardUsage{Shard: uint32(t.Shard), Term: t.Number()}
+	report := &wire.ShardUsage{Shard: uint32(t.Shard), Term: t.NumberInLife()}
 	for _, c := range t.usage.unreported {
 		c.unreported, report.Namespaces = false, append(report.Namespaces, c.CloneVT())
 	}
@@ -99,4 +99,27 @@ func (t *Term) Standing(namespace string) wire.Standing {
 	s := t.Elsewhere(namespace)
 	s.Used = s.Used.Plus(t.Usage(namespace).Use())
 	return s
+}
+
+// DiskSpace returns how much disk space the shard has left, or nil if that is not known.
+func (t *Term) DiskSpace() *wire.Space {
+	if t.Space == nil {
+		return nil
+	}
+	return t.Space()
+}
+
+// keyBytes is about what a key's binding and other records take.
+const keyBytes = 256
+
+// Weigh estimates the size of a shard's data from its counts, on any replica.
+func Weigh(r kv.Reader) (bytes int64) {
+	table := []byte{byte(Usages)}
+	r.Scan(table, kv.PrefixEnd(table), func(_, value []byte) bool {
+		var u wire.Usage
+		Decode(value, &u)
+		bytes += u.StateBytes + u.ReceiptBytes + keyBytes*u.Keys
+		return true
+	})
+	return bytes
 }

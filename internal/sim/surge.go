@@ -9,7 +9,7 @@ import (
 
 // surgeSeeds is the bit of the seeds in which the first datacenter is offered more than it can carry: once with no
 // faults, when its throughput and its recovery are judged, and again amid the faults.
-const surgeSeeds = 1 << 50
+const surgeSeeds = 1 << 51
 
 const (
 	// A key takes only maxWaiting operations at a time, so this bounds what the surge can have under way.

@@ -41,6 +41,7 @@ type world struct {
 	surge    *surge    // nil unless it has surgeSeeds
 	operator *operator // nil unless it has restoreSeeds
 
+	shortOfMemory   bool // the seed has memorySeeds
 	diskWillWitness bool // a drill has kept a disk that will show a loss
 
 	history    *check.History
@@ -62,7 +63,8 @@ type datacenter struct {
 	nodes  []*node
 	hosts  []*host
 	client *client
-	groups []*group // by shard
+	groups []*group    // by shard
+	space  *wire.Space // nil while its disks have room
 
 	machines []*machine // of its nodes; nil unless they run the real store
 
@@ -82,6 +84,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
+	w.shortOfMemory = seed&memorySeeds != 0
 	w.plan.largeReplies = seed%3 == 2
 	if seed&restoreSeeds != 0 {
 		w.hireOperator()
@@ -92,10 +95,13 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&surgeSeeds != 0 {
 		w.planSurge()
 	}
+	if seed&spaceSeeds != 0 {
+		w.planFullDisks()
+	}
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(surgeSeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(surgeSeeds|spaceSeeds|memorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)

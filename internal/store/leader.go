@@ -42,7 +42,10 @@ func (r *replica) noticeElection(before raftlog.Hard, wasLeading bool) {
 	handingOver := r.handover > 0
 	if wasLeading && !r.leading() {
 		r.handover, r.steady, r.silence, r.campaignIn = 0, 0, 0, electionTicks+r.rank
-		r.endExports()
+		r.throttle, r.periodTick = pacer{}, 0
+		for _, p := range r.peers {
+			p.queue, p.periodTotal = nil, 0
+		}
 	}
 	switch {
 	case r.leader != 0 || r.hard.Term == before.Term && r.hard.Vote == before.Vote:
@@ -119,14 +122,16 @@ func (r *replica) campaign() {
 func (r *replica) tickLeader() {
 	r.touched = true
 	r.raft.Tick()
+	r.tickRetention()
 
 	var preferred *peer
-	if r.hard.Members.Absent == 0 { // or else the log is kept for its return
-		r.everywhere = r.commit
-	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		r.everywhere = min(r.everywhere, pr.Match)
-		if p := r.peer(wire.Addr(id)); p != nil && p.rank == 0 && !pr.IsLearner && p.fit(pr) && pr.Match >= r.lastCommit && !r.node.slow(p.addr) {
+		p := r.peer(wire.Addr(id))
+		if p == nil {
+			return
+		}
+		p.keepsUp = pr.Match >= r.lastCommit
+		if p.rank == 0 && !pr.IsLearner && p.fit(pr) && r.fast(p) {
 			preferred = p
 		}
 	})
@@ -134,6 +139,9 @@ func (r *replica) tickLeader() {
 	r.lastCommit = r.commit
 	if r.steady++; preferred == nil || r.recovering {
 		r.steady = 0
+	} else if preferred.packet.flow.catchingUp {
+		// Callers would wait for a node that is busy with other shards' snapshots.
+		r.steady = min(r.steady, steadyTicks-1)
 	}
 
 	switch {
@@ -174,16 +182,20 @@ func (r *replica) abdicate() {
 // slow reports whether a node is much slower than the others. It may still be elected, since a slow leader is better than none.
 func (n *node) slow(addr wire.Addr) bool { return slices.Contains(n.slowNodes, addr) }
 
-// hasFasterSuccessor reports whether this node is slow, and could hand the shard to one that is not.
+// fast reports whether a peer is neither slow nor behind. A handover stops the shard until the successor has the whole log,
+// so a slow node that has it is better than one that is still catching up.
+func (r *replica) fast(p *peer) bool { return p.keepsUp && !r.node.slow(p.addr) }
+
+// hasFasterSuccessor reports whether this node is slow, and could hand the shard to one that is fast.
 func (r *replica) hasFasterSuccessor() bool {
 	if !r.node.slow(r.node.Self) {
 		return false
 	}
 	to := r.successor()
-	return to != nil && !r.node.slow(to.addr)
+	return to != nil && r.fast(to)
 }
 
-// successor returns the fit voter that has most of the log, if there is one. It is a slow node only if there is no other.
+// successor returns the fit voter that has most of the log, if there is one. A fast one comes before any other.
 func (r *replica) successor() (successor *peer) {
 	var most uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
@@ -191,10 +203,14 @@ func (r *replica) successor() (successor *peer) {
 		if p == nil || pr.IsLearner || !p.fit(pr) {
 			return
 		}
+		// One that is far behind could not take over in time, and the shard would have no leader meanwhile.
+		if r.lagBytes(pr.Match) > r.node.inflightBytes {
+			return
+		}
 		// Ties are the rule. Breaking them by shard spreads the load.
 		better := pr.Match > most || pr.Match == most && r.shard%2 == 0
-		if successor != nil && r.node.slow(successor.addr) != r.node.slow(p.addr) {
-			better = r.node.slow(successor.addr)
+		if successor != nil && r.fast(successor) != r.fast(p) {
+			better = r.fast(p)
 		}
 		if better {
 			successor, most = p, pr.Match

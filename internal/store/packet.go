@@ -19,12 +19,19 @@ const (
 	chunkItem
 	receiptItem
 	membersItem // has nothing more
+	offerItem
+	flowItem // has no shard or members, and ends every packet that is not bulk
 )
+
+// maxIdlePacket keeps one huge entry from holding its memory for good.
+const maxIdlePacket = 2 << 20
 
 // packet gathers what all shards have to say to one peer.
 type packet struct {
-	to      wire.Addr
-	message wire.Replication
+	to          wire.Addr
+	message     wire.Replication
+	flow        flow
+	chunkWindow chunkWindow
 }
 
 func (n *node) packetTo(addr wire.Addr) *packet {
@@ -38,7 +45,7 @@ func (n *node) packetTo(addr wire.Addr) *packet {
 	return p
 }
 
-// tell starts an item, having sent the packet if it might not hold another.
+// tell starts an item, having sent the packet if it is large enough.
 func (r *replica) tell(p *packet, kind uint64) *packet {
 	if len(p.message.Data) >= packetBytes {
 		r.node.send(p)
@@ -50,10 +57,14 @@ func (r *replica) tell(p *packet, kind uint64) *packet {
 
 // send ignores a refusal, which is only one more way to lose a packet.
 func (n *node) send(p *packet) {
+	if f := &p.flow; !p.message.Bulk && (len(p.message.Data) > 0 || n.owesReport(f)) {
+		f.reported = flowReport{sent: f.sent, received: f.received, intake: n.intakeFromPeers(), catchingUp: n.catchingUp}
+		p.addFlow(f.reported)
+	}
 	if len(p.message.Data) > 0 && !n.broken {
 		n.Send(p.to, &p.message)
 	}
-	if p.message.Data = p.message.Data[:0]; cap(p.message.Data) > 2*packetBytes {
+	if p.message.Data = p.message.Data[:0]; cap(p.message.Data) > maxIdlePacket {
 		p.message.Data = nil
 	}
 }
@@ -88,7 +99,7 @@ func (p *packet) addRaft(m *pb.Message, willing bool) {
 }
 
 func (p *packet) addQuestion(q question) {
-	p.add(q.nonce, uint64(q.askedAt), q.loss, q.epoch, uint64(len(q.excluded)))
+	p.add(q.nonce, uint64(q.askedAt), q.loss, q.lostEpochEnd, q.epoch, uint64(len(q.excluded)))
 	for _, node := range q.excluded {
 		p.add(uint64(node))
 	}
@@ -98,13 +109,27 @@ func (p *packet) addAnswer(a answer) {
 	p.add(a.nonce, uint64(a.askedAt),
 		a.term, a.end.Term, a.end.Index, a.floor.Term, a.floor.Index, a.base.Term, a.base.Index, a.witnessed.Term, a.witnessed.Index,
 		flag(a.joined), flag(a.vouches), flag(a.current), flag(a.founding), flag(a.willing),
-		uint64(a.idleFor), a.pledge.epoch, a.pledge.token)
+		uint64(a.idleFor), a.pledge.epoch, a.pledge.token, uint64(a.space.free), uint64(a.space.reserve), uint64(a.weight))
+	p.add(uint64(len(a.earlierBases)))
+	for _, base := range a.earlierBases {
+		p.add(base.Term, base.Index)
+	}
 }
 
-func (p *packet) addReceipt(id transferID, number uint64) { p.add(id.term, id.serial, number) }
+func (p *packet) addFlow(f flowReport) {
+	p.add(flowItem, f.sent, f.received, flag(f.intake.limited), f.intake.perSecond, flag(f.catchingUp))
+}
+
+func (p *packet) addOffer(o offer) { p.add(o.term, o.held.Term, o.held.Index, flag(o.usable)) }
+
+func (p *packet) addReceipt(r receipt) {
+	p.add(r.id.term, r.id.serial, r.slot, r.at.Term, r.at.Index, r.received, r.written, flag(r.complete))
+}
 
 func (r *replica) sendChunk(to wire.Addr, c chunk) {
-	p := r.tell(&packet{to: to, message: wire.Replication{Bulk: true}}, chunkItem)
+	p := &r.node.bulk
+	p.to, p.message.Bulk = to, true
+	r.tell(p, chunkItem)
 	p.add(c.id.term, c.id.serial, c.at.Term, c.at.Index, c.number, flag(c.last))
 	p.addBytes(c.data)
 	r.node.send(p)
@@ -122,7 +147,14 @@ func (n *node) receive(from wire.Addr, data []byte) {
 }
 
 func (n *node) receiveItem(from wire.Addr, d *decoder) (ok bool) {
-	kind, shard, theirs := d.uint(), d.uint(), raftlog.ReadMembers(d.uint)
+	kind := d.uint()
+	if kind == flowItem {
+		if report := d.flowReport(); !d.bad {
+			n.packetTo(from).flow.hear(report)
+		}
+		return !d.bad
+	}
+	shard, theirs := d.uint(), raftlog.ReadMembers(d.uint)
 	if d.bad || shard >= uint64(len(n.replicas)) || !theirs.Valid() {
 		return false
 	}
@@ -143,12 +175,16 @@ func (n *node) receiveItem(from wire.Addr, d *decoder) (ok bool) {
 		}
 	case chunkItem:
 		c := chunk{id: d.transferID(), at: d.position(), number: d.uint(), last: d.flag(), data: d.bytes()}
-		if !d.bad && r.admits(p, theirs, pb.MsgSnap) {
-			r.receiveChunk(p, c)
+		if !d.bad && epochOf(theirs.At.Term) == r.epoch() {
+			r.receiveChunk(from, c)
+		}
+	case offerItem:
+		if o := (offer{term: d.uint(), held: d.position(), usable: d.flag()}); !d.bad && r.admits(p, theirs, pb.MsgSnap) {
+			r.receiveOffer(p, o)
 		}
 	case receiptItem:
-		if id, number := d.transferID(), d.uint(); !d.bad && p != nil {
-			r.chunkAcknowledged(p, id, number)
+		if got := d.receipt(); !d.bad && r.admits(p, theirs, pb.MsgAppResp) {
+			r.receiveReceipt(p, got)
 		}
 	case membersItem:
 	default:
@@ -199,7 +235,7 @@ func (d *decoder) position() raftlog.Position {
 func (d *decoder) duration() time.Duration { return time.Duration(d.uint()) }
 
 func (d *decoder) question(members raftlog.Members) question {
-	q := question{members: members, nonce: d.uint(), askedAt: d.duration(), loss: d.uint(), epoch: d.uint()}
+	q := question{members: members, nonce: d.uint(), askedAt: d.duration(), loss: d.uint(), lostEpochEnd: d.uint(), epoch: d.uint()}
 	for range d.count() {
 		q.excluded = append(q.excluded, wire.Addr(d.uint()))
 	}
@@ -207,15 +243,28 @@ func (d *decoder) question(members raftlog.Members) question {
 }
 
 func (d *decoder) answer(from wire.Addr, members raftlog.Members) answer {
-	return answer{
+	a := answer{
 		from: from, members: members, nonce: d.uint(), askedAt: d.duration(),
 		term: d.uint(), end: d.position(), floor: d.position(), base: d.position(), witnessed: d.position(),
 		joined: d.flag(), vouches: d.flag(), current: d.flag(), founding: d.flag(), willing: d.flag(),
 		idleFor: d.duration(), pledge: pledge{epoch: d.uint(), token: d.uint()},
+		space: diskSpace{free: int64(d.uint()), reserve: int64(d.uint())}, weight: int64(d.uint()),
 	}
+	for range d.count() {
+		a.earlierBases = append(a.earlierBases, d.position())
+	}
+	return a
 }
 
 func (d *decoder) transferID() transferID { return transferID{d.uint(), d.uint()} }
+
+func (d *decoder) receipt() receipt {
+	return receipt{id: d.transferID(), slot: d.uint(), at: d.position(), received: d.uint(), written: d.uint(), complete: d.flag()}
+}
+
+func (d *decoder) flowReport() flowReport {
+	return flowReport{sent: d.uint(), received: d.uint(), intake: pace{d.flag(), d.uint()}, catchingUp: d.flag()}
+}
 
 // raftMessage is a Raft message, what its sender added, and the values that its fields point to.
 type raftMessage struct {

@@ -33,8 +33,9 @@ const (
 	joinTicks = 100
 	// pledgeTicks is how long a pledge outlasts the last request for it.
 	pledgeTicks = 10
-	// vouchTicks is how long an operator's word holds.
-	vouchTicks = 150
+	// VouchLasts is how long an operator's word holds, which covers the takeover and the election that it sets off.
+	// It must lapse, or it would also cover some later restart of which the operator knows nothing.
+	VouchLasts = 15 * time.Second
 )
 
 // takingOver is a replica's part in takeovers.
@@ -47,6 +48,8 @@ type takingOver struct {
 	pledge     pledge
 	pledgeLeft int           // ticks
 	idleSince  time.Duration // it has had no part in a takeover since
+
+	lostEpochEnd uint64 // of the loss that is to be recorded: see noteLoss
 }
 
 // pledge is a node's word that it has withdrawn in favour of an epoch. The token differs each time that it gives it.
@@ -136,7 +139,7 @@ func (r *replica) obstacle(present []answer, missing []wire.Addr) string {
 	case len(present) < 2:
 		return "one node cannot go on alone"
 	case allFounding(present):
-		return "a new shard starts with all its replicas"
+		return "a new shard starts with all its replicas, and all other nodes but one"
 	case r.node.vouched > 0:
 		return ""
 	case len(missing) > 1:
@@ -244,7 +247,7 @@ func (r *replica) beginEpoch(epoch uint64, present []answer) {
 		members = r.successors(present)
 	}
 	members.At = raftlog.Position{Term: term, Index: base.Index}
-	r.enterEpoch(members, base, term)
+	r.enterEpoch(members, r.ancestryOfLog(), term)
 	r.joined, r.informed, r.campaignIn = true, true, 1
 	r.stuck, r.allowed, r.attempt = 0, 0, nil
 }

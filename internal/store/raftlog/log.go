@@ -6,7 +6,7 @@
 // next is begun. So a crash can tear only the last, and a bad frame anywhere else is
 // corruption. Memory holds where each entry is, and the entries not yet applied.
 //
-// A Log belongs to one goroutine. Only Write.Run waits for the disk, and may run on another.
+// A Log belongs to one goroutine. Write.Run, Read.Run and RemoveSurplus wait for the disk, and may run on others.
 package raftlog
 
 import (
@@ -26,6 +26,7 @@ const (
 	entryRecord = iota + 1 // term, index, length, and then the data; it replaces any entries from that index on
 	hardRecord             // the fields of Hard, in order
 	resetRecord            // term, index: the log is empty, and goes on from here
+	basesRecord            // a count, and that many terms and indexes: see Shard.EarlierBases
 
 	headerSize = 16
 	blockSize  = 4096
@@ -56,11 +57,12 @@ type Log struct {
 	segment  uint32
 	offset   int
 
-	spare   []byte
-	writing bool
-	marked  bool   // the disk says that the log has been written to, or the write under way will make it
-	durable uint64 // the last sequence number synced
-	oldest  uint32 // the first segment still needed
+	spare    []byte
+	writing  bool
+	marked   bool   // the disk says that the log has been written to, or the write under way will make it
+	durable  uint64 // the last sequence number synced
+	oldest   uint32 // the first segment still needed
+	released uint32 // oldest, as of the last write
 }
 
 // Shard returns one shard's part of the log.
@@ -97,6 +99,9 @@ func (l *Log) beginFrame() {
 		if s.hard != (Hard{}) {
 			s.recordHard()
 		}
+		if len(s.earlierBases) > 0 {
+			s.recordBases()
+		}
 	}
 }
 
@@ -121,6 +126,7 @@ func (l *Log) Cut() *Write {
 	}
 	w := &Write{files: &l.files, frame: l.frame, sequence: l.sequence, segment: l.segment, offset: l.offset, oldest: l.oldest}
 	w.unmarked, l.marked = !l.marked, true
+	l.released = l.oldest
 	l.offset += wholeBlocks(len(l.frame))
 	l.sequence++
 	l.frame, l.spare, l.writing = l.spare[:0], nil, true
@@ -143,7 +149,8 @@ func (w *Write) Run() error {
 		}
 	}
 	// Not before now: it may be this frame that supersedes what the old segments hold.
-	return w.files.release(w.oldest)
+	w.files.release(w.oldest)
+	return nil
 }
 
 // Done notes that a write has Run.
@@ -162,6 +169,21 @@ func (l *Log) Trim(oldest uint32) {
 	l.oldest = oldest
 	for _, s := range l.shards {
 		s.trim(oldest)
+	}
+}
+
+// Segments counts those that are still needed.
+func (l *Log) Segments() uint32 { return l.segment - l.oldest + 1 }
+
+// Release has trimmed segments become spares soon. Only a write does that, and a node whose disk is full may have nothing else to write.
+func (l *Log) Release() {
+	if l.released < l.oldest && len(l.frame) == 0 {
+		for _, s := range l.shards {
+			if s.hard != (Hard{}) {
+				s.recordHard()
+				break
+			}
+		}
 	}
 }
 

@@ -125,6 +125,11 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 				Base: Position{Term: field(), Index: field()}, Floor: Position{Term: field(), Index: field()},
 				Members: ReadMembers(field),
 			}
+		case basesRecord:
+			s.earlierBases = nil
+			for count := field(); count > 0 && ok; count-- {
+				s.earlierBases = append(s.earlierBases, Position{Term: field(), Index: field()})
+			}
 		case resetRecord:
 			s.base, s.places = Position{Term: field(), Index: field()}, nil
 		default:
@@ -138,7 +143,8 @@ func (s *Shard) replayEntry(index uint64, p place) {
 	if index <= s.base.Index || index > s.End().Index+1 {
 		s.base = Position{Index: index - 1} // what came before was trimmed, and its term with it
 	}
-	s.places = append(s.places[:index-s.base.Index-1], p)
+	s.places = s.places[:index-s.base.Index-1]
+	s.add(p)
 }
 
 // Resume fits the log to the position that the shard's data has durably reached.

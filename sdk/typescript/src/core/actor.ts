@@ -44,6 +44,8 @@ export class Actor implements Generation {
   alarmsSet = 0;
   /** The typed state as this generation last encoded it. */
   encodedState: Bytes | undefined;
+  /** Looks for a late change to what the last handler put into the state. */
+  watch: (() => void) | undefined;
 
   readonly #runner = new Runner(this);
   readonly #question = new Question(this);
@@ -80,6 +82,8 @@ export class Actor implements Generation {
   }
 
   onState(page: wire.State): void {
+    // Many large actors may have begun to load while there was room. One that owes a hook for its destroy needs all its state.
+    if (this.phase === "loading" && this.shard.host.outOfMemory && !this.#destroying) this.stop();
     if (this.phase === "loading" && page.session === this.shard.session && this.storage.takePage(page)) {
       this.#question.answered();
       if (!this.storage.loading) {
@@ -126,9 +130,30 @@ export class Actor implements Generation {
     this.#runner.evict();
     this.calls.turnAwayWaiting();
     this.#question.answered();
+    this.checkWatch();
     this.locals?.clear();
     this.storage.receipts?.expire(Number.POSITIVE_INFINITY);
+    // Timers keep this object for up to half a minute, and its state must not stay with it.
+    this.storage.entries.clear();
+    this.encodedState = undefined;
     this.shard.busy.delete(this);
+  }
+
+  /** Is called when the next handler starts, or the generation ends. */
+  checkWatch(): void {
+    this.watch?.();
+    this.watch = undefined;
+  }
+
+  /** Whether it is on its way to sleep, or has stopped. */
+  get leaving(): boolean {
+    return this.phase === "serving" ? this.sleepAfter === 0 : this.phase !== "loading";
+  }
+
+  /** Has an idle actor go to sleep as if its time had come. */
+  sleepSoon(): void {
+    this.sleepAfter = 0;
+    this.#setTimer();
   }
 
   /** Fails whatever is out of time. */
