@@ -14,7 +14,7 @@ A node could refuse only after a request had waited behind those queues, so refu
 - **Breakwater** (OSDI 2020) sizes a pool of credits by queueing delay, and hands them to clients. We kept the signal and the refusal in the client, but not the credits: a gateway would need state for each
   client of each shard, and with many clients a share is less than one request. A mark on replies, as in TCP's ECN, needs no state.
 - **CockroachDB** queues work by tenant, and admits it by the scheduler's backlog and the store's health. We kept the queue and both signals.
-- **"Metastable Failures in Distributed Systems"** (HotOS 2021) says to look for whatever makes a slow system do more work. We found five: see below.
+- **"Metastable Failures in Distributed Systems"** (HotOS 2021) says to look for whatever makes a slow system do more work. We found six: see below.
 
 ## The design
 
@@ -35,6 +35,7 @@ The valves for each destination and for creates stayed, since they isolate a que
 | 80 ms; shedding lasts 10 s and not 1 | 5,300 | 0.3, 57 | 0 |
 | A quarter of a long queue is always under way | 4,600 | 0.3, 192 | 0 |
 | **A tenth of it; a window does not grow after a mark** | 5,100 | 0.2, 2.6 | 0 |
+| **The final design at full length** (`docs/measure.sh surge`: 12,100 for 60 s) | 5,000 | 0.3, 28 | 0 |
 
 | Offered 58,000 a second for 30 s | Answered a second | Refusals at p50 and p99, ms | Refused by a node |
 |---|---|---|---|
@@ -48,6 +49,7 @@ In a surge of 60 s they should be under 1%, but that has not been measured, and 
 - **A target of 40 ms was too low** for three processes on one core. Some shards' limits sat at the floor while others' were a hundred times higher, and requests left in their queues were refused after 4.8 s.
   Limits are still uneven. One limit for the whole node would even them out, but would let one slow shard hold back the rest.
 - **Replies come in bunches,** so a window that grew whenever 50 ms passed with no mark outran the marks, and the node made 3% of the refusals.
+- **Other datacenters failed nothing, but their latency could not be judged here.** Their p99 rose from 130 to 630 ms, on four saturated cores that they shared with the generator.
 - **After the frozen node thaws,** it catches up on the same core, and throughput is 50 to 70% for about ten seconds. The averages include that.
 
 ## Over HTTP
@@ -58,7 +60,17 @@ In a surge of 60 s they should be under 1%, but that has not been measured, and 
 | The wait for a processor is a signal; sockets are checked less often after stalls | 1,000 | 1,200, 9,600 | 15,000 | no |
 | A queue that hardly moves cuts the limit by a quarter | 1,900; 1,900; later 620 | 45, 4,800 | 0; 0; 99 | yes |
 | **Requests take turns with the event loop** | 1,700 | 550, 2,900 | 0 | yes |
-HTTPX
+
+Those runs froze no node. With one frozen, a third of the requests queued in the generator for a connection to it. After the thaw its accept backlog held only connections whose callers had given up,
+and serving those kept the backlog that long. Timeouts here include those at the frozen node.
+
+| Offered 4,800 a second, with a node frozen | Answered a second | Refusals at p50 and p99, ms | Timeouts | Normal after |
+|---|---|---|---|---|
+| As above | 1,800 | 1,300, 5,800 | 41,000 | over 7 s; 9 s in a run at full length |
+| A long accept backlog closes such connections unread | 1,900 | 400, 9,700 | 33,000 | over 7 s |
+| **The caller also [avoids nodes that are not ready](slow-nodes.md),** and other changes had made writes cheaper | 3,100 | 1,900, 8,800 | 7,600 | 2 s |
+
+So **recovery within 5 s depends on the HTTP caller.** One that keeps queueing requests for a frozen node has ten seconds of them to work off afterwards.
 
 **The target of 50 ms for a refusal is missed over HTTP.** `net/http` and its system calls took about 130 µs for each request, refused or not, which at twice the capacity is 60% of the core.
 Every request that waits makes its caller open another connection, which costs more. Without turns, refusals were quicker at p50, but in one run of three the loop starved and commits took 9 s.
@@ -71,6 +83,7 @@ We chose to protect the loop. The next attack would be to refuse before `net/htt
 3. After each stall of 50 ms, a node polled all of its HTTP sockets. When saturated it stalls all the time, and that took 10% of its CPU time.
 4. Thousands of HTTP goroutines starved the event loop.
 5. Clients went on earning retries in a lasting overload, and the benchmark's HTTP caller had no budget at all.
+6. A long accept backlog spent the node's time on callers that had gone.
 
 ## In the simulator
 
