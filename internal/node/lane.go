@@ -7,6 +7,7 @@ import (
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -26,6 +27,7 @@ func newLane(n *node, shard wire.Shard) *lane {
 		Allow:           n.tenants.Allow,
 		StoreReady:      func() error { return n.store.Ready() }, // the store is opened after the lanes are made
 		Connected:       func(host wire.Addr) bool { return n.host(host) != nil },
+		RunWait:         loop.RunWait,
 	})}
 }
 

@@ -4,9 +4,9 @@
 // the usual wait. But while a queue stands, even the quickest request waits. So a valve watches the
 // least wait of each round, over the least that it has ever seen, and is open until that is well past its target.
 //
-// Then it limits the requests under way. By Little's law, the rate of answers times the wait over the
-// target is how many are queued in excess, and each round moves the limit by a part of that.
-// The queue stays long enough to keep the bottleneck busy. journal/overload.md has the measurements.
+// Then it limits the cost of the requests under way, which counts their bytes. By Little's law, the rate of answers
+// times the wait over the target is how much is queued in excess, and each round moves the limit by a part of that.
+// The queue stays long enough to keep the bottleneck busy. journal/admission-control.md has the measurements.
 package valve
 
 import (
@@ -21,15 +21,28 @@ const (
 	margin = 100 * time.Millisecond
 	// It opens once no queue has stood, and its limit has not been reached, for this long.
 	holdTime = time.Second
+	// It opens this long after a queue last stood, whatever the load. Slow handlers give no answers to raise a limit by.
+	longestHold = 2 * time.Second
 	// An excess is worked off over at least this many targets. Any faster, and the limit would swing.
 	damping  = 2
-	minLimit = 4
+	minLimit = 4 * RequestCost
+	// A wait is tolerated once it has outlasted this long at minLimit. Others who share the queue need time to cut too.
+	floorTime = time.Second
 	// What is tolerated fades over this many rounds in which a queue stands.
-	fadeRounds = 100
+	fadeRounds = 30
 )
 
-// Valve guards one queue. Its owner counts the requests under way, which is the load.
+// RequestCost is what a request costs besides its body, in bytes that take about as long to carry.
+const RequestCost = 4 << 10
+
+// Cost is what a request with a body of the given size adds to a load.
+func Cost(bodyBytes int) int { return RequestCost + bodyBytes }
+
+// Valve guards one queue. Its owner adds up the Cost of the requests under way, which is the load.
 type Valve struct {
+	// Queued says that the owner queues a burst that is over the limit, so the limit need not be lifted for one.
+	Queued bool
+
 	target    time.Duration
 	base      time.Duration // the least wait ever: distance, or a disk's own speed
 	tolerated time.Duration // beyond that
@@ -39,14 +52,15 @@ type Valve struct {
 	limit   float64
 	floored time.Duration // since when it has been minLimit
 	opens   time.Duration
+	latest  time.Duration // to which reaching the limit may put that off
 	round
 }
 
 type round struct {
 	began   time.Duration
 	oldest  time.Duration // when its first sample was sent
-	answers int
-	samples int // the answers that were not long overtaken
+	done    int           // the cost of the requests that have ended
+	samples int
 	least   time.Duration
 	peak    int  // of the load
 	asked   bool // for room
@@ -59,9 +73,6 @@ func New(target time.Duration) Valve {
 
 // Shut reports whether a queue has stood lately, and is moving.
 func (v *Valve) Shut(now time.Duration) bool { return now < v.opens }
-
-// Holds reports whether a queue stands that a request may still be in.
-func (v *Valve) Holds(now, sent time.Duration) bool { return v.Shut(now) && !v.overtaken(sent) }
 
 // overtaken reports whether a request that was sent well after this one has been answered.
 func (v *Valve) overtaken(sent time.Duration) bool { return sent+roundTime < v.newest }
@@ -78,9 +89,15 @@ func (v *Valve) Admits(now time.Duration, load int) bool {
 	return !v.Shut(now) || float64(load) < v.limit
 }
 
-// Observe takes an answer: when its request was sent, and how much of the time since it spent in the queue.
+// Limit is the load at which a valve that is shut admits no more.
+func (v *Valve) Limit() int { return int(min(v.limit, math.MaxInt32)) }
+
+// Done counts a request that has left the queue.
+func (v *Valve) Done(cost int) { v.done += cost }
+
+// Observe takes a sample: when a request was sent, and how much of the time since it spent in the queue.
 func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
-	v.answers, v.peak = v.answers+1, max(v.peak, load)
+	v.peak = max(v.peak, load)
 	if v.overtaken(sent) {
 		return // what it says of the queue is old news
 	}
@@ -100,10 +117,10 @@ func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
 		v.tolerate(now)
 		v.adjust(now)
 	case v.excess() > margin:
-		v.limit, v.floored = float64(v.peak), now
+		v.limit, v.floored = max(minLimit, float64(v.peak)), now
 		v.adjust(now)
 	}
-	if !v.asked { // a burst is draining, and the limit would follow it down to nothing
+	if !v.asked && !v.Queued { // a burst is draining, and the limit would follow it down to nothing
 		v.limit = math.Inf(1)
 	}
 	v.round = round{}
@@ -120,7 +137,7 @@ func (v *Valve) tolerate(now time.Duration) {
 	}
 	switch {
 	case v.excess() <= 0:
-	case v.oldest > v.floored:
+	case v.oldest > v.floored+floorTime:
 		v.tolerated = min(v.tolerated+2*v.excess(), v.least-v.base)
 	default:
 		v.tolerated -= v.tolerated / fadeRounds
@@ -130,13 +147,31 @@ func (v *Valve) tolerate(now time.Duration) {
 // adjust moves the limit down by a part of the requests that are queued in excess, or up if the queue is short of its
 // target.
 func (v *Valve) adjust(now time.Duration) {
-	excess, span := v.excess(), damping*v.target
-	if excess > 0 || float64(v.peak) >= v.limit {
-		v.opens = now + holdTime + 2*v.least
-	}
+	excess, span := v.excess(), max(roundTime, damping*v.target)
 	if excess > 0 {
-		v.limit = min(v.limit, float64(v.peak))
-		span += v.least // a cut shows only a whole wait later, and the answers until then must not make it twice
+		v.opens, v.latest = now+holdTime+2*v.least, now+longestHold+2*v.least
+	} else if float64(v.peak) >= v.limit {
+		v.opens = max(v.opens, min(now+holdTime, v.latest))
 	}
-	v.limit = max(minLimit, v.limit-float64(v.answers)*float64(excess)/float64(span))
+	if math.IsInf(v.limit, 1) {
+		if excess <= 0 {
+			return
+		}
+		v.limit = max(minLimit, float64(v.peak))
+	}
+	// Valves that share a queue all move by the same part of their limits, so one that had fallen behind would stay there.
+	// This bonus is a larger part of a small limit, and so evens them out.
+	bonus := math.Sqrt(v.limit * RequestCost)
+	switch {
+	case excess > 0:
+		// A cut shows only a whole wait later, and the answers until then must not make it twice.
+		cut := min(float64(v.done)*float64(excess)/float64(span+v.least), v.limit/2)
+		cut = max(cut-bonus, cut/4)
+		if excess > margin && float64(v.done) < v.limit/4 { // a queue that hardly moves gives few answers to cut by
+			cut = max(cut, v.limit/4)
+		}
+		v.limit = max(minLimit, v.limit-cut)
+	case excess <= 0 && v.done > 0 && float64(v.peak) >= v.limit/2:
+		v.limit += float64(v.done)*float64(-excess)/float64(span) + bonus
+	}
 }

@@ -144,6 +144,10 @@ type Request struct {
 	Stream bool `protobuf:"varint,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Of a call by an actor: the IDs of all the actors that wait for it, outermost first. A client's is ignored.
 	Chain []string `protobuf:"bytes,41,rep,name=chain,proto3" json:"chain,omitempty"`
+	// An earlier attempt at the same operation was admitted, so an overloaded gateway has more room for this one.
+	Resumed bool `protobuf:"varint,55,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// The client's window for this shard is in force. So a gateway that has only just taken the shard over expects no mere burst.
+	Throttled bool `protobuf:"varint,56,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	// Of a call: the `sub` of the token that let it in. The node that checked the token sets it, whatever the caller said.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The token that let it in may not create actors. The node that checked the token sets it.
@@ -319,6 +323,20 @@ func (x *Request) GetChain() []string {
 	return nil
 }
 
+func (x *Request) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
+}
+
+func (x *Request) GetThrottled() bool {
+	if x != nil {
+		return x.Throttled
+	}
+	return false
+}
+
 func (x *Request) GetSubject() string {
 	if x != nil {
 		return x.Subject
@@ -420,6 +438,9 @@ type Reply struct {
 	HeldUs uint32 `protobuf:"varint,14,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
 	// Host to gateway: the part of that in which the result waited for a Save. At least 1 if it did.
 	SavingUs uint32 `protobuf:"varint,15,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
+	// Gateway to client: the gateway is in lasting overload, and more of this namespace's requests are queued than it needs.
+	// A client that then sends less is spared refusals.
+	Congested bool `protobuf:"varint,55,opt,name=congested,proto3" json:"congested,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
 	// If not 0, the home keeps a copy of this reply for retries. A caller that will not retry may return it in an Acknowledge.
@@ -542,6 +563,13 @@ func (x *Reply) GetSavingUs() uint32 {
 	return 0
 }
 
+func (x *Reply) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
+}
+
 func (x *Reply) GetOpened() bool {
 	if x != nil {
 		return x.Opened
@@ -611,7 +639,7 @@ type Error struct {
 	Maybe bool `protobuf:"varint,3,opt,name=maybe,proto3" json:"maybe,omitempty"`
 	// A datacenter that the request needs has been out of reach for seconds, or its shard cannot serve soon. A prompt retry would be wasted.
 	CutOff bool `protobuf:"varint,130,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	// The gateway is short of room for all requests of this shard, and not only for this key or its host.
+	// The gateway's admission queue is full for this namespace and shard, and not only for this key or its host.
 	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
 	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
 	Quarantined   bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
@@ -863,6 +891,8 @@ type Answer struct {
 	Done bool `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
 	// The reply that an inquest found.
 	Receipt *Reply `protobuf:"bytes,9,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With no seq: how long the leader's work has been waiting, in its inbox or for a commit. Nothing else is set.
+	BacklogUs uint32 `protobuf:"varint,55,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	// The actor had no host until this was asked. Only for traces.
 	Woke          bool `protobuf:"varint,120,opt,name=woke,proto3" json:"woke,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -962,6 +992,13 @@ func (x *Answer) GetReceipt() *Reply {
 	return nil
 }
 
+func (x *Answer) GetBacklogUs() uint32 {
+	if x != nil {
+		return x.BacklogUs
+	}
+	return 0
+}
+
 func (x *Answer) GetWoke() bool {
 	if x != nil {
 		return x.Woke
@@ -973,7 +1010,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x8f\x05\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc7\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1000,13 +1037,15 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"doubted_ms\x18\x10 \x01(\rR\tdoubtedMs\x12\x16\n" +
 	"\x06stream\x18( \x01(\bR\x06stream\x12\x14\n" +
 	"\x05chain\x18) \x03(\tR\x05chain\x12\x18\n" +
+	"\aresumed\x187 \x01(\bR\aresumed\x12\x1c\n" +
+	"\tthrottled\x188 \x01(\bR\tthrottled\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
 	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xf8\x02\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\x96\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1023,7 +1062,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\abinding\x18\n" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
-	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x16\n" +
+	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1c\n" +
+	"\tcongested\x187 \x01(\bR\tcongested\x12\x16\n" +
 	"\x06opened\x18( \x01(\bR\x06opened\x12\x16\n" +
 	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\"'\n" +
 	"\vAcknowledge\x12\x18\n" +
@@ -1051,7 +1091,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
 	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
-	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xae\x02\n" +
+	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xcd\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1064,7 +1104,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04done\x18\b \x01(\bR\x04done\x12)\n" +
-	"\areceipt\x18\t \x01(\v2\x0f.berth.v1.ReplyR\areceipt\x12\x12\n" +
+	"\areceipt\x18\t \x01(\v2\x0f.berth.v1.ReplyR\areceipt\x12\x1d\n" +
+	"\n" +
+	"backlog_us\x187 \x01(\rR\tbacklogUs\x12\x12\n" +
 	"\x04woke\x18x \x01(\bR\x04woke*\xab\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
