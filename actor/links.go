@@ -112,6 +112,7 @@ func (s *server) join(address string, conn *transport.Conn, welcome *wire.Welcom
 	beat.Patient = false
 	s.cfg.Introduce(beat)
 	conn.Send(wire.Frame{Body: beat})
+	s.eachShard(func(core *host.Shard, now time.Duration) { core.Reconnected(now, wire.Addr(welcome.Addr)) })
 	return true
 }
 

@@ -132,10 +132,17 @@ func (g *Gateway) timeCommit(wait time.Duration) {
 	g.commit, g.commitAt = g.commit+(wait-g.commit)/8, g.now
 }
 
+func (g *Gateway) waitToBeRead(m *wire.Request) time.Duration {
+	if m.TimeoutFrom == 0 {
+		return 0
+	}
+	return g.now - time.Duration(m.TimeoutFrom)
+}
+
 // timeArrival notes how long a request took to be read. A sender can exaggerate only its own wait, and the least counts.
 func (g *Gateway) timeArrival(m *wire.Request) {
 	if m.TimeoutFrom != 0 {
-		g.readWait.Add(g.now, g.now-time.Duration(m.TimeoutFrom))
+		g.readWait.Add(g.now, g.waitToBeRead(m))
 	}
 	// While calls are being answered they supply the samples. One that left out their transit would hide that queue.
 	if g.now-g.transitAt >= transitLife {
@@ -253,7 +260,7 @@ func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
 		g.timeCommit(saving)
 	}
 	// A host can exaggerate only its own transit, and the least counts.
-	g.transitAt = g.now
+	g.transitAt, r.tenant.transit = g.now, transit
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving)

@@ -87,7 +87,13 @@ func (g *Gateway) congested(own *tenant) bool {
 // hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.
 // Otherwise the requests at its end would be refused after seconds.
 func (g *Gateway) hasRoom(own *tenant) bool {
-	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips
+	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips || g.unhindered(own)
+}
+
+// unhindered reports whether a modest namespace's own calls meet no queue. The limit then comes from waits that only
+// another's callers or hosts have had, or claim to have had, and is no reason to hold this one back.
+func (g *Gateway) unhindered(own *tenant) bool {
+	return own.modest && own.readWait+own.transit+max(g.leaderWait(), runWaitWeight*g.runWait()) < shardTarget
 }
 
 // skipsQueue lets an actor's call to another go first, up to twice the limit. Otherwise the calls that wait for it could
@@ -110,9 +116,12 @@ func (g *Gateway) enter(r *request) {
 	}
 	r.standing = unadmitted
 	q.requests, q.cost = append(q.requests, r), q.cost+r.cost
-	// With less than half of its time left it might time out at its actor, and that would turn a sure no into a maybe.
-	g.timers.Set(&r.timer, g.now+(r.deadline-g.now)/2)
+	g.timers.Set(&r.timer, r.admitBy())
 }
+
+// admitBy is when a queued request is refused. With less than half of its time left it might time out at its actor,
+// and that would turn a sure no into a maybe.
+func (r *request) admitBy() time.Duration { return r.arrived + (r.deadline-r.arrived)/2 }
 
 // release takes a request that has ended out of the load, or out of the admission queue.
 func (g *Gateway) release(r *request) {
@@ -134,6 +143,10 @@ func (g *Gateway) admitQueued() {
 	g.admitting = true
 	for own := g.nextToAdmit(); own != nil && g.hasRoom(own); own = g.nextToAdmit() {
 		r := own.queue.oldest()
+		if g.now >= r.admitBy() { // after a stall, replies make room before its timer can fire
+			g.finish(r, &wire.Reply{Error: g.behind()})
+			continue
+		}
 		r.standing, own.queue.cost = outside, own.queue.cost-r.cost
 		g.use(own, usage{load: r.cost})
 		g.try(r)

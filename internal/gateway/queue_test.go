@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -121,4 +122,26 @@ func TestAnActorsCallDoesNotWaitForTheCallsThatWaitForIt(t *testing.T) {
 	nested.Chain = []string{y}
 	c.submit(nested)
 	takeSent[*wire.Request](c.stage, host1)
+}
+
+func TestAQueuedRequestIsNotStartedLateAfterAStall(t *testing.T) {
+	c := newCrowd(t)
+	c.behindFor(time.Second)
+	for actor := 0; c.g.byNamespace["default"].queue.cost == 0; actor++ {
+		c.submit(callOf(actor))
+	}
+	underWay := c.take()
+	c.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key, TimeoutMs: 200})
+	c.now += 300 * ms // and replies are read before the next Tick
+	c.answer(underWay, new(wire.Reply))
+	for _, f := range c.take() {
+		if _, asked := f.Body.(*wire.Ask); asked {
+			t.Fatal("it was started after its deadline")
+		}
+	}
+	c.wait(0)
+	refused := slices.ContainsFunc(c.replies, func(r *wire.Reply) bool { return r.Error.GetCode() == wire.CodeOverloaded && !r.Error.Maybe })
+	if !refused {
+		t.Errorf("replied %v", c.replies)
+	}
 }

@@ -43,6 +43,9 @@ type tenant struct {
 	asked       int  // the cost of its requests since the last review
 	modest      bool // before that, it asked for under half of an equal part
 	idleReviews int
+
+	readWait time.Duration // of its last request, before this node read it
+	transit  time.Duration // of its last call to a host and back
 }
 
 type tenants struct {
@@ -113,5 +116,6 @@ func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 		own.counts.Requests++
 	}
 	own.asked += costOf(m)
+	own.readWait = max(0, g.waitToBeRead(m))
 	return own, g.overloaded(m, own)
 }

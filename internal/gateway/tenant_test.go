@@ -167,3 +167,35 @@ func TestAHostThatLiesAboutItsTimingsGetsNobodyElseRefused(t *testing.T) {
 		}
 	}
 }
+
+// The other namespace makes two calls a second, and its handlers take four seconds over each.
+func TestCallersWhoSayThatTheyWaitedHoldBackNobodyElse(t *testing.T) {
+	m := newMill(t)
+	m.run(time.Second, 1, 1)
+	var handling []wire.Frame
+	for step := range 1000 {
+		late := call()
+		late.Key, late.TimeoutFrom = "flood/counter/1", int64(m.now-300*ms-time.Duration(step)*5*ms)
+		m.g.Submit(m.now, late, func(*wire.Reply) {})
+		if step%50 == 0 {
+			m.offer("modest", 1)
+		}
+		m.route()
+		for _, f := range m.queue {
+			if f.To == hostOf["modest"] {
+				handling = append(handling, f)
+			} else {
+				m.answer([]wire.Frame{f}, new(wire.Reply))
+			}
+		}
+		m.queue = nil
+		if len(handling) > 8 {
+			m.answer(handling[:1], &wire.Reply{HeldUs: 4_000_000})
+			handling = handling[1:]
+		}
+		if m.g.byNamespace["modest"].queue.cost > 0 || m.refused["modest"] > 0 {
+			t.Fatalf("a call was held back after %v", time.Duration(step)*10*ms)
+		}
+		m.wait(10 * ms)
+	}
+}

@@ -85,3 +85,17 @@ func TestAnUnansweredSaveIsRepeatedLessAndLessOften(t *testing.T) {
 	}
 	c.wantAsked("a", "a", "a", "a", "a", "a") // at 0, 0.4, 1.2, 2.8, 6 and 9.2 s
 }
+
+func TestASaveIsRepeatedAsSoonAsItsLeaderIsConnectedAgain(t *testing.T) {
+	c := newCrowd(t)
+	c.load("a", "", "")
+	c.finish("done", "k", "v")
+	for range 30 {
+		c.pass(100 * time.Millisecond)
+	}
+	c.wantAsked("a", "a", "a", "a")
+	c.shard.Reconnected(c.now, nodeB)
+	c.wantAsked()
+	c.shard.Reconnected(c.now, nodeA)
+	c.wantAsked("a")
+}

@@ -135,6 +135,19 @@ func (s *Shard) Tick(now time.Duration) {
 	s.advanceTrials()
 }
 
+// Reconnected says that the host has a new connection to a node. If that is the leader, it may have missed any question,
+// and the next repeat could be seconds away.
+func (s *Shard) Reconnected(now time.Duration, node wire.Addr) {
+	if node != s.leader {
+		return
+	}
+	s.now = now
+	s.eachBusy(func(a *actor) {
+		a.work.askAt, a.work.repeats = min(a.work.askAt, now), 0
+		s.advance(a)
+	})
+}
+
 // NextTimer returns when Tick next has something to do, if no actor is busy.
 func (s *Shard) NextTimer() time.Duration {
 	if due, ok := s.timers.Next(); ok {

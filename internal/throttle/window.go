@@ -16,6 +16,8 @@ const (
 	growEvery    = 50 * time.Millisecond
 	// A limit is lifted once it has not been reached for this long.
 	windowLife = time.Second
+	// A warning keeps a limit from growing for at most this long. If slow calls fill the window, no reply comes to withdraw it.
+	warningLife = 250 * time.Millisecond
 )
 
 // Window is one client's share of a gateway's limit, for one namespace. It shrinks when a reply says that the gateway is
@@ -26,7 +28,7 @@ type Window struct {
 	limit   atomic.Int64
 	until   atomic.Int64 // when the limit is lifted
 	grownAt atomic.Int64
-	warned  atomic.Bool // by the last reply
+	warned  atomic.Int64 // until when the last reply's warning holds, or 0
 }
 
 // Limited reports whether a limit is in force.
@@ -45,7 +47,7 @@ func (w *Window) Admits(now time.Duration) bool {
 		return false
 	}
 	// Replies come in bunches, one for each commit. Growing between those would undo their warnings.
-	if !w.warned.Load() {
+	if int64(now) >= w.warned.Load() {
 		limit += limit/windowGrowth + valve.RequestCost/2
 	}
 	w.set(now, limit)
@@ -60,13 +62,13 @@ func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
 	cost := int64(valve.Cost(bodyBytes))
 	load := w.load.Add(-cost)
 	full := reply.Error.GetFull()
-	warned := full || reply.Congested
-	if w.warned.Load() != warned {
-		w.warned.Store(warned)
-	}
-	if !warned {
+	if !full && !reply.Congested {
+		if w.warned.Load() != 0 {
+			w.warned.Store(0)
+		}
 		return
 	}
+	w.warned.Store(int64(now + warningLife))
 	// A refusal shows that the rest are all that there is room for. A window's worth of warnings takes half off.
 	limit := load
 	if !full {

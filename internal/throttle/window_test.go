@@ -74,3 +74,17 @@ func TestALastingOverloadEarnsNoRetries(t *testing.T) {
 		t.Errorf("10,000 refused requests were retried %d times, or none can be afterwards", retries)
 	}
 }
+
+func TestCallsThatANodeIsHoldingShutNoWindow(t *testing.T) {
+	var w Window
+	var now time.Duration
+	for range 1000 {
+		w.Sent(0) // to a frozen host, or a slow handler
+	}
+	w.Ended(now, 0, &wire.Reply{Error: &wire.Error{Full: true}})
+	offerTo(&w, &now, time.Second, 90)
+	_, _, byClient := offerTo(&w, &now, time.Second, 90)
+	if byClient > 0 {
+		t.Errorf("refused %d, a second after the only warning", byClient)
+	}
+}

@@ -11,6 +11,7 @@ const LONGEST_PATIENCE = 8 * RESEND_EVERY;
 export class Question {
   readonly #actor: Actor;
   #askedIn: bigint | undefined;
+  #askedAfter = 0; // so many reconnections
   #againAt = 0;
   #repeats = 0;
   #ticket: Ticket | undefined;
@@ -24,6 +25,11 @@ export class Question {
     return this.#askedIn === undefined && !this.#ticket;
   }
 
+  get #sentOnThisConnection(): boolean {
+    const { shard } = this.#actor;
+    return this.#askedIn === shard.term && this.#askedAfter === shard.reconnections;
+  }
+
   /** Takes the size of the question, or of its answer. */
   isDue(size: number | "page"): boolean {
     const { shard } = this.#actor;
@@ -31,14 +37,15 @@ export class Question {
     if (bytes >= MIN_BULK)
       this.#ticket ??= shard.bulk.join(bytes, () => asHost(() => queueMicrotask(() => this.#actor.advance())));
     if (!shard.leader || this.#ticket?.state === "waiting") return false;
-    return this.#askedIn !== shard.term || shard.host.now() >= this.#againAt;
+    return !this.#sentOnThisConnection || shard.host.now() >= this.#againAt;
   }
 
   ask(message: Load | Save | Stopped): void {
     const { shard } = this.#actor;
     shard.send(shard.leader, message);
-    this.#repeats = this.#askedIn === shard.term ? this.#repeats + 1 : 0;
+    this.#repeats = this.#sentOnThisConnection ? this.#repeats + 1 : 0;
     this.#askedIn = shard.term;
+    this.#askedAfter = shard.reconnections;
     this.#againAt = shard.host.now() + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
   }
 

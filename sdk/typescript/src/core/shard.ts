@@ -27,6 +27,8 @@ export class Shard {
   term = 0n;
   /** The node that spoke in that term, or 0. */
   leader = 0;
+  /** How often the host has connected to a leader anew. */
+  reconnections = 0;
   session = 0n;
 
   /** The actors that have something under way. A tick visits no others. */
@@ -90,6 +92,11 @@ export class Shard {
       this.#advanceAll();
     }
     this.host.trials?.advance();
+  }
+
+  /** A leader that has been connected anew may have missed any question, so the next tick repeats them. */
+  reconnected(node: number): void {
+    if (node === this.leader) this.reconnections++;
   }
 
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */

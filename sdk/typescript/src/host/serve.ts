@@ -162,7 +162,8 @@ class Server implements Host {
     this.#links.sendToAll({ ...this.#beat(), patient });
   }
 
-  #introduce({ datacenter, shards }: Welcome): Heartbeat {
+  #introduce({ addr, datacenter, shards }: Welcome): Heartbeat {
+    for (const shard of this.#shards) shard.reconnected(Number(addr));
     if (this.#shards.length === 0 && this.#stage === "serving") {
       this.datacenter = datacenter;
       this.#shards = Array.from({ length: shards }, (_, index) => new Shard(this, index));
