@@ -81,7 +81,7 @@ func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
 	case m.Stream && (g.weigh(g.streams, own.streams) >= maxRelays || g.weigh(g.unread, own.unread) >= maxUnread):
 		return g.refusal(tooManyStreams, "too many streams are open at this node")
 	case m.Op == wire.Op_DECLARE_LOST:
-	case !g.skipsQueue(m, own) && g.queueFull(m, own):
+	case !g.skipsQueue(m, own) && g.turnsAway(m, own):
 		return g.behind()
 	case !g.creates.Admits(g.now, g.weigh(g.load, own.load)) && !g.routed(m):
 		return g.refusal(createsBehind, "the key's shard is behind with its creates")

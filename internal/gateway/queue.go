@@ -22,6 +22,8 @@ const (
 	maxRunWait, maxReadWait = 500 * time.Millisecond, 250 * time.Millisecond
 	// Shedding ends once no request has had to wait or been refused for this long.
 	shedTime = 10 * time.Second
+	// See shortOfCores.
+	refusingTime = time.Second
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
 	shedQueue = 4
 	// At least this part of a queue is under way. A quarter of a full burst stood long enough for hosts to repeat their Saves.
@@ -34,6 +36,8 @@ type admissionQueue struct {
 	cost      int        // of those that have not
 	served    int        // the cost of the requests that ended in about the last burstTime
 	shedUntil time.Duration
+	// refusingUntil is refusingTime after the last request that found the queue full, or the node short of cores.
+	refusingUntil time.Duration
 }
 
 // age is called every reviewEvery.
@@ -50,7 +54,23 @@ func (q *admissionQueue) oldest() *request {
 	return q.requests[0]
 }
 
-// queueFull reports whether a namespace's next request must be refused.
+// turnsAway reports whether a namespace's next request must be refused.
+func (g *Gateway) turnsAway(m *wire.Request, own *tenant) bool {
+	refused := g.queueFull(m, own) || g.shortOfCores(m, own)
+	if refused {
+		own.queue.refusingUntil = g.now + refusingTime
+	}
+	return refused
+}
+
+// shortOfCores keeps the processors free enough to refuse promptly. A caller with no window, as over HTTP, sends all of
+// its excess to the node, and each refusal waits for a processor. The limit alone cannot make room for those: it has
+// a floor at every shard, and comes to tolerate a wait that lasts.
+func (g *Gateway) shortOfCores(m *wire.Request, own *tenant) bool {
+	return !m.FailsOver && g.now < own.queue.refusingUntil && runWaitWeight*g.runWait() > shardTarget
+}
+
+// queueFull reports whether a namespace's queue has no room for its next request.
 func (g *Gateway) queueFull(m *wire.Request, own *tenant) bool {
 	q := &own.queue
 	if q.cost == 0 {
