@@ -17,6 +17,9 @@ const (
 	// spaceHorizon is how long the space that is left would last if all shards wrote at their full rate. It is much
 	// longer than the second that it may take for a leader to hear of a replica's space, and for a host to hear of it.
 	spaceHorizon = 10 * time.Second
+	// ampleReserves is how many reserves must be free, beyond the first, before any one shard may use the rest. That is
+	// more than a disk can write in the same second.
+	ampleReserves = 4
 	// writeBurst is how far ahead of its rate a namespace may get before its hosts must pause.
 	writeBurst = time.Second
 	// minWriteRate, in bytes a second, is for what hosts never refuse, such as hooks. A read may have to wait for those.
@@ -35,8 +38,10 @@ type spaceUse struct {
 }
 
 // writeRate returns the bytes a second that a namespace may write to this shard.
-func (h *Home) writeRate(space *wire.Space) float64 {
-	return max(minWriteRate, float64(space.WriteRoom)/spaceHorizon.Seconds()/float64(h.t.Cluster.Shards))
+func writeRate(space *wire.Space, shards int) float64 {
+	// What is far above the reserve is not divided among the shards, or one busy actor would be refused on a disk with gigabytes free.
+	room := float64(space.WriteRoom)/float64(shards) + float64(max(0, space.GrowRoom-ampleReserves*space.Reserve))
+	return max(minWriteRate, room/spaceHorizon.Seconds())
 }
 
 // excess brings the debt up to date, and returns how much of it is more than a burst.
@@ -48,7 +53,7 @@ func (u *spaceUse) excess(now time.Duration, rate float64) float64 {
 // limitsDisk reports whether a namespace's hosts must refuse anything for lack of space.
 func (h *Home) limitsDisk(use *spaceUse) bool {
 	space := h.t.DiskSpace()
-	return space != nil && (use.excess(h.t.Now, h.writeRate(space)) > 0 || space.RefusesGrowth())
+	return space != nil && (use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)) > 0 || space.RefusesGrowth())
 }
 
 // diskLimit returns what a namespace's hosts must refuse for lack of space, or nil.
@@ -57,7 +62,7 @@ func (h *Home) diskLimit(use *spaceUse) *wire.DiskLimit {
 	if space == nil {
 		return nil
 	}
-	rate := h.writeRate(space)
+	rate := writeRate(space, h.t.Cluster.Shards)
 	excess := use.excess(h.t.Now, rate)
 	if excess == 0 && !space.RefusesGrowth() {
 		return nil
@@ -81,7 +86,7 @@ func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
 	}
 	tolerance := max(minTolerance, space.Reserve/int64(8*h.t.Cluster.Shards))
 	overGrown := use.grown > tolerance && refusedGrowth(space, a.size, size) > 0
-	overWritten := use.excess(h.t.Now, h.writeRate(space)) > float64(tolerance) && spaceCost(m, a.size, size) > 0
+	overWritten := use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)) > float64(tolerance) && spaceCost(m, a.size, size) > 0
 	if overGrown || overWritten {
 		h.t.Note("dropped a Save for lack of disk space")
 		return false

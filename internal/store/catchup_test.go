@@ -279,3 +279,21 @@ func TestBatchesThatCannotCommitAreBounded(t *testing.T) {
 		t.Fatal("the term outlasted a queue that was over its limit")
 	}
 }
+
+// A leader that empties its replica has nothing to fill the queued appends with. transmit panics if it is given one.
+func TestAppendsThatWereNeverReadAreNeverSent(t *testing.T) {
+	s, l := settled(t)
+	s.crash(c)
+	l.grow(60)
+	s.machines[a].node.replicas[0].size = 1 << 30
+	s.start(c)
+	r := s.machines[a].node.replicas[0]
+	p := r.peer(addr(c))
+	s.until("appends wait behind a read", func() bool { return p.reading && len(p.queue) > 1 })
+	s.machines[a].stall[bulkLane] = math.MaxInt
+	r.catchUpWithRaft()
+	r.drop()
+	s.run(5)
+	s.machines[a].stall[bulkLane] = 0
+	s.converge()
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -136,6 +137,8 @@ func (o *outgoing) end() uint64 { return o.GetIndex() + uint64(len(o.Entries)) }
 // blank stands in for the data of applied entries. Raft looks only at its length, so its pages are never touched.
 var blank [wire.MaxFrame]byte
 
+func isBlank(e *pb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &blank[0] }
+
 // Entries does not read applied entries, which would block the loop. Raft asks for those only in order to
 // send them, and sendAppend has them read on another goroutine first.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
@@ -237,6 +240,10 @@ func (r *replica) sendNext(to wire.Addr) (sent bool) {
 }
 
 func (r *replica) transmit(p *peer, m *pb.Message) {
+	// A peer would log a blank entry, and acknowledge data that it does not have.
+	if slices.ContainsFunc(m.Entries, isBlank) {
+		panic(fmt.Sprintf("store: shard %d was about to send entries that it has not read", r.shard))
+	}
 	r.tell(p.packet, raftItem).addRaft(m, r.node.willing() && !r.node.state.Full())
 	f := &p.packet.flow
 	for _, e := range m.Entries {

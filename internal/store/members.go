@@ -166,6 +166,9 @@ func (r *replica) drop() {
 	r.depose()
 	r.endExports()
 	r.endImport()
+	for _, p := range r.peers {
+		p.queue = nil // with no log to fill them from, appends would be sent with blank entries
+	}
 	r.held, r.touched, r.answering = nil, false, nil
 	r.installing, r.applied, r.commit, r.hard.Commit, r.everywhere = true, state.Mark{}, 0, 0, 0
 	r.log.SetHard(r.hard)

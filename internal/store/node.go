@@ -116,10 +116,11 @@ type node struct {
 	turn      int   // the shard that proposes first
 	paced     bool  // something waits for a pacer; the driver resets it
 
-	slots      [snapshotSlots]*incoming
-	snapshots  SnapshotCounts
-	catchingUp bool // some replica is, as of the last tick
-	removing   bool // a surplus segment
+	slots         [snapshotSlots]*incoming
+	firstToImport int // the shard that gets a free slot first
+	snapshots     SnapshotCounts
+	catchingUp    bool // some replica is, as of the last tick
+	removing      bool // a surplus segment
 
 	regrouped bool // some shard's members have changed; the driver resets it
 

@@ -47,6 +47,7 @@ type headway struct {
 	standingLag uint64 // the least in this period, in bytes. That of a follower which only stalls now and then is small.
 	leastLag    uint64 // in bytes, as of when it last gained ground
 	stuckFor    int    // periods since then
+	slowedFor   int    // periods left in which it is taken to be too slow still, after the leader has slowed down for it
 }
 
 func (p *peer) advanceTo(index uint64) { p.reached, p.pinFor = index, abandonTicks }
@@ -132,12 +133,15 @@ func (r *replica) tickThrottle() {
 		p.periodTotal = total - lag
 		gained := p.periodTotal - min(before, p.periodTotal)
 		p.noteLag(lag, before == 0 || p.packet.chunkWindow.inUse(r.node.Now()))
-		hopeless := lag > r.replayWorth() && standing > r.replayWorth()/2 && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
+		// One that has just been waited for is not merely stalling. Waiting for its standing lag again would double how far it falls behind.
+		persistent := standing > r.replayWorth()/2 || p.slowedFor > 0
+		p.slowedFor = max(0, p.slowedFor-1)
+		hopeless := lag > r.replayWorth() && persistent && gained < proposed || pr.IsLearner && p.stuckFor >= learnerPeriods
 		// Once begun, it lasts until the follower has caught up. A learner must get closer than a voter, to be promoted.
-		losing := hopeless || r.throttle.limited && (pr.IsLearner || standing > r.node.inflightBytes)
+		losing := hopeless || r.throttle.limited && (pr.IsLearner || standing > r.node.inflightBytes/2)
 		rate := uint64(0.75 * float64(gained) / (throttleTicks * tickInterval).Seconds())
 		if before != 0 && losing && gained > r.demand/2 && (!limit.limited || rate < limit.perSecond) {
-			limit = pace{true, rate}
+			limit, p.slowedFor = pace{true, rate}, 2
 		}
 	})
 	if limit.limited && !r.throttle.limited {

@@ -34,7 +34,6 @@ const (
 	resendTicks  = 5   // without an arrival, before chunks are sent again
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
 	abandonTicks = 100 // without progress, before either side gives up
-
 )
 
 // transferID names a transfer. A replica's later transfers have higher IDs, since it restarts in a later term.
@@ -271,14 +270,23 @@ func (in *incoming) superseded(o offer) bool {
 	return o.term > in.id.term && !in.complete && (in.received == 0 || in.idle >= lapseTicks)
 }
 
+// usableSlots is one while space is short. Two snapshots could each take the room that the other needs, and never end.
+func (n *node) usableSlots() uint64 {
+	if n.space.short() {
+		return 1
+	}
+	return snapshotSlots
+}
+
 // assignSlots asks for the snapshots that have been offered, as far as there are slots for them.
 func (n *node) assignSlots() {
-	for _, r := range n.replicas {
+	for i := range n.replicas {
+		r := n.replicas[(n.firstToImport+i)%len(n.replicas)]
 		in := r.incoming
 		if in == nil || in.sink != nil {
 			continue
 		}
-		slot := slices.Index(n.slots[:], nil)
+		slot := slices.Index(n.slots[:n.usableSlots()], nil)
 		if slot < 0 {
 			return
 		}
@@ -379,7 +387,10 @@ func (r *replica) tickImport() {
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
 	switch {
-	case unwanted || in.idle >= abandonTicks:
+	case unwanted || !in.complete && in.slot >= r.node.usableSlots():
+		r.endImport()
+	case in.idle >= abandonTicks:
+		r.node.firstToImport = int(r.shard) + 1 // or else shards that never fit would keep the slots among themselves
 		r.endImport()
 	case in.received > 0:
 		r.sendReceipt() // the last may have been lost

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,8 @@ import (
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/store/disk"
 )
+
+const erasing = "erasing a stale replica to make room for a smaller one"
 
 func (s *sim) setFree(i int, bytes uint64) {
 	s.machines[i].fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 1 << 40})
@@ -75,14 +78,8 @@ func TestSpaceIsFreedWithNoFurtherWrites(t *testing.T) {
 }
 
 func TestAFullReplicaIsReplacedOnlyOnceItsShardHasShrunk(t *testing.T) {
-	const erasing = "erasing a stale replica to make room for a smaller one"
 	s, l := settled(t)
-	for _, m := range s.machines {
-		m.node.Weigh = func(r kv.Reader) int64 {
-			value, _ := r.Get([]byte("padding"))
-			return int64(len(value))
-		}
-	}
+	s.weighPadding()
 	l.commit(kv.Put, "padding", make([]byte, 4<<10))
 	s.run(10)
 	s.setFree(c, minFree-1)
@@ -100,4 +97,77 @@ func TestAFullReplicaIsReplacedOnlyOnceItsShardHasShrunk(t *testing.T) {
 	s.setFree(c, baseReserve)
 	s.until("it votes again", func() bool { return s.members(0).Votes(addr(c)) })
 	s.converge()
+}
+
+// weighPadding makes the size of one value the size of a shard, also on nodes that start later.
+func (s *sim) weighPadding() {
+	for _, m := range s.machines {
+		if m.node != nil {
+			m.node.Weigh = func(r kv.Reader) int64 {
+				value, _ := r.Get([]byte("padding"))
+				return int64(len(value))
+			}
+		}
+	}
+}
+
+// An empty disk weighs nothing, which must not pass for a shard that has shrunk. Only a would have any data left.
+func TestAStaleCopyIsKeptWhileAVoterLacksTheData(t *testing.T) {
+	s, l := settled(t)
+	s.afterStep = s.weighPadding
+	l.commit(kv.Put, "padding", make([]byte, 4<<10))
+	s.run(10)
+	must(t, s.machines[c].node.state.Flush(0))
+	s.crash(c)
+	s.until("c is left out", func() bool { return s.members(0).Absent == addr(c) && s.members(0).Learner == 0 })
+	l.commit(kv.Delete, "padding", nil)
+	l.write(200)
+
+	s.replaceDisk(b, nil)
+	s.machines[b].stall[importLane] = math.MaxInt
+	s.start(b)
+	s.setFree(c, minFree-1)
+	s.start(c)
+	s.run(2 * absentTicks)
+	if r := s.machines[b].node.replicas[0]; !r.joined || !r.behind() {
+		t.Fatal("b should have joined, and be waiting for its snapshot")
+	}
+	if s.marks[erasing] > 0 {
+		t.Fatal("c erased its copy while b had none")
+	}
+	s.machines[b].stall[importLane] = 0
+	s.until("c erases its copy", func() bool { return s.marks[erasing] > 0 })
+	s.converge()
+}
+
+// c has room for 250 chunks of snapshots beside its old copies.
+func TestEverySnapshotThatFitsIsInstalled(t *testing.T) {
+	for name, test := range map[string]struct {
+		chunks []int // by shard
+		fit    int
+	}{"one at a time": {[]int{200, 200}, 2}, "behind some that do not": {[]int{260, 260, 260, 200}, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSim(t, 1, 3, len(test.chunks))
+			s.converge()
+			s.crash(c)
+			for shard, l := range s.ledgers {
+				l.grow(test.chunks[shard])
+			}
+			s.run(absentTicks)
+			s.start(c)
+			n := s.machines[c].node
+			s.afterStep = func() {
+				free := uint64(baseReserve+minFree)/2 + 250*uint64(tinyLimits.chunkBytes)
+				for _, in := range n.slots {
+					if in != nil {
+						free -= in.received * uint64(tinyLimits.chunkBytes)
+					}
+				}
+				s.setFree(c, free)
+				n.checkSpace()
+			}
+			s.until("they are installed", func() bool { return s.marks["installed a snapshot"] == test.fit })
+		})
+	}
 }

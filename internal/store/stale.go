@@ -78,7 +78,9 @@ func (r *replica) mayEraseStaleCopy() bool {
 	voters := r.hard.Members.Voting()
 	answers, silent := r.recentAnswers(voters)
 	for _, a := range answers {
-		if a.members != r.hard.Members || !a.joined || !worthErasing(r.weigh(), a.weight) {
+		// A voter below its floor has lost data. It weighs little for that reason, and this copy may be the second last.
+		complete := a.joined && a.floor == raftlog.Position{}
+		if a.members != r.hard.Members || !complete || !worthErasing(r.weigh(), a.weight) {
 			return false
 		}
 	}
