@@ -116,6 +116,7 @@ type node struct {
 	turn      int   // the shard that proposes first
 	paced     bool  // something waits for a pacer; the driver resets it
 
+	snapshotPace  snapshotPace
 	slots         [snapshotSlots]*incoming
 	firstToImport int // the shard that gets a free slot first
 	snapshots     SnapshotCounts
@@ -171,6 +172,7 @@ func (n *node) tick() {
 		p.flow.tick()
 	}
 	n.catchingUp = slices.ContainsFunc(n.replicas, (*replica).catchingUp)
+	n.snapshotPace.tick(n.sendingSnapshots())
 	n.flush()
 	n.trim()
 }
@@ -188,6 +190,7 @@ func (n *node) settle() (more bool) {
 		return false
 	}
 	n.assignSlots()
+	n.driveExports()
 	for _, p := range n.packets {
 		n.sendQueued(p)
 		n.send(p)

@@ -29,7 +29,7 @@ import (
 // Step 4 keeps the receiver from acknowledging an entry that the present leader does not have.
 const (
 	// snapshotSlots is how many snapshots a node receives at once. With few, each is soon over, and needs little log and disk.
-	snapshotSlots = 2
+	snapshotSlots = 3
 
 	resendTicks  = 5   // without an arrival, before chunks are sent again
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
@@ -176,10 +176,11 @@ func (r *replica) beginExport(p *peer) {
 // driveExport sends the chunks that the network has room for, and reads those that the receiver's memory has room for.
 func (r *replica) driveExport(p *peer) {
 	e := p.export
-	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))); e.sent++ {
+	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))) && r.node.maySendChunk(); e.sent++ {
 		c := &e.chunks[e.sent-e.received]
 		c.sentAt = r.node.Now()
 		r.sendChunk(p.addr, *c)
+		r.node.snapshotPace.spend(uint64(len(c.data)))
 		r.node.snapshots.SentBytes += uint64(len(c.data))
 	}
 	for ; !e.exhausted && e.requested < e.written+r.node.snapshotChunks; e.requested++ {
@@ -283,7 +284,7 @@ func (n *node) assignSlots() {
 	for i := range n.replicas {
 		r := n.replicas[(n.firstToImport+i)%len(n.replicas)]
 		in := r.incoming
-		if in == nil || in.sink != nil {
+		if in == nil || in.sink != nil || n.receivingFrom(in.from) {
 			continue
 		}
 		slot := slices.Index(n.slots[:n.usableSlots()], nil)
@@ -294,6 +295,11 @@ func (n *node) assignSlots() {
 		in.sink, in.early = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
 		r.sendReceipt()
 	}
+}
+
+// receivingFrom spreads the work over the senders: each is asked for one snapshot at a time.
+func (n *node) receivingFrom(sender wire.Addr) bool {
+	return slices.ContainsFunc(n.slots[:], func(in *incoming) bool { return in != nil && in.from == sender })
 }
 
 func (r *replica) sendReceipt() {

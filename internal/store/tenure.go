@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/kv"
 )
@@ -24,7 +25,8 @@ type tenure struct {
 
 	waiting     []kv.Batch // of the Elected term, and not yet taken by Raft
 	waitingSize uint64
-	unlogged    uint64 // bytes that Raft has taken, and has yet to hand to the log
+	proposedAt  []time.Duration // of each batch that has yet to commit
+	unlogged    uint64          // bytes that Raft has taken, and has yet to hand to the log
 }
 
 func (r *replica) emit(kind EventKind) {
@@ -35,6 +37,12 @@ func (r *replica) emit(kind EventKind) {
 			e.LostEpochEnd = r.lostEpochEnd
 		}
 	}
+	if kind == Committed {
+		r.node.snapshotPace.noteCommit(r.node.Now() - r.proposedAt[0])
+		r.proposedAt = slices.Delete(r.proposedAt, 0, 1)
+	} else {
+		r.proposedAt = nil
+	}
 	r.node.events = append(r.node.events, e)
 }
 
@@ -42,6 +50,7 @@ func (r *replica) propose(term uint64, b kv.Batch) {
 	if r.elected == 0 || term != termNumber(r.elected) {
 		return
 	}
+	r.proposedAt = append(r.proposedAt, r.node.Now())
 	r.waiting, r.waitingSize = append(r.waiting, b), r.waitingSize+uint64(len(b))
 	if !r.node.proposals.limited { // or else it waits for its shard's turn
 		r.proposeWaiting()
