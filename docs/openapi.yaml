@@ -487,6 +487,18 @@ paths:
                 properties:
                   urls: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/frames:
+    get:
+      operationId: frames
+      summary: A WebSocket that carries many requests at once, in Berth's own protocol
+      description: |
+        The TypeScript client uses this on Node.js. Its binary messages, joined together, are the frames that the Go client sends under TLS,
+        starting with a `Hello` in the role `CLIENT`. The token is that of this request, and any token that may call will do.
+        Each request in a frame is checked against it, as over HTTP.
+      responses:
+        "101":
+          description: The connection carries frames from here on.
+        default: {$ref: "#/components/responses/Problem"}
   /console:
     get:
       operationId: console

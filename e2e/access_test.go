@@ -73,6 +73,7 @@ var whoMayUseARoute = map[string]string{
 	"POST /v1/admin/vouch":                                     operators,
 	"POST /v1/admin/nodes":                                     operators,
 	"DELETE /v1/admin/nodes/{name}":                            operators,
+	"GET /v1/frames":                                           whoMayConnect[wire.Hello_CLIENT],
 	"GET /v1/nodes":                                            whoMayConnect[wire.Hello_CLIENT],
 	"GET /debug/pprof/{name}":                                  operators,
 	"GET /metrics":                                             "monitor operator none", // the last only since `berth dev` has an open namespace

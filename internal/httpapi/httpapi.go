@@ -23,6 +23,7 @@ type Backend interface {
 	Connector
 	Backups
 	Roster
+	Framer
 	// Submit validates a request and carries it out. It calls done exactly once,
 	// within wire.MaxTimeout, from any goroutine; done does not block.
 	Submit(req *wire.Request, done func(*wire.Reply))

@@ -24,6 +24,7 @@ var routes = slices.Concat([]route{
 	on("GET /healthz", auth.Public, (*handler).serveAlive),
 	on("GET /readyz", auth.Public, (*handler).serveReady),
 	on("GET /v1/nodes", auth.Locate, (*handler).serveURLs),
+	upgrading(on("GET /v1/frames", auth.Locate, (*handler).serveFrames)),
 	on("GET /metrics", auth.Scrape, (*handler).serveMetrics),
 	// The console's files are the same for everyone. All that it shows comes from the routes here.
 	on("GET /console", auth.Public, (*handler).serveConsole),

@@ -17,6 +17,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,8 @@ import (
 const defaultTracesPerSecond = 200
 
 type node struct {
+	running context.Context // ends when the node halts; set before any request is served
+
 	cluster *cluster.Cluster // as at the start; the method nodes returns it as it is now
 	roster  roster
 	self    wire.Addr

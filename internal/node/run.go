@@ -162,6 +162,7 @@ func (n *node) run(stop context.Context, frames, web net.Listener) error {
 	base, halt := context.WithCancel(context.WithoutCancel(stop))
 	defer halt()
 	group, ctx := errgroup.WithContext(base)
+	n.running = ctx
 	server := httpapi.NewServer(httpapi.Handler(n, n.metrics.handler()))
 	group.Go(func() error {
 		if err := server.Serve(web); !errors.Is(err, http.ErrServerClosed) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"time"
 
 	"berth.dev/berth/internal/auth"
@@ -54,6 +55,14 @@ func (n *node) serve(conn *transport.Conn, hello *wire.Hello) {
 	default:
 		n.serveGuest(conn, hello)
 	}
+}
+
+// ServeFrames implements httpapi.Framer.
+func (n *node) ServeFrames(stream net.Conn, token string, greeted func()) {
+	transport.ServeTunnel(n.running, stream, token, n.admit, func(conn *transport.Conn, hello *wire.Hello) {
+		greeted()
+		n.serveGuest(conn, hello)
+	})
 }
 
 // serveClient hands each of a client's requests to the lane of its shard.

@@ -50,10 +50,12 @@ var ErrStale = fmt.Errorf("nothing fresh heard for %v", wire.MaxFrameAge)
 // Conn is one end of a connection. Its owner must call Run.
 type Conn struct {
 	socket *socket
-	tls    *tls.Conn
+	tls    cipher
 	quiet  time.Duration
 	driver driver
 	guest  guest
+
+	tunnelled bool // see ServeTunnel
 
 	// These belong to the driver.
 	receive   func(wire.Frame)
@@ -92,9 +94,15 @@ func newConn(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *t
 	avoidBBR(raw)
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true // small first records suit browsers
+	c := newBareConn(raw)
+	c.tls = side(c.socket, config)
+	return c
+}
+
+// newBareConn leaves it to its caller to choose the cipher.
+func newBareConn(raw net.Conn) *Conn {
 	c := &Conn{socket: &socket{Conn: raw}, written: make(chan struct{}), ended: make(chan struct{})}
 	c.alive, c.kill = context.WithCancel(context.Background())
-	c.tls = side(c.socket, config)
 	return c
 }
 

@@ -68,7 +68,7 @@ type greeting interface{ GetSentAt() int64 }
 
 func readGreeting[M greeting](c *Conn) (m M, err error) {
 	var f wire.Frame
-	if c.socket.stranger != nil && len(c.TLS().PeerCertificates) == 0 {
+	if c.tunnelled || c.socket.stranger != nil && len(c.TLS().PeerCertificates) == 0 {
 		f, err = c.in.readWith(c.tls, maxStrangersGreeting, parseStrangersGreeting)
 	} else {
 		f, err = c.in.read(c.tls, maxGreeting)

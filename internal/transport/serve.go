@@ -92,7 +92,7 @@ func (c *Conn) answerHello(admit func(*wire.Hello, tls.ConnectionState) (*wire.W
 	if err != nil {
 		return nil, c.refuse(err)
 	}
-	if hello.Token != "" {
+	if hello.Token != "" && !c.tunnelled {
 		if err := c.socket.stranger.Pay(limit.TokenPrice); err != nil {
 			return nil, err
 		}
