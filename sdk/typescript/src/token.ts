@@ -45,9 +45,13 @@ export class Tokens {
   }
 
   /** Calls `send` with each token that comes after the one that was sent, until the function that it returns is called. */
-  follow(sent: string, send: (token: string) => void): () => void {
+  follow(sent: string, send: (token: string) => void, { keepAlive = true } = {}): () => void {
     let [last, stopped] = [sent, !this.renewable];
-    const wait = () => setTimeout(renew, Math.max(this.#due - Date.now(), MIN_REST));
+    const wait = () => {
+      const timer = setTimeout(renew, Math.max(this.#due - Date.now(), MIN_REST));
+      if (!keepAlive) (timer as { unref?(): void }).unref?.(); // a browser's timers have none
+      return timer;
+    };
     const renew = async () => {
       const token = await this.get().catch(() => last);
       if (stopped) return;

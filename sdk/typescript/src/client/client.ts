@@ -3,6 +3,7 @@ import { Pursuer } from "../retry/pursue.js";
 import { type TokenSource, Tokens } from "../token.js";
 import { ActorHandle, type ActorOptions, type Connections, idempotencyKeys } from "./handle.js";
 import { Nodes } from "./nodes.js";
+import type { Transport } from "./transport.js";
 
 /** However long a token lasts, its source is asked again after this many milliseconds. */
 const LONGEST_REST = 3_600_000;
@@ -24,11 +25,11 @@ export interface ClientOptions {
   readonly token?: TokenSource;
   /** Bounds each request, with all its retries, in milliseconds. It is 10 s if left out, and never more. */
   readonly timeout?: number;
-  /** Makes every request, for instance to add headers. If left out: in Node.js its http module, which costs far less. */
+  /** Makes every request, for instance to add headers. If left out, Node.js sends them all over one connection to each node, which costs far less. */
   readonly fetch?: typeof fetch;
 }
 
-/** Calls actors by key. Make one and share it: it holds no resources, but remembers IDs and which nodes answer. */
+/** Calls actors by key. Make one and share it. It needs no closing: its connections end when idle, and never keep a process alive. */
 export class Client {
   readonly #shared: Connections;
 
@@ -37,13 +38,20 @@ export class Client {
     const urls = typeof url === "string" ? url.split(",") : url;
     if (!urls?.[0]) throw new TypeError("no node to call: give the Client a url, or set BERTH_URL");
     const token = options.token ?? global.process?.env.BERTH_TOKEN;
+    const nodes = new Nodes(urls, options.fetch, token ? new Tokens(token, LONGEST_REST) : undefined);
     this.#shared = {
-      nodes: new Nodes(urls, options.fetch, token ? new Tokens(token, LONGEST_REST) : undefined),
+      nodes,
+      transport: options.fetch ? undefined : this.transport(nodes.urls, token, nodes.tokens),
       pursuer: new Pursuer(),
       namespace: options.namespace ?? "default",
       timeout: options.timeout,
       nextKey: idempotencyKeys(),
     };
+  }
+
+  /** @internal */
+  protected transport(_urls: readonly string[], _token?: TokenSource, _tokens?: Tokens): Transport | undefined {
+    return undefined;
   }
 
   /**

@@ -5,6 +5,7 @@ import { readParts } from "./events.js";
 import type { Answer } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
 import { Socket, type SocketOptions } from "./socket.js";
+import type { Operation, Outcome, Transport } from "./transport.js";
 
 const MAX_TIMEOUT = 10_000;
 
@@ -49,12 +50,15 @@ export interface ReplyInfo extends ActorInfo {
 /** What the handles of one client share. */
 export interface Connections {
   readonly nodes: Nodes;
+  /** Where there is one, it takes all but streams and sockets. */
+  readonly transport: Transport | undefined;
   readonly pursuer: Pursuer;
   readonly namespace: string;
   readonly timeout: number | undefined;
   readonly nextKey: () => string;
 }
 
+type Details = Pick<Operation, "home" | "method" | "body">;
 type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
@@ -69,12 +73,16 @@ export class ActorHandle<D> {
 
   readonly #shared: Connections;
   readonly #options: ActorOptions;
+  readonly #name: string;
+  readonly #key: string;
   readonly #path: string;
 
   /** @internal */
   constructor(shared: Connections, name: string, key: string, options: ActorOptions) {
     this.#shared = shared;
     this.#options = options;
+    this.#name = name;
+    this.#key = key;
     this.#path = `/v1/namespaces/${segment(shared.namespace)}/actors/${segment(name)}/${segment(key)}`;
   }
 
@@ -86,17 +94,20 @@ export class ActorHandle<D> {
   /** Returns the key's actor, creating it if there is none. Callers that race, anywhere, get the same. */
   async getOrCreate(options: RequestOptions = {}): Promise<ActorInfo & { readonly created: boolean }> {
     const { pursuer } = this.#shared;
-    const found = await pursuer.repeat(this.#limits(options), (left) => this.#find("create", left(), options.signal));
-    pursuer.remember(this.#path, found.id);
-    return found;
+    const { id, home, created } = await this.#do("getOrCreate", { home: this.#options.home }, options, async (rest) => {
+      const found = await pursuer.repeat(this.#limits(rest), (left) => this.#find("create", left(), rest.signal));
+      pursuer.remember(this.#path, found.id);
+      return found;
+    });
+    return { id, home, created };
   }
 
   /** Returns the key's actor, if it has one. Unless `consistent`, that may be a moment out of date. */
   async lookup(options: RequestOptions & { readonly consistent?: boolean } = {}): Promise<ActorInfo | undefined> {
     const how = options.consistent ? "consistent" : "routine";
     try {
-      const { id, home } = await this.#shared.pursuer.repeat(this.#limits(options), (left) =>
-        this.#find(how, left(), options.signal),
+      const { id, home } = await this.#do(options.consistent ? "consistentLookup" : "lookup", {}, options, (rest) =>
+        this.#shared.pursuer.repeat(this.#limits(rest), (left) => this.#find(how, left(), rest.signal)),
       );
       return { id, home };
     } catch (error) {
@@ -106,20 +117,59 @@ export class ActorHandle<D> {
   }
 
   /** Ends the actor and erases its state. The key may be used again, by an actor with another ID. */
-  async destroy(options?: ChangeOptions): Promise<{ readonly id: string }> {
-    const ended = await this.#change({ method: "DELETE", path: "" }, false, options, readInfo);
+  async destroy(options: ChangeOptions = {}): Promise<{ readonly id: string }> {
+    const { id } = await this.#do("destroy", {}, options, (rest) =>
+      this.#change({ method: "DELETE", path: "" }, false, rest, readInfo),
+    );
     this.#shared.pursuer.forget(this.#path);
-    return ended;
+    return { id };
   }
 
   /** Restarts the actor on another host of its home. */
-  reschedule(options?: ChangeOptions): Promise<ActorInfo> {
-    return this.#change({ method: "POST", path: "/reschedule" }, false, options, readInfo);
+  async reschedule(options: ChangeOptions = {}): Promise<ActorInfo> {
+    const { id, home } = await this.#do("reschedule", {}, options, (rest) =>
+      this.#change({ method: "POST", path: "/reschedule" }, false, rest, readInfo),
+    );
+    return { id, home };
   }
 
   /** Rehomes the actor, with its ID, state, alarms and sockets. */
-  move(home: string, options?: ChangeOptions): Promise<ActorInfo> {
-    return this.#change({ method: "POST", path: "/move", body: JSON.stringify({ home }) }, false, options, readInfo);
+  async move(home: string, options: ChangeOptions = {}): Promise<ActorInfo> {
+    const moved = await this.#do("move", { home }, options, (rest) =>
+      this.#change({ method: "POST", path: "/move", body: JSON.stringify({ home }) }, false, rest, readInfo),
+    );
+    return { id: moved.id, home: moved.home };
+  }
+
+  /** Uses the transport if there is one and it can connect, and otherwise HTTP, with what is left of the time. */
+  async #do<T>(
+    op: Operation["op"],
+    { home, method, body }: Details,
+    options: ChangeOptions,
+    overHttp: (options: ChangeOptions) => Promise<T>,
+  ): Promise<T | Outcome> {
+    const { transport, namespace, nextKey } = this.#shared;
+    if (!transport) return overHttp(options);
+    const changes = op !== "getOrCreate" && op !== "lookup" && op !== "consistentLookup";
+    const ownKey = changes ? options.idempotencyKey : undefined;
+    if (ownKey !== undefined) checkIdempotencyKey(ownKey);
+    const [{ timeout, signal }, began] = [this.#limits(options), performance.now()];
+    const outcome = await transport.send({
+      op,
+      namespace,
+      name: this.#name,
+      key: this.#key,
+      pin: changes ? this.#options.id : undefined,
+      home,
+      method,
+      body,
+      noCreate: op === "call" && !this.#creates,
+      idempotencyKey: changes ? (ownKey ?? nextKey()) : undefined,
+      keepReceipt: ownKey !== undefined,
+      timeout,
+      signal,
+    });
+    return outcome ?? overHttp({ ...options, timeout: timeout - (performance.now() - began) });
   }
 
   get #creates(): boolean {
@@ -131,10 +181,11 @@ export class ActorHandle<D> {
   }
 
   async #call(method: string, body: Uint8Array, options: CallOptions = {}): Promise<Uint8Array> {
-    const read = async (response: Answer) => [response, await response.arrayBuffer()] as const;
-    const [response, reply] = await this.#change(callRequest(method, body), this.#creates, options, read);
-    options.onReply?.(replyInfo(response));
-    return new Uint8Array(reply);
+    const reply = await this.#do("call", { home: this.#options.home, method, body }, options, (rest) =>
+      this.#change(callRequest(method, body), this.#creates, rest, readReply),
+    );
+    options.onReply?.({ id: reply.id, home: reply.home, host: reply.host, generation: reply.generation });
+    return reply.body;
   }
 
   async *#stream(method: string, body: Uint8Array, options: CallOptions = {}): AsyncGenerator<Uint8Array, Uint8Array> {
@@ -147,9 +198,7 @@ export class ActorHandle<D> {
 
   #change<T>(request: Request, create: boolean, options: ChangeOptions = {}, read: (response: Answer) => Promise<T>) {
     const { signal, idempotencyKey = this.#shared.nextKey() } = options;
-    if (!/^[!-~]{1,256}$/.test(idempotencyKey)) {
-      return Promise.reject(new BerthError("bad_request", "an idempotency key is 1 to 256 visible ASCII characters"));
-    }
+    checkIdempotencyKey(idempotencyKey);
     const path = this.#path + request.path;
     return this.#shared.pursuer.pinned({
       ...this.#limits(options),
@@ -190,6 +239,16 @@ const replyInfo = ({ headers }: Answer): ReplyInfo => ({
   host: headers.get("Berth-Host") ?? "",
   generation: Number(headers.get("Berth-Generation")),
 });
+
+const readReply = async (response: Answer): Promise<ReplyInfo & { body: Uint8Array }> => ({
+  ...replyInfo(response),
+  body: new Uint8Array(await response.arrayBuffer()),
+});
+
+function checkIdempotencyKey(key: string): void {
+  if (/^[!-~]{1,256}$/.test(key)) return;
+  throw new BerthError("bad_request", "an idempotency key is 1 to 256 visible ASCII characters");
+}
 
 /** Not crypto.randomUUID, which a browser offers only to pages that it got over HTTPS. */
 const randomText = (): string => btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))));

@@ -53,6 +53,10 @@ export class Nodes {
     this.#current = Math.floor(Math.random() * urls.length);
   }
 
+  get urls(): readonly string[] {
+    return this.#urls;
+  }
+
   get url(): string {
     return this.#urls[this.#current] as string;
   }

@@ -13,17 +13,15 @@ import {
   type Message,
   OLDEST_PROTOCOL,
   PROTOCOL,
-  toMilliseconds,
   toNanoseconds,
 } from "../wire/frame.js";
-import { Hello_Role, HelloSchema, type Ping, PingSchema, type Welcome } from "../wire/messages.js";
+import { Hello_Role, HelloSchema, type Ping, type Welcome } from "../wire/messages.js";
+import { Pings } from "../wire/pings.js";
 import { now } from "./clock.js";
 import { PeerClock } from "./peer-clock.js";
 
 const SERVER_NAME = "node.berth.internal";
 const GREET_TIMEOUT = 2500;
-/** Pings ride with other frames. A host's heartbeats come often enough to carry them. */
-const PING_EVERY = 200;
 /** How long a closed connection has to get its last frames across. */
 const LINGER = 500;
 const MAX_UNSENT = 3 * MAX_FRAME;
@@ -45,14 +43,8 @@ export class Connection {
   #phase: "greeting" | "open" | "closed" = "greeting";
   #flushDue = false;
   #timer: NodeJS.Timeout;
-
-  /** Whatever is read next was sent after this. The node says nothing until it has heard from us. */
-  #echoed = now();
-  #lastPing = now();
-  /** The node's last ping, if that is yet to be echoed. */
-  #pinged: bigint | undefined;
-  /** When that was read. */
-  #pingedAt = 0;
+  /** They ride with other frames. A host's heartbeats come often enough to carry them. */
+  readonly #pings = new Pings(now());
 
   constructor(address: string, secureContext: SecureContext, addr: bigint, token: string, listener: Listener) {
     this.#listener = listener;
@@ -87,7 +79,7 @@ export class Connection {
 
   /** Ends the connection if the node has been silent for too long. */
   check(): void {
-    if (now() - this.#echoed >= MAX_FRAME_AGE) this.#break(`nothing fresh heard for ${MAX_FRAME_AGE} ms`);
+    if (this.#pings.stale(now())) this.#break(`nothing fresh heard for ${MAX_FRAME_AGE} ms`);
   }
 
   close(): void {
@@ -107,14 +99,7 @@ export class Connection {
   #flush(): void {
     this.#flushDue = false;
     if (this.#phase !== "open") return;
-    const time = now();
-    if (time - this.#lastPing >= PING_EVERY) {
-      // An echo vouches for what follows it, so it goes behind all that is already queued.
-      const held = toNanoseconds(time - this.#pingedAt);
-      if (this.#pinged) this.#encoder.add(0, create(PingSchema, { sentAt: this.#pinged, echo: true, held }));
-      this.#encoder.add(0, create(PingSchema, { sentAt: toNanoseconds(time) }));
-      [this.#pinged, this.#lastPing] = [undefined, time];
-    }
+    this.#pings.addTo(this.#encoder, now());
     this.#socket.write(this.#encoder.take());
   }
 
@@ -157,12 +142,8 @@ export class Connection {
   }
 
   #notePing(ping: Ping): void {
-    if (ping.echo) {
-      this.#echoed = Math.min(toMilliseconds(ping.sentAt), now());
-    } else {
-      [this.#pinged, this.#pingedAt] = [ping.sentAt, now()];
-      this.#nodeClock.observe(ping.sentAt, now());
-    }
+    this.#pings.received(ping, now());
+    if (!ping.echo) this.#nodeClock.observe(ping.sentAt, now());
   }
 }
 

@@ -14,13 +14,15 @@ export const MAX_FRAME_AGE = 4000;
 const LENGTH_SIZE = 4;
 const HEADER_SIZE = 15;
 
-/** The messages that a host sends or takes, by their number on the wire. */
+/** The messages that a host or a client sends or takes, by their number on the wire. */
 const kinds = {
   1: wire.HelloSchema,
   2: wire.WelcomeSchema,
   3: wire.PingSchema,
+  4: wire.StatusSchema,
   10: wire.RequestSchema,
   11: wire.ReplySchema,
+  14: wire.AcknowledgeSchema,
   20: wire.HeartbeatSchema,
   21: wire.LeaseSchema,
   22: wire.OrderSchema,

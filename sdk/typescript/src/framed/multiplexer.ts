@@ -1,0 +1,265 @@
+// Carries a client's requests over its pool of connections, each by its own Plan. The Go client's counterpart is client/pending.go.
+
+import { create } from "@bufbuild/protobuf";
+import xxhash from "xxhash-wasm";
+import type { Operation, Outcome, Transport } from "../client/transport.js";
+import { BerthError } from "../errors.js";
+import { now } from "../host/clock.js";
+import { Budget } from "../retry/budget.js";
+import type { Tokens } from "../token.js";
+import { activeTrace } from "../tracing.js";
+import { AcknowledgeSchema, Op, type Reply } from "../wire/messages.js";
+import type { Link } from "./link.js";
+import { type Intent, Plan, replyWith, type Step } from "./plan.js";
+import { Pool } from "./pool.js";
+
+/** How late a silence or a deadline may be noticed. One sweep for all requests is cheaper than a timer for each. */
+const SWEEP_EVERY = 50;
+/** Connections close after this long without a request. */
+const MAX_IDLE = 30_000;
+/** Bounds the tickets held for one shard, as a node does. */
+const MAX_TICKETS = 8 << 10;
+const MAX_BODY = 1 << 20;
+/** Bounds a request's other fields together. The node checks each, but would close the connection on an oversized frame. */
+const MAX_TEXT = 8 << 10;
+const NO_BODY = new Uint8Array();
+
+const OPS: Record<Operation["op"], Op> = {
+  call: Op.CALL,
+  getOrCreate: Op.GET_OR_CREATE,
+  lookup: Op.LOOKUP,
+  consistentLookup: Op.LOOKUP_AUTHORITATIVE,
+  destroy: Op.DESTROY,
+  reschedule: Op.RESCHEDULE,
+  move: Op.MOVE,
+};
+
+/** wire.HashKey. It is loaded while the first connection is made. */
+let hashKey: ((key: string) => bigint) | undefined;
+let loading: Promise<void> | undefined;
+
+/** One request, from its first attempt until its result. */
+interface Pending {
+  readonly intent: Intent;
+  readonly plan: Plan;
+  readonly signal: AbortSignal | undefined;
+  readonly resolve: (outcome: Outcome | undefined) => void;
+  readonly reject: (error: BerthError) => void;
+  onAbort: (() => void) | undefined;
+  shard: number;
+  /** How many nodes to pass over, after the one that leads the shard. */
+  detours: number;
+  /** Of the attempt in flight, if there is one. */
+  seq: number;
+  link: Link | undefined;
+  /** Set while it waits between attempts. */
+  timer: NodeJS.Timeout | undefined;
+}
+
+export class Multiplexer implements Transport {
+  readonly #pool: Pool;
+  readonly #budget = new Budget();
+  readonly #onIdle: () => void;
+  /** By seq. */
+  readonly #inFlight = new Map<number, Pending>();
+  /** Those that wait for the first connection. */
+  readonly #waiting = new Set<Pending>();
+  readonly #tickets = new Map<number, bigint[]>();
+  #count = 0;
+  #lastSeq = 0;
+  #lastUsed = 0;
+  /** It runs while the pool is open, and keeps the process alive while there are requests. */
+  #sweeper: NodeJS.Timeout | undefined;
+
+  constructor(urls: readonly string[], tokens: Tokens | undefined, onIdle: () => void) {
+    this.#onIdle = onIdle;
+    this.#pool = new Pool(urls, tokens, {
+      replied: (reply) => this.#replied(reply),
+      changed: () => this.#reconsider(now()),
+    });
+  }
+
+  send(operation: Operation): Promise<Outcome | undefined> {
+    return new Promise((resolve, reject) => {
+      const [intent, time, { signal }] = [intentOf(operation), now(), operation];
+      const pending: Pending = {
+        intent,
+        plan: new Plan(intent, time, operation.timeout, Math.random),
+        signal,
+        resolve,
+        reject,
+        onAbort: undefined,
+        shard: 0,
+        detours: 0,
+        seq: 0,
+        link: undefined,
+        timer: undefined,
+      };
+      this.#lastUsed = time;
+      this.#sweeper ??= this.#open();
+      this.#count++;
+      this.#sweeper.ref();
+      this.#budget.earn();
+      if (signal) {
+        pending.onAbort = () => this.#abandon(pending, "aborted", "the caller gave up");
+        if (signal.aborted) return pending.onAbort();
+        signal.addEventListener("abort", pending.onAbort);
+      }
+      this.#attempt(pending, time);
+    });
+  }
+
+  #open(): NodeJS.Timeout {
+    loading ??= xxhash().then(({ h64 }) => {
+      hashKey = h64;
+    });
+    void loading.then(() => this.#reconsider(now()));
+    this.#pool.open();
+    return setInterval(() => this.#sweep(), SWEEP_EVERY);
+  }
+
+  #attempt(pending: Pending, time: number): void {
+    const [pool, { plan }] = [this.#pool, pending];
+    if (time >= plan.deadline) {
+      this.#abandon(pending, "timeout", "no answer came in time");
+    } else if (pool.refused && !plan.inDoubt) {
+      // Nothing has taken effect, so it can start again over HTTP. That either works, or says exactly what is wrong.
+      this.#release(pending);
+      pending.resolve(undefined);
+    } else if (!hashKey || pool.opening) {
+      this.#waiting.add(pending);
+    } else {
+      const request = plan.next(time);
+      pending.shard = pool.shards && Number(hashKey(request.key) % BigInt(pool.shards));
+      pending.seq = ++this.#lastSeq;
+      request.seq = BigInt(pending.seq);
+      pending.link = pool.send(pending.shard, request, pending.detours, time);
+      if (pending.link) this.#inFlight.set(pending.seq, pending);
+      else this.#follow(pending, plan.unsent(time), time);
+    }
+  }
+
+  #replied(reply: Reply): void {
+    const pending = this.#inFlight.get(Number(reply.seq));
+    if (pending) this.#answered(pending, reply, now());
+  }
+
+  #answered(pending: Pending, reply: Reply, time: number): void {
+    const [{ plan }, { error }] = [pending, reply];
+    this.#inFlight.delete(pending.seq);
+    // The trouble may be that node's alone.
+    if (error?.code === "unavailable" && !error.cutOff) pending.detours++;
+    let step = plan.answered(reply, time);
+    // A request in doubt is worth settling, however loaded the cluster is.
+    if (typeof step === "number" && error?.code === "overloaded" && !plan.inDoubt) {
+      const affordable = this.#budget.spend();
+      if (!affordable) step = plan.abandon(error.code, error.detail);
+    }
+    // Returning a ticket lets the home drop the reply, so it must wait until no retry can follow.
+    if (typeof step !== "number" && reply.ticket !== 0n) this.#holdTicket(pending.shard, reply.ticket);
+    this.#follow(pending, step, time);
+  }
+
+  #follow(pending: Pending, step: Step, time: number): void {
+    if (typeof step !== "number") this.#finish(pending, step);
+    else if (step === 0) this.#attempt(pending, time);
+    else pending.timer = setTimeout(() => this.#attempt(pending, now()), step);
+  }
+
+  #abandon(pending: Pending, code: string, detail: string): void {
+    this.#finish(pending, pending.plan.abandon(code, detail));
+  }
+
+  #finish(pending: Pending, reply: Reply): void {
+    this.#release(pending);
+    const { error, id, home, host, created } = reply;
+    if (!error) {
+      // The body is copied, since it points into a buffer that holds other replies.
+      pending.resolve({
+        id,
+        home,
+        host,
+        created,
+        generation: Number(reply.generation),
+        body: new Uint8Array(reply.body),
+      });
+      return;
+    }
+    const cause = error.code === "aborted" ? pending.signal?.reason : undefined;
+    const executed = error.maybe ? "maybe" : "no";
+    const actorId = id || pending.intent.pin || undefined;
+    pending.reject(new BerthError(error.code, error.detail, { executed, actorId, cutOff: error.cutOff, cause }));
+  }
+
+  #release(pending: Pending): void {
+    this.#inFlight.delete(pending.seq);
+    this.#waiting.delete(pending);
+    if (pending.timer) clearTimeout(pending.timer);
+    if (pending.onAbort) pending.signal?.removeEventListener("abort", pending.onAbort);
+    this.#count--;
+    if (this.#count === 0) this.#sweeper?.unref();
+  }
+
+  #sweep(): void {
+    const time = now();
+    this.#pool.tick(time);
+    this.#reconsider(time);
+    for (const [shard, tickets] of this.#tickets) {
+      this.#pool.send(shard, create(AcknowledgeSchema, { tickets }), 0, time); // losing them costs only space
+    }
+    this.#tickets.clear();
+    if (this.#count > 0 || time - this.#lastUsed < MAX_IDLE) return;
+    clearInterval(this.#sweeper);
+    this.#sweeper = undefined;
+    this.#pool.close();
+    this.#onIdle();
+  }
+
+  /** Ends the requests that are overdue, fails over those whose node is lost, and starts those that waited for a connection. */
+  #reconsider(time: number): void {
+    const elsewhere = this.#pool.anyUsable(time); // if not, a silent node is still the best hope
+    for (const pending of this.#inFlight.values()) {
+      const [link, { plan }] = [pending.link as Link, pending];
+      if (time >= plan.deadline) {
+        this.#abandon(pending, "timeout", "no answer came in time");
+      } else if (link.closed || (elsewhere && link.silent)) {
+        this.#answered(pending, replyWith(plan.unanswered("unavailable", `lost touch with ${link.url}`)), time);
+      }
+    }
+    const waiting = [...this.#waiting];
+    this.#waiting.clear();
+    for (const pending of waiting) this.#attempt(pending, time);
+  }
+
+  #holdTicket(shard: number, ticket: bigint): void {
+    const held = this.#tickets.get(shard);
+    if (!held) this.#tickets.set(shard, [ticket]);
+    else if (held.length < MAX_TICKETS) held.push(ticket);
+  }
+}
+
+/** Refuses what could not be sent or would be misread. The gateway checks the rest. */
+function intentOf(operation: Operation): Intent {
+  const { namespace, name, pin, home = "", method = "", body = NO_BODY, idempotencyKey = "" } = operation;
+  const key = `${namespace}/${name}/${operation.key}`;
+  if (namespace.includes("/") || name.includes("/")) {
+    throw new BerthError("bad_request", "a namespace or actor name cannot hold a slash");
+  }
+  if (pin === "") throw new BerthError("bad_request", "the actor's ID is empty");
+  if (body.length > MAX_BODY) throw new BerthError("too_large", `the body exceeds ${MAX_BODY} bytes`);
+  if (key.length + home.length + method.length + (pin?.length ?? 0) > MAX_TEXT) {
+    throw new BerthError("bad_request", "the key, method, home or ID is too long");
+  }
+  return {
+    op: OPS[operation.op],
+    key,
+    pin: pin ?? "",
+    home,
+    method,
+    body,
+    idempotencyKey,
+    keepReceipt: operation.keepReceipt ?? false,
+    noCreate: operation.noCreate ?? false,
+    trace: activeTrace(),
+  };
+}
