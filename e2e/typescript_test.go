@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"berth.dev/berth/internal/dev"
 )
 
 func TestTypeScript(t *testing.T) {
@@ -21,6 +23,12 @@ func TestTypeScript(t *testing.T) {
 		run(t, sdk, "env", "BERTH_BINARY="+binary, "BERTH_DIR="+w.options.Dir,
 			"node", "--enable-source-maps", "--test", "--test-timeout=120000", "dist/e2e/cluster.test.js")
 	})
+}
+
+func TestTypeScriptFrames(t *testing.T) {
+	sdk, w := typescript(t), startWith(t, dev.Options{NodesPerDC: 3, HostsPerDC: 2})
+	run(t, sdk, "env", "BERTH_BINARY="+binary, "BERTH_DIR="+w.options.Dir,
+		"node", "--enable-source-maps", "--test", "--test-timeout=120000", "dist/e2e/frames.test.js")
 }
 
 // followReadme installs the package into an empty project, and there compiles and runs the README's files.

@@ -33,6 +33,7 @@ type backend struct {
 
 	Connector
 	Roster
+	Framer
 	looks
 	got      *wire.Request
 	reply    *wire.Reply

@@ -51,10 +51,11 @@ export interface Codec {
 }
 
 const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
+const NOTHING = new Uint8Array();
 
 /** No bytes stand for undefined. */
 export const json: Codec = {
-  encode: (value) => encoder.encode(JSON.stringify(value) ?? ""),
+  encode: (value) => (value === undefined ? NOTHING : encoder.encode(JSON.stringify(value) ?? "")),
   decode: (bytes) => (bytes.length > 0 ? JSON.parse(decoder.decode(bytes)) : undefined),
 };
 

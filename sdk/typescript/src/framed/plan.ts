@@ -25,6 +25,9 @@ const RELINK_TIME = 1500;
 /** The caller must have its answer within 10 s, and a deadline is always noticed late. */
 const MAX_TIMEOUT = 9700;
 
+/** Copying this costs less than `create`. */
+const EMPTY_REQUEST = create(RequestSchema);
+
 const RETRYABLE = new Set([
   "stale_actor",
   "unavailable",
@@ -109,7 +112,7 @@ export class Plan {
   /** Returns the attempt to send now, but for its seq. */
   next(now: number): Request {
     const [intent, op] = [this.#intent, this.#op];
-    const request = create(RequestSchema);
+    const request = { ...EMPTY_REQUEST };
     request.op = op;
     request.key = intent.key;
     request.timeoutMs = Math.max(Math.floor(this.deadline - this.#margin - now), 1);

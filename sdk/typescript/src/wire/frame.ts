@@ -61,9 +61,10 @@ export class Encoder {
     return this.#size;
   }
 
-  add(shard: number, message: Message): void {
+  /** The body is the message's encoding, if the caller has that already. */
+  add(shard: number, message: Message, encoded?: Uint8Array): void {
     const kind = numbers.get(message.$typeName) as number;
-    const body = toBinary(schemas[kind] as DescMessage, message);
+    const body = encoded ?? toBinary(schemas[kind] as DescMessage, message);
     this.#frames.push({ kind, shard, body });
     this.#size += LENGTH_SIZE + HEADER_SIZE + body.length;
   }
@@ -89,6 +90,12 @@ export class Decoder {
   #chunks: Buffer[] = [];
   #size = 0;
   #wanted = LENGTH_SIZE;
+  readonly #decodeReply: ((body: Buffer) => wire.Reply | undefined) | undefined;
+
+  /** It may be given a shortcut for some replies. */
+  constructor(decodeReply?: (body: Buffer) => wire.Reply | undefined) {
+    this.#decodeReply = decodeReply;
+  }
 
   *frames(chunk: Buffer): Generator<Frame> {
     this.#chunks.push(chunk);
@@ -105,7 +112,8 @@ export class Decoder {
       const shard = bytes.readUInt8(at + LENGTH_SIZE + 1);
       const body = bytes.subarray(at + LENGTH_SIZE + HEADER_SIZE, at + this.#wanted);
       at += this.#wanted;
-      if (schema) yield { shard, message: fromBinary(schema, body) as Message };
+      const reply = schema === wire.ReplySchema ? this.#decodeReply?.(body) : undefined;
+      if (schema) yield { shard, message: reply ?? (fromBinary(schema, body) as Message) };
     }
     this.#size = bytes.length - at;
     this.#chunks = this.#size > 0 ? [bytes.subarray(at)] : [];
