@@ -113,7 +113,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 func read(fd int, p []byte) (int, error) {
 	for {
-		n, err := syscall.Read(fd, p)
+		n, err := readNow(fd, p)
 		if !errors.Is(err, syscall.EINTR) {
 			return n, err
 		}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/limit"
@@ -121,10 +122,23 @@ func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, o
 	respond(w, op, h.submit(req))
 }
 
-func (h *handler) submit(req *wire.Request) *wire.Reply {
+// mailbox carries one reply from the backend to the goroutine that waits for it.
+type mailbox struct {
+	replies chan *wire.Reply
+	deliver func(*wire.Reply)
+}
+
+var mailboxes = sync.Pool{New: func() any {
 	replies := make(chan *wire.Reply, 1)
-	h.backend.Submit(req, func(reply *wire.Reply) { replies <- reply })
-	return <-replies
+	return &mailbox{replies, func(reply *wire.Reply) { replies <- reply }}
+}}
+
+func (h *handler) submit(req *wire.Request) *wire.Reply {
+	box := mailboxes.Get().(*mailbox)
+	h.backend.Submit(req, box.deliver)
+	reply := <-box.replies
+	mailboxes.Put(box)
+	return reply
 }
 
 func (h *handler) serveMetrics(w http.ResponseWriter, r *http.Request, _ target) {

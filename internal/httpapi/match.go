@@ -97,7 +97,7 @@ func (r *route) match(parts []string) (t target, ok bool) {
 		if err != nil {
 			return t, false
 		}
-		t.set(strings.Trim(want, "{.}"), value)
+		t.set(strings.TrimSuffix(want[1:len(want)-1], "..."), value)
 	}
 	return t, true
 }

@@ -25,12 +25,11 @@ const maxHeaders = 64 << 10
 
 // NewServer returns a server that no slow sender or reader holds for long. It must serve a listener from Guard.
 func NewServer(h http.Handler) *http.Server {
-	return &http.Server{
+	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			connOf(r).handling.Store(true)
 			h.ServeHTTP(w, r)
 		}),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ConnState: func(c net.Conn, state http.ConnState) {
 			c.(*conn).enter(state)
 		},
@@ -42,6 +41,13 @@ func NewServer(h http.Handler) *http.Server {
 		WriteTimeout:      writePatience,
 		IdleTimeout:       2 * time.Minute,
 	}
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		ctx = context.WithValue(ctx, connKey{}, c)
+		blank := &http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1}
+		c.(*conn).direct = direct{server: server, blank: blank.WithContext(ctx)}
+		return ctx
+	}
+	return server
 }
 
 // Guard counts a listener's connections: as strangers' at first, and then as those of whoever last used them.
@@ -90,6 +96,10 @@ type conn struct {
 	caller  atomic.Pointer[limit.Caller] // written under mu
 	headers headers                      // of the current request
 	closed  bool
+
+	direct      direct
+	calling     bool        // under mu: a call is being served directly
+	closeWanted atomic.Bool // it is to close after that
 }
 
 type connKey struct{}
@@ -101,11 +111,8 @@ func connOf(r *http.Request) *conn {
 
 func (c *conn) enter(state http.ConnState) {
 	if state == http.StateIdle {
-		c.handling.Store(false)
-		c.firstByte.Store(0)
-		c.mu.Lock()
-		c.headers.release()
-		c.mu.Unlock()
+		c.direct.framing.idle()
+		c.betweenRequests()
 	}
 	if state == http.StateHijacked {
 		c.meter.upgraded.Store(true)
@@ -113,6 +120,14 @@ func (c *conn) enter(state http.ConnState) {
 	if socket, ok := c.socket.(*arrival.Conn); ok && state == http.StateHijacked {
 		socket.Unwatch() // a WebSocket's messages have no deadlines
 	}
+}
+
+func (c *conn) betweenRequests() {
+	c.handling.Store(false)
+	c.firstByte.Store(0)
+	c.mu.Lock()
+	c.headers.release()
+	c.mu.Unlock()
 }
 
 // arrivalOf returns when a request began to arrive at this machine, or 0 if that is unknown.
@@ -179,6 +194,11 @@ func (c *conn) release() {
 
 func (c *conn) Close() error {
 	c.mu.Lock()
+	later := c.putOffClose()
+	if later {
+		c.mu.Unlock()
+		return nil
+	}
 	c.closed = true
 	c.release()
 	c.headers.release()
@@ -195,7 +215,8 @@ func (c *conn) CloseWrite() error {
 	return nil
 }
 
-func (c *conn) Read(p []byte) (int, error) {
+// readText reads above TLS, and charges for what it reads.
+func (c *conn) readText(p []byte) (int, error) {
 	if !c.meter.payForWaste() {
 		return 0, io.EOF
 	}

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"berth.dev/berth/internal/httpapi"
 )
 
 // A node stops in four steps: it says that it is not ready, hands over its shards, sends its
@@ -45,6 +47,9 @@ func (n *node) drain(ctx context.Context, server *http.Server) {
 		defer close(answered)
 		if server.Shutdown(ctx) != nil {
 			_ = server.Close()
+		}
+		for httpapi.Closing() && ctx.Err() == nil {
+			time.Sleep(tickEvery)
 		}
 	}()
 	for ; ctx.Err() == nil; time.Sleep(tickEvery) {

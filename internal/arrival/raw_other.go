@@ -1,0 +1,7 @@
+//go:build !linux
+
+package arrival
+
+import "syscall"
+
+func readNow(fd int, p []byte) (int, error) { return syscall.Read(fd, p) }
