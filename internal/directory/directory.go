@@ -78,6 +78,7 @@ type Directory struct {
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
+	d.cache = newCache(t.CacheBytes)
 	d.consensus.Self = t.DC()
 	for i, datacenter := range t.Cluster.Datacenters {
 		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)
@@ -171,6 +172,10 @@ func (d *Directory) Receive(f wire.Frame) {
 
 func (d *Directory) receive(p *peer, body wire.Message) {
 	p.heardAt = d.t.Now
+	if d.lacksSpaceFor(body) {
+		d.t.Note("dropped a new key for lack of disk space")
+		return
+	}
 	switch m := body.(type) {
 	case *wire.Consensus:
 		d.onConsensus(p, m)

@@ -16,6 +16,8 @@ const (
 	burst = time.Second
 
 	maxConnections = 200_000
+	// A party may have this many however short memory is, so that probes, scrapes and operators get in.
+	fewConnections = 16
 	// A connection can make a node hold about 300 KiB, counting garbage. So this keeps one subject well under 1 GiB.
 	defaultSubjectConnections = 2000
 )
@@ -34,6 +36,9 @@ type Caller struct {
 
 // Tenants applies each namespace's limits. It is safe for concurrent use.
 type Tenants struct {
+	// OutOfMemory is optional, and must be set before any other use. While it reports true, a party gets only fewConnections.
+	OutOfMemory func(Party) bool
+
 	limits func(namespace string) *wire.Limits
 	// paid has, for each namespace with a rate, the time up to which its requests have used that.
 	paid sync.Map // string → *atomic.Int64
@@ -89,6 +94,8 @@ func (t *Tenants) room(c Caller) *wire.Error {
 		return wire.Errorf(wire.CodeOverloaded, "the namespace has all its %d connections to this node", forNamespace)
 	case c.Namespace != "" && t.byCaller[c] >= forSubject:
 		return wire.Errorf(wire.CodeOverloaded, "the token's subject has reached subject_connections, which is %d at each node", forSubject)
+	case held >= fewConnections && t.OutOfMemory != nil && t.OutOfMemory(c.Party):
+		return wire.Errorf(wire.CodeOverloaded, "the node is short of memory, and takes no more connections for now")
 	case !fair(int64(held+1), int64(t.free)):
 		return wire.Errorf(wire.CodeOverloaded, "the node is short of connections, and the namespace has its share of them")
 	}

@@ -41,12 +41,10 @@ import (
 
 const (
 	// MaxBatch bounds the size of a batch, which must fit a frame with room to spare.
-	MaxBatch = wire.MaxFrame - 2*packetBytes
+	MaxBatch = wire.MaxFrame - 2<<20
 
 	tickInterval = 100 * time.Millisecond
 	stopTimeout  = (handoverTicks + 2) * tickInterval
-	// maxReceived bounds the bytes of packets that wait for the loop. Raft makes up for any that are dropped.
-	maxReceived = 64 << 20
 )
 
 // ErrCorrupt is wrapped by an error from Open or Run if the disk holds data that must not be served. See Discard.
@@ -68,7 +66,11 @@ type Config struct {
 	// Replicas lists the nodes on which each shard starts out, its preferred leader first. Self need not be among them.
 	Replicas   [][]wire.Addr
 	CacheBytes int64 // 0 picks a default
-	Log        *slog.Logger
+	// MaxBytes makes the disk count as full once the store's files come near this size. It is optional.
+	MaxBytes int64
+	// BufferBytes is the size of the write buffer, of which twice as much may be in use. 0 picks a default.
+	BufferBytes int64
+	Log         *slog.Logger
 	// Task makes a task, and returns how to wake it. If nil, it is one of the process's loop.
 	Task func(stage loop.Stage, do func()) (wake func())
 	// Now reads a clock that keeps running while the process is frozen. If nil, it is clock.Now.
@@ -79,6 +81,8 @@ type Config struct {
 	Send func(to wire.Addr, m *wire.Replication) bool
 	// Notify is called in order, and must not block.
 	Notify func(Event)
+	// Weigh estimates the size of a shard's data, in any unit, without reading much of it. It is optional: see stale.go.
+	Weigh func(kv.Reader) int64
 	// Synced hears how long each write of the log took. It is optional.
 	Synced func(time.Duration)
 }
@@ -124,12 +128,14 @@ type Store struct {
 	members  atomic.Pointer[[]*wire.Members]
 	willing  atomic.Bool
 	failure  atomic.Pointer[error]
-	lags     atomic.Pointer[map[wire.Addr]uint64]
+	spaces   atomic.Pointer[spaces]
+	vitals   atomic.Pointer[vitals]
 
 	mu      sync.Mutex
 	node    *node
 	inputs  []input
 	ticked  bool
+	retry   *time.Timer    // wakes the loop for what waits for a pacer
 	workers sync.WaitGroup // that are running the tasks of a lane
 }
 
@@ -159,8 +165,11 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.node = n
+	n.usedBytes.Store(s.DiskBytes())
+	s.spaces.Store(n.spaces())
 	s.wake, s.sync = n.Task(loop.Work, func() { s.drive(s.takeTurn) }), n.Task(loop.Sync, s.writeLog)
 	s.ready.Store(new(n.readiness()))
+	s.vitals.Store(new(vitals))
 	s.members.Store(new(n.members()))
 	return s, nil
 }
@@ -186,7 +195,7 @@ func (s *Store) Receive(from wire.Addr, m *wire.Replication) {
 	if from.DC() != s.node.Self.DC() || size == 0 { // another datacenter's node could name itself a member, and vote as this one
 		return
 	}
-	if s.received.Add(size) > maxReceived {
+	if s.received.Add(size) > s.node.receivedBytes {
 		s.received.Add(-size)
 		return
 	}
@@ -196,8 +205,8 @@ func (s *Store) Receive(from wire.Addr, m *wire.Replication) {
 // Lost says that the connection to a node has ended, which hastens the elections for any shards that it led.
 func (s *Store) Lost(peer wire.Addr) { s.post(input{call: func() { s.node.lost(peer) }}) }
 
-// Propose appends a batch to a shard, and keeps it. It never blocks, so the caller must bound
-// its batches in flight. It does nothing unless term is Elected and not yet Deposed.
+// Propose appends a batch to a shard, and keeps it. It never blocks, so the caller must bound its batches
+// in flight: if far too many wait, the term is Deposed. It does nothing unless term is Elected and not yet Deposed.
 func (s *Store) Propose(shard wire.Shard, term uint64, b kv.Batch) {
 	if len(b) > MaxBatch {
 		panic(fmt.Sprintf("store: a batch of %d bytes is over MaxBatch", len(b)))
@@ -207,6 +216,9 @@ func (s *Store) Propose(shard wire.Shard, term uint64, b kv.Batch) {
 
 // Reader reads what this node has applied of a shard. Only a leader's is up to date.
 func (s *Store) Reader(shard wire.Shard) kv.Reader { return s.node.state.Reader(shard) }
+
+// Memory returns the bytes that the block cache and the write buffers hold. It may wait for the disk.
+func (s *Store) Memory() (cached, buffered int64) { return s.node.state.Memory() }
 
 // Ready returns nil if every replica has rejoined and caught up, and otherwise says what one is waiting for.
 func (s *Store) Ready() error {
