@@ -27,9 +27,13 @@ import (
 // maxConnections bounds the connections to each node. HTTP/1.1 needs one for each request under way.
 const maxConnections = 4096
 
+// avoidSlowFor is how long a node that says it is slow gets no new requests. Only a request can show that it has recovered.
+const avoidSlowFor = 5 * time.Second
+
 // httpCaller is a careful user of net/http. It retries by the Go client's own plan.
 type httpCaller struct {
 	urls      []string
+	slowUntil []atomic.Int64 // for each node: when to forget that it said that it was slow
 	client    http.Client
 	tokens    *bearer.Keeper
 	keyPrefix string
@@ -37,7 +41,7 @@ type httpCaller struct {
 }
 
 func newHTTPCaller(urls []string, tokens *bearer.Keeper) *httpCaller {
-	return &httpCaller{urls: urls, tokens: tokens, keyPrefix: rand.Text()[:12], client: http.Client{Transport: &http.Transport{
+	return &httpCaller{urls: urls, slowUntil: make([]atomic.Int64, len(urls)), tokens: tokens, keyPrefix: rand.Text()[:12], client: http.Client{Transport: &http.Transport{
 		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true,
 		TLSClientConfig: http.DefaultTransport.(*http.Transport).TLSClientConfig,
 	}}}
@@ -68,13 +72,13 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 	var req wire.Request
 	for number := 1; ; number++ {
 		plan.Next(&req, clock.Now())
-		sent, node := time.Now(), c.urls[(turn+uint64(number))%uint64(len(c.urls))]
+		sent, node := time.Now(), c.choose(turn+uint64(number), number > 1)
 		reply, err := c.send(ctx, node, &req)
 		if err != nil {
 			reply = &wire.Reply{Error: plan.Unanswered(wire.CodeUnavailable, err.Error())}
 		}
 		result, failure := outcome(reply)
-		recordAttempt(operation, client.Attempt{Number: number, Node: node, Op: client.Op(req.Op), Sent: sent}, result, failure)
+		recordAttempt(operation, client.Attempt{Number: number, Node: c.urls[node], Op: client.Op(req.Op), Sent: sent}, result, failure)
 		if err != nil && ctx.Err() != nil {
 			return plan.Abandon(wire.CodeTimeout, "no answer came in time")
 		}
@@ -93,17 +97,32 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 	}
 }
 
+// choose returns the node whose turn it is among those that are not slow. A retry may go to any, since the others may be down.
+func (c *httpCaller) choose(turn uint64, retry bool) (node int) {
+	var room [16]int
+	usable, now := room[:0], int64(clock.Now())
+	for i := range c.urls {
+		if now >= c.slowUntil[i].Load() {
+			usable = append(usable, i)
+		}
+	}
+	if retry || len(usable) == 0 {
+		return int(turn % uint64(len(c.urls)))
+	}
+	return usable[turn%uint64(len(usable))]
+}
+
 func neverLeft(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
 	return ok && failure.Op == "dial"
 }
 
-func (c *httpCaller) send(ctx context.Context, node string, req *wire.Request) (*wire.Reply, error) {
+func (c *httpCaller) send(ctx context.Context, node int, req *wire.Request) (*wire.Reply, error) {
 	if req.Op == wire.Op_INQUEST {
 		return &wire.Reply{Error: wire.Errorf(wire.CodeStaleActor, "HTTP has no way to ask for an inquest")}, nil
 	}
 	method, path, body := route(req)
-	url := node + "/v1/namespaces/" + testactor.Namespace + "/actors/" + testactor.Name + "/" + req.Key + path
+	url := c.urls[node] + "/v1/namespaces/" + testactor.Namespace + "/actors/" + testactor.Name + "/" + req.Key + path
 	r, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -123,6 +142,9 @@ func (c *httpCaller) send(ctx context.Context, node string, req *wire.Request) (
 		return nil, err
 	}
 	defer func() { _ = resp.Body.Close() }()
+	if resp.Header.Get("Berth-Node-Slow") != "" {
+		c.slowUntil[node].Store(int64(clock.Now() + avoidSlowFor))
+	}
 	if body, err = io.ReadAll(resp.Body); err != nil {
 		return nil, err
 	}

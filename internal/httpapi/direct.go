@@ -18,6 +18,7 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/loop"
 )
 
 // renewDeadlines is how often a connection that serves calls directly moves its deadlines. They may come this much early.
@@ -69,9 +70,10 @@ func (c *conn) serveDirectly(text []byte) (served, keepAlive bool) {
 		return true, false
 	}
 	defer c.endCall()
+	loop.Arrived(1) // the loop batches its writes to hosts only once it knows that it is busy
 
 	c.direct.server.Handler.ServeHTTP(x, &x.request)
-	keepAlive = x.body.discard() && x.header["Connection"] == nil && !c.closeWanted.Load()
+	keepAlive = x.body.discard() && !x.closes && !c.closeWanted.Load()
 	c.renewDeadlines()
 	_, err := c.Write(x.finish(keepAlive))
 	c.betweenRequests()
@@ -124,15 +126,16 @@ type directCall struct {
 	request http.Request
 	body    directBody
 
-	header http.Header
+	fields []byte // the response's headers
+	closes bool   // one of them says that the connection will close
 	out    []byte // the response so far
 }
 
-var directCalls = sync.Pool{New: func() any { return &directCall{header: http.Header{}} }}
+var directCalls = sync.Pool{New: func() any { return new(directCall) }}
 
 func (x *directCall) recycle() {
 	x.head.reset()
-	clear(x.header)
+	x.fields, x.closes = x.fields[:0], false
 	x.request, x.body, x.out = http.Request{}, directBody{}, x.out[:0]
 	if cap(x.out) <= 2*limit.Small {
 		directCalls.Put(x)
@@ -171,7 +174,15 @@ func keepsAlive(h http.Header) bool {
 	return values == nil || len(values) == 1 && strings.EqualFold(values[0], "keep-alive")
 }
 
-func (x *directCall) Header() http.Header { return x.header }
+// Header is not offered, because a map of the headers took a twentieth of the call's CPU time.
+func (*directCall) Header() http.Header {
+	panic("httpapi: a route that is served directly must answer with setHeader and write")
+}
+
+func (x *directCall) addHeader(name, value string) {
+	x.fields = appendHeader(x.fields, name, value)
+	x.closes = x.closes || name == "Connection"
+}
 
 func (x *directCall) WriteHeader(status int) {
 	if len(x.out) > 0 {
@@ -180,12 +191,7 @@ func (x *directCall) WriteHeader(status int) {
 	out := strconv.AppendInt(append(x.out, "HTTP/1.1 "...), int64(status), 10)
 	out = append(append(append(out, ' '), http.StatusText(status)...), "\r\n"...)
 	out = appendHeader(out, "Date", currentDate())
-	for name, values := range x.header {
-		for _, value := range values {
-			out = appendHeader(out, name, value)
-		}
-	}
-	x.out = append(out, "\r\n"...)
+	x.out = append(append(out, x.fields...), "\r\n"...)
 }
 
 func (x *directCall) Write(p []byte) (int, error) {
@@ -196,10 +202,7 @@ func (x *directCall) Write(p []byte) (int, error) {
 
 // finish returns the whole response.
 func (x *directCall) finish(keepAlive bool) []byte {
-	if x.header["Content-Length"] == nil {
-		panic("httpapi: a route that is served directly must answer with write")
-	}
-	if keepAlive || x.header["Connection"] != nil {
+	if keepAlive || x.closes {
 		return x.out
 	}
 	return bytes.Replace(x.out, []byte("\r\n"), []byte("\r\nConnection: close\r\n"), 1)

@@ -136,9 +136,13 @@ func refuseMethod(w http.ResponseWriter, r *http.Request, allowed string) {
 	refuse(w, wire.Errorf(codeMethodNotAllowed, "this route takes %s, not %.16s", allowed, r.Method))
 }
 
-// setHeader takes a name in canonical form, and skips an empty value.
+// setHeader takes a name in canonical form, and skips an empty value. No name may be set twice.
 func setHeader(w http.ResponseWriter, name, value string) {
-	if value != "" {
+	switch direct, _ := w.(*directCall); {
+	case value == "":
+	case direct != nil:
+		direct.addHeader(name, value)
+	default:
 		w.Header()[name] = []string{value}
 	}
 }
