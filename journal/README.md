@@ -9,6 +9,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Marks live in the lease, not on disk](marks-in-grants.md)
 - [One idea for lost disks and lost datacenters: lives](lives.md)
 - [Rejoining without every datacenter](rejoin-quorum.md)
+- [Numbers that are given out on an operator's word](vouched-numbers.md), [witnesses that come late](late-witnesses.md), and [a founder's disk](founders.md)
 - [Declaring a loss without consensus](declaring-a-loss.md)
 - [A retry must not reach the key's next actor](retries-and-the-next-actor.md)
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
@@ -76,6 +77,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Catching up, and flow control between replicas](catching-up.md)
 - [What grows in a node and a host](memory-bounds.md)
 - [What grows in a node and a host](memory-bounds.md), and [one memory budget for each](memory-budget.md)
+- [The TypeScript client on Node.js](typescript-frames.md)
+- [What a call over HTTP costs](http-calls.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)
 - [Tidewell's whole peak](full-size.md), and [ten times that](ten-times.md)

@@ -527,6 +527,17 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 
 **The audit dated a socket's message by when its handler started.** One took 3 s, and so a write that was saved within the unwitnessed window seemed to be from before it. It is now dated by when its handler returned. Dating it by when its reply was first heard would let a slow delivery excuse an older write.
 
+**Generations that were given out on an operator's word were given again** if the disks and the hosts forgot them before the heal. [They now come from a life that other datacenters know](vouched-numbers.md). Found by review: `TestNumbersFromAVouchAreNotRepeatedThoughNobodyRemembersThem`.
+
+**A loss that showed late missed the actors that had moved away, and told those that had come since.** [It now names the rejoin that lost the writes](late-witnesses.md). Found by review: `TestAnActorThatMovedAwayIsToldOfALateLoss`, `TestALateLossSparesActorsThatCameAfterIt`.
+
+**A disk that returned after two takeovers did not report its extra commits,** if a snapshot refilled it. Found by review: `TestMissingDiskIsJudgedAfterSeveralTakeovers`.
+
+**A copy of a founder's disk from before its first start voted again, and one key got two actors.** [A new shard now asks the other datacenters first](founders.md). Found by review: `TestAFoundersDiskDoesNotVoteAgain`, `TestFoundersDoNotStartASecondHistory`.
+
+**A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).
+
+**The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seed 1099511627909.
 **A leader whose commits had stalled kept another copy of every Save in flight each 400 ms,** because each repeat waited for the commit too, and only batches made it congested. A node grew by about 50 MB a second at 3,000 calls a second. A repeat is now dropped while the first waits, and waiting answers count towards congestion. Found by reading, after a node was killed at 32 GB, and confirmed by [a heap profile](memory-budget.md#the-leak).
 **A poison alarm killed a third host after 40 s,** and so did a poison call that was sent again after 18 s. The first quarantine now [lasts an hour](poison.md#a-third-host-was-one-too-many) unless chance could well explain the death. A suspension during a trial also counted as a death. Found by review.
 
@@ -539,6 +550,15 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 **A node that ran half of the time kept its shards** (found by freezing one for 200 ms at a time). It never fell silent for long enough to cause an election, so it set the p99 of every caller.
 It now hands them over: `TestASlowNodeLosesItsShardsAndGetsThemBack`, and [the design](slow-nodes.md).
 
+**A host could make its shard's leader panic with acknowledgements** (found by review). It saved many large slots, and had all of their tickets returned together, so that one batch rewrote more than the store can take.
+The slots that wait for tickets are now bounded to 4 MiB for each shard: `TestAttacks`. One Save with many slots and many riders also cost a leader a third of a second, since each slot searched all the riders.
+
+**To avoid a slow node, a shard was handed to a follower that was behind** (found by review), and stopped until that had caught up. A leader that was shutting down did the same, and left its shard to an election.
+A node that is not slow is now preferred only if it keeps up: `TestAFollowerThatIsBehindIsNoFasterSuccessor`.
+
+**A loaded node took itself for slow when its peers had just started** (found by review), since a node with no samples reported perfect health. It now reports none for its first 2 s: `TestPeersThatHaveJustStartedAreNoStandard`.
+
+**The bench's space amplification could be too low** (found by review). It counted an actor as live if its destroy went unanswered, a large state as whole after its first write, and a folder that it never read as empty, with no warning.
 **A follower never caught up under continuous writes.** The log after its snapshot was trimmed before that was installed, and any election threw the transfer away. Found by a run on 35 machines:
 `TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
 **A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).

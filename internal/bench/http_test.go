@@ -12,8 +12,10 @@ import (
 
 func TestHTTPCallerLeavesASlowNode(t *testing.T) {
 	var slowCalls atomic.Int64
-	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		slowCalls.Add(1)
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost { // and not a health check
+			slowCalls.Add(1)
+		}
 		w.Header().Set("Berth-Node-Slow", "true")
 	}))
 	defer slow.Close()

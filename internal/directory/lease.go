@@ -47,6 +47,7 @@ type holder struct {
 
 func (d *Directory) renewAll() {
 	d.raiseBeat()
+	d.finishFounding() // a declaration of loss may have left nobody to wait for
 	for _, p := range d.peers {
 		if !p.unsurveyed() {
 			d.renew(p)
@@ -58,9 +59,10 @@ func (d *Directory) renewAll() {
 // SaveProgress: the peer may trim that much.
 func (d *Directory) renew(p *peer) {
 	d.t.Send(p.addr(), &wire.Renew{
-		Term: d.t.Number(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
+		Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
 		GrantTerm: p.held.term, GrantSeq: p.held.seq, Methods: d.newsFor(p), HasMethods: p.methodsSum, Newest: d.Newest(),
 		Beat: p.seat.Told, Seats: d.lives(), FirstLives: d.declarations(), SurveySince: p.seat.SurveySince,
+		LateLosses: d.LateLosses(),
 	})
 }
 
@@ -69,7 +71,12 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 	if len(m.Methods) > 0 {
 		from.methods, from.methodsSum = m.Methods, checksum(m.Methods)
 	}
+	firstBeat := from.seat.Beat == 0 && m.Beat > 0
 	from.hasMethods, from.seat.Beat = m.HasMethods, max(from.seat.Beat, m.Beat)
+	if firstBeat {
+		d.t.SaveProgress() // the Grant confirms the peer's founding, and so must wait for this
+	}
+	d.HeardOfLosses(m.LateLosses)
 	from.feed.confirmed = max(from.feed.confirmed, m.Position)
 	from.surveysSince = m.SurveySince
 	from.newest = m.Newest
@@ -82,11 +89,14 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 		i, g.holders = len(g.holders), append(g.holders, &holder{term: m.Term})
 	}
 	h := g.holders[i]
-	if m.GrantTerm == d.t.Number() {
+	if m.GrantTerm == d.t.NumberInLife() {
 		h.acked, g.acked = max(h.acked, m.GrantSeq), max(g.acked, m.GrantSeq)
 	}
 
 	grant, length := d.newGrant(), d.t.Lease(leaseLength)
+	if !d.founded() {
+		length = 0 // it may have forgotten changes that the holder has yet to hear of
+	}
 	grant.HolderTerm, grant.AskedAt, grant.Duration, grant.Beat = m.Term, m.AskedAt, int64(length), from.seat.Beat
 	h.until = max(h.until, d.t.Now+clock.Outlast(length))
 	d.t.Send(from.addr(), grant)
@@ -96,7 +106,7 @@ func (d *Directory) onRenew(from *peer, m *wire.Renew) {
 func (d *Directory) newGrant() *wire.Grant {
 	d.grantSeq++
 	grant := &wire.Grant{
-		Term: d.t.Number(), Seq: d.grantSeq,
+		Term: d.t.NumberInLife(), Seq: d.grantSeq,
 		Tail: d.t.Progress.Tail, Position: d.t.Progress.Head, FirstLife: d.firstLife[d.t.DC()], LogHead: d.t.Progress.LogHead,
 	}
 	for _, m := range d.marks {
@@ -119,7 +129,7 @@ func (d *Directory) onGrant(from *peer, m *wire.Grant) {
 	case from.seat.Applied >= m.Position:
 		from.seat.SurveySince = max(from.seat.SurveySince, m.LogHead)
 		l.marks = m.Marks
-		if m.HolderTerm == d.t.Number() {
+		if m.HolderTerm == d.t.NumberInLife() {
 			l.until = max(l.until, time.Duration(m.AskedAt+m.Duration))
 		}
 	case d.t.Now < l.until:

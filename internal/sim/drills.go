@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -175,6 +176,7 @@ func (w *world) drillCasualty(dc *datacenter, k *key) {
 
 // drillLateWitness loses a write that only one disk remembers: of the other two, one missed it and one goes back.
 // No other datacenter hears of it, and the hosts lose power. So nobody can know until that disk returns, and no call is made before then.
+// Meanwhile the power may fail again, and the actor may move away.
 func (w *world) drillLateWitness(dc *datacenter, k *key) {
 	if w.alarms.on || w.plan.sockets || w.agents != nil { // these would run actors meanwhile
 		w.drillCasualty(dc, k)
@@ -203,7 +205,20 @@ func (w *world) drillLateWitness(dc *datacenter, k *key) {
 	w.end(cut)
 	w.await(promisedRecovery, "slow recovery when a machine never returns", dc.idleShard)
 	w.runFor(w.spread(longAbsence))
-	w.end(casualty)
+	absences := []*fault{casualty}
+	if w.oneIn(2) { // another takeover leaves the same disk out
+		second, again := w.blackOut(missing)
+		w.end(second)
+		w.await(promisedRecovery, "slow recovery when a machine never returns", dc.idleShard)
+		w.runFor(w.spread(longAbsence))
+		absences = append(absences, again)
+	}
+	if w.oneIn(2) {
+		w.require(func(e errands) { e.do(pick(w, w.datacenters...), k, wire.Op_MOVE) })
+	}
+	for _, absence := range absences {
+		w.end(absence)
+	}
 	w.runFor(promisedRecovery)
 	w.note("sim: store: a missing disk returned with more")
 	w.requireService(dc, k) // P6's checker requires that the answer has the write, or reports the loss
@@ -292,6 +307,6 @@ func (w *world) vouchFor(dc *datacenter) {
 	w.note("sim: store: an operator vouched for a datacenter's disks")
 	for _, n := range dc.nodes {
 		n.store.Vouch()
-		n.store.vouchedUntil = w.now + vouchLasts
+		n.store.vouchedUntil = w.now + store.VouchLasts
 	}
 }

@@ -77,7 +77,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 	l.notify(func(now time.Duration) {
 		n.logf("leads shard %d in term %d, suspect: %v", l.shard, elected, suspect)
 		l.core = shard.Lead(lead.Config{
-			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, Epoch: t.epoch,
+			Cluster: n.w.cluster, Self: n.addr, Shard: l.shard, Elected: elected, Suspect: suspect, Lost: t.lost, LostEpochEnd: t.lostEpochEnd, Epoch: t.epoch,
 			Reader: t.reader, Propose: t.submit, Random: n.w.Uint64, Wall: n.wall,
 			Note: func(event string) {
 				n.note(event)

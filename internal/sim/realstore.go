@@ -22,7 +22,6 @@ const storeSeeds = 1 << 45
 // These are as in package node.
 const (
 	balanceRest = time.Second // between two moves of replicas
-	vouchLasts  = 15 * time.Second
 	reachEvery  = 200 * time.Millisecond
 )
 
@@ -168,7 +167,7 @@ func (s *nodeStore) onEvent(e store.Event) {
 	g, l := s.dc.groups[e.Shard], s.leaders[e.Shard]
 	switch e.Kind {
 	case store.Elected:
-		t := &term{group: g, leader: l, lost: e.Lost, epoch: e.Epoch, reader: s.Reader(e.Shard), submit: func(b kv.Batch) {
+		t := &term{group: g, leader: l, lost: e.Lost, lostEpochEnd: e.LostEpochEnd, epoch: e.Epoch, reader: s.Reader(e.Shard), submit: func(b kv.Batch) {
 			s.Propose(e.Shard, e.Term, b)
 			s.settleSoon()
 		}}

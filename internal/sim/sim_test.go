@@ -41,6 +41,8 @@ var (
 		"kept waiting behind a queue", "refused for overload", "waited for word of a new name",
 		"left a method out of a full catalog", "left versions out of a Renew", "dropped a host's frame that was over its namespace's budget",
 		"caught a host understating an actor's size", "dropped a Save for lack of disk space",
+		// These take a witness that returns late, as only a drill of TestRealStore arranges.
+		"learned of a late loss", "stopped an actor to tell it of a late loss",
 	}
 )
 
@@ -255,6 +257,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		984, 15647, 23885, 42865, 17593193364964, // a declaration left out a life
 		5962,                // a rejoin remembered a witness as empty
 		7691,                // a move's copy was lost unreported
+		36283883717859,      // an only replica erased itself
 		45966, 52335, 84850, // a slow call that failed was run again and again
 		65058, 75752, // a late question created an actor
 		237, 560, 1599, // so did an attempt that its client had given up on
