@@ -71,9 +71,13 @@ export class Pool {
     return this.#links.length === 0 && [...this.#dialers].some(({ tried }) => !tried);
   }
 
-  /** Whether there is no connection because of a refusal, such as of the token, or by a proxy that takes no WebSockets. */
+  /**
+   * Whether there is no connection because of a refusal, such as of the token, or by a proxy that takes no WebSockets.
+   * Never having had one counts too, since HTTP may have a way that a WebSocket lacks, such as a global agent's proxy.
+   */
   get refused(): boolean {
-    return this.#links.length === 0 && [...this.#dialers].some(({ refused }) => refused);
+    if (this.#links.length > 0) return false;
+    return (this.shards === 0 && !this.opening) || [...this.#dialers].some(({ refused }) => refused);
   }
 
   anyUsable(time: number): boolean {
@@ -81,7 +85,8 @@ export class Pool {
   }
 
   tick(time: number): void {
-    for (const { link } of this.#dialers) link?.tick(time);
+    for (const link of this.#links) link.tick(time);
+    for (const dialer of this.#dialers) if (!this.#holds(dialer)) dialer.link?.tick(time);
   }
 
   /**
@@ -135,7 +140,7 @@ export class Pool {
       const fruitless = await this.#connect(dialer);
       dialer.tried = true;
       this.#listener.changed();
-      if (!fruitless && now() - began > MAX_REDIAL) failures = 0;
+      if (now() - began > (fruitless ? MAX_FRUITLESS_REDIAL : MAX_REDIAL)) failures = 0;
       await sleep(backoff(failures, MIN_REDIAL, fruitless ? MAX_FRUITLESS_REDIAL : MAX_REDIAL), 0, { ref: false });
     }
   }
