@@ -90,6 +90,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{400, "POST /v1/admin/vouch", `{"name": "eu-west"}`, nil},
 		{400, "POST /v1/admin/nodes", `{"name": "us-east-second", "address": "127.0.0.1:1"}`, nil},
 		{400, "DELETE /v1/admin/nodes/us-east-node-1", "", nil},
+		{101, "GET /v1/frames", "", upgrade},
 		{426, "GET /v1/frames", "", nil},
 		{200, "GET /v1/nodes", "", nil},
 		{403, "GET /v1/nodes", "", page},
