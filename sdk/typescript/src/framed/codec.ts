@@ -30,6 +30,8 @@ export function encodeRequest(request: Request): Uint8Array {
   out.number(12, Number(request.failsOver));
   out.number(16, request.doubtedMs);
   out.number(17, Number(request.timeoutFrom)); // it came from a number, so nothing is lost
+  out.number(55, Number(request.resumed));
+  out.number(56, Number(request.throttled));
   return out.written();
 }
 

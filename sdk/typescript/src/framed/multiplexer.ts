@@ -10,8 +10,9 @@ import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
 import { AcknowledgeSchema, Op, type Reply } from "../wire/messages.js";
 import type { Link } from "./link.js";
-import { type Intent, Plan, replyWith, type Step } from "./plan.js";
+import { failure, type Intent, Plan, replyWith, type Step } from "./plan.js";
 import { Pool } from "./pool.js";
+import { Window } from "./window.js";
 
 /** How late a silence or a deadline may be noticed. One sweep for all requests is cheaper than a timer for each. */
 const SWEEP_EVERY = 50;
@@ -42,6 +43,8 @@ let loading: Promise<void> | undefined;
 interface Pending {
   readonly intent: Intent;
   readonly plan: Plan;
+  /** Those of its namespace, by shard. */
+  readonly windows: Window[];
   readonly signal: AbortSignal | undefined;
   readonly resolve: (outcome: Outcome | undefined) => void;
   readonly reject: (error: BerthError) => void;
@@ -65,6 +68,8 @@ export class Multiplexer implements Transport {
   /** Those that wait for the first connection. */
   readonly #waiting = new Set<Pending>();
   readonly #tickets = new Map<number, bigint[]>();
+  /** By namespace and shard. */
+  readonly #windows = new Map<string, Window[]>();
   #count = 0;
   #lastSeq = 0;
   #lastUsed = 0;
@@ -85,6 +90,7 @@ export class Multiplexer implements Transport {
       const pending: Pending = {
         intent,
         plan: new Plan(intent, time, operation.timeout, Math.random),
+        windows: this.#windowsOf(operation.namespace),
         signal,
         resolve,
         reject,
@@ -129,14 +135,44 @@ export class Multiplexer implements Transport {
     } else if (!hashKey || pool.opening) {
       this.#waiting.add(pending);
     } else {
-      const request = plan.next(time);
-      pending.shard = pool.shards && Number(hashKey(request.key) % BigInt(pool.shards));
-      pending.seq = ++this.#lastSeq;
-      request.seq = BigInt(pending.seq);
-      pending.link = pool.send(pending.shard, request, pending.detours, time);
-      if (pending.link) this.#inFlight.set(pending.seq, pending);
-      else this.#follow(pending, plan.unsent(time), time);
+      this.#send(pending, pool.shards && Number(hashKey(pending.intent.key) % BigInt(pool.shards)), time);
     }
+  }
+
+  #send(pending: Pending, shard: number, time: number): void {
+    const { plan, windows } = pending;
+    windows[shard] ??= new Window();
+    const window = windows[shard];
+    const room = plan.admitted || window.admits(time);
+    if (!room) {
+      // Not at once, or a caller that tries again on each failure would keep the event loop from ever reading a reply.
+      const refusal = replyWith(failure("overloaded", "the key's shard is full"));
+      pending.timer = setTimeout(() => this.#answered(pending, refusal, now()));
+      return;
+    }
+    const request = plan.next(time);
+    pending.shard = shard;
+    pending.seq = ++this.#lastSeq;
+    request.seq = BigInt(pending.seq);
+    request.throttled = window.limited(time);
+    pending.link = this.#pool.send(shard, request, pending.detours, time);
+    if (!pending.link) {
+      this.#follow(pending, plan.unsent(time), time);
+      return;
+    }
+    this.#inFlight.set(pending.seq, pending);
+    window.sent(pending.intent.body.length);
+  }
+
+  /** Ends the attempt in flight, if there is one. */
+  #land(pending: Pending, reply: Reply | undefined, time: number): void {
+    const wasInFlight = this.#inFlight.delete(pending.seq);
+    if (wasInFlight) pending.windows[pending.shard]?.ended(time, pending.intent.body.length, reply);
+  }
+
+  #windowsOf(namespace: string): Window[] {
+    if (!this.#windows.has(namespace)) this.#windows.set(namespace, []);
+    return this.#windows.get(namespace) as Window[];
   }
 
   #replied(reply: Reply): void {
@@ -146,7 +182,7 @@ export class Multiplexer implements Transport {
 
   #answered(pending: Pending, reply: Reply, time: number): void {
     const [{ plan }, { error }] = [pending, reply];
-    this.#inFlight.delete(pending.seq);
+    this.#land(pending, reply, time);
     // The trouble may be that node's alone.
     if (error?.code === "unavailable" && !error.cutOff) pending.detours++;
     let step = plan.answered(reply, time);
@@ -167,6 +203,7 @@ export class Multiplexer implements Transport {
   }
 
   #abandon(pending: Pending, code: string, detail: string): void {
+    this.#land(pending, undefined, now());
     this.#finish(pending, pending.plan.abandon(code, detail));
   }
 
@@ -192,7 +229,6 @@ export class Multiplexer implements Transport {
   }
 
   #release(pending: Pending): void {
-    this.#inFlight.delete(pending.seq);
     this.#waiting.delete(pending);
     if (pending.timer) clearTimeout(pending.timer);
     if (pending.onAbort) pending.signal?.removeEventListener("abort", pending.onAbort);

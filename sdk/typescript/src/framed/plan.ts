@@ -88,6 +88,7 @@ export class Plan {
   /** Some attempt at a move of that version may have. */
   #doubted = false;
   #inFlight = false;
+  #admitted = false;
   /** Of the last attempt at the intent itself, or the first that may have taken effect. */
   #sentAt = 0;
   #failures = 0;
@@ -109,6 +110,11 @@ export class Plan {
     return this.#maybe;
   }
 
+  /** Whether a gateway may have started on the request. Its later attempts then come before new requests. */
+  get admitted(): boolean {
+    return this.#admitted;
+  }
+
   /** Returns the attempt to send now, but for its seq. */
   next(now: number): Request {
     const [intent, op] = [this.#intent, this.#op];
@@ -118,6 +124,7 @@ export class Plan {
     request.timeoutMs = Math.max(Math.floor(this.deadline - this.#margin - now), 1);
     request.timeoutFrom = toNanoseconds(now);
     request.failsOver = true;
+    request.resumed = this.#admitted;
     request.tombstone = this.#tombstone;
     if (intent.trace) request.trace = create(TraceSchema, intent.trace);
     this.#inFlight = true;
@@ -147,6 +154,7 @@ export class Plan {
   answered(reply: Reply, now: number): Step {
     const [{ error, binding }, op, wanted] = [reply, this.#op, this.#intent.op];
     this.#inFlight = false;
+    this.#admitted ||= error?.code !== "overloaded";
     if (error?.code === "confirm_actor" && binding?.destroyed) {
       this.#tombstone = binding.version;
       this.#maybe ||= error.maybe && op === wanted;
