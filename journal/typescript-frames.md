@@ -22,6 +22,8 @@ If no WebSocket can be opened, a request that cannot have taken effect starts ag
 `src/framed/plan.ts` is a translation of `internal/attempt`. `TestTypeScriptPlan` gives the Go plan 20,000 requests with random answers, and demands the same attempts, waits and results of the TypeScript one.
 The cases are made in each run and are not checked in, so they cannot fall behind the Go code. Compiling the Go plan to WebAssembly would have needed no translation, but megabytes of runtime and a copy of each message.
 
+`src/framed/window.ts` follows `internal/throttle` in the same way, but has only a unit test, and has not been measured under overload.
+
 `TestTypeScriptFrames` kills a node and a host, and freezes a node, under 64 callers. No call may fail, and each actor's replies must be exactly 1 to its final count.
 
 ## CPU time
