@@ -58,7 +58,6 @@ test: the caller's own
               typescript: own work in TypeScript
                 berth-node eu-west: call counter.get
                   berth-host eu-west: handle counter.get
-                berth-node eu-west: get_or_create counter
           test: own work in Go
         berth-node eu-west: wake`
 
