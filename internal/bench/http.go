@@ -134,6 +134,9 @@ func (c *httpCaller) send(ctx context.Context, node string, req *wire.Request) (
 		return nil, err
 	}
 	defer func() { _ = resp.Body.Close() }()
+	if resp.Header.Get("Berth-Node-Slow") != "" {
+		c.nodes.avoid(node)
+	}
 	if body, err = io.ReadAll(resp.Body); err != nil {
 		return nil, err
 	}
