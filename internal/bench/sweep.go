@@ -59,11 +59,13 @@ func (g *generator) sweepFlight(ctx context.Context, op workload.Op) *flight {
 }
 
 // run repeats a refusal for overload until the deadline, since the sweep sends as fast as it is answered.
+// Its pauses shrink, so that a read which has been unlucky gets ahead of newer ones.
 func (f *flight) run() {
 	f.record.Sent = f.g.now()
-	for {
+	for longest := time.Second; ; longest = max(longest/2, 10*time.Millisecond) {
 		result, err := call(f, f.g.callers[f.record.Origin], f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request)
-		if again := errors.Is(err, client.ErrOverloaded) && f.g.now()+time.Second < f.deadline && pause(f, rand.N(time.Second)); !again {
+		again := errors.Is(err, client.ErrOverloaded) && f.g.now()+time.Second < f.deadline
+		if !again || !pause(f, rand.N(longest)) {
 			f.land(result, err)
 			return
 		}
