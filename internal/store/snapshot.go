@@ -29,12 +29,11 @@ import (
 // Step 4 keeps the receiver from acknowledging an entry that the present leader does not have.
 const (
 	// snapshotSlots is how many snapshots a node receives at once. With few, each is soon over, and needs little log and disk.
-	snapshotSlots = 2
+	snapshotSlots = 3
 
 	resendTicks  = 5   // without an arrival, before chunks are sent again
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
 	abandonTicks = 100 // without progress, before either side gives up
-
 )
 
 // transferID names a transfer. A replica's later transfers have higher IDs, since it restarts in a later term.
@@ -177,10 +176,11 @@ func (r *replica) beginExport(p *peer) {
 // driveExport sends the chunks that the network has room for, and reads those that the receiver's memory has room for.
 func (r *replica) driveExport(p *peer) {
 	e := p.export
-	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))); e.sent++ {
+	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))) && r.node.maySendChunk(); e.sent++ {
 		c := &e.chunks[e.sent-e.received]
 		c.sentAt = r.node.Now()
 		r.sendChunk(p.addr, *c)
+		r.node.snapshotPace.spend(uint64(len(c.data)))
 		r.node.snapshots.SentBytes += uint64(len(c.data))
 	}
 	for ; !e.exhausted && e.requested < e.written+r.node.snapshotChunks; e.requested++ {
@@ -271,14 +271,23 @@ func (in *incoming) superseded(o offer) bool {
 	return o.term > in.id.term && !in.complete && (in.received == 0 || in.idle >= lapseTicks)
 }
 
+// usableSlots is one while space is short. Two snapshots could each take the room that the other needs, and never end.
+func (n *node) usableSlots() uint64 {
+	if n.space.short() {
+		return 1
+	}
+	return snapshotSlots
+}
+
 // assignSlots asks for the snapshots that have been offered, as far as there are slots for them.
 func (n *node) assignSlots() {
-	for _, r := range n.replicas {
+	for i := range n.replicas {
+		r := n.replicas[(n.firstToImport+i)%len(n.replicas)]
 		in := r.incoming
-		if in == nil || in.sink != nil {
+		if in == nil || in.sink != nil || n.receivingFrom(in.from) {
 			continue
 		}
-		slot := slices.Index(n.slots[:], nil)
+		slot := slices.Index(n.slots[:n.usableSlots()], nil)
 		if slot < 0 {
 			return
 		}
@@ -286,6 +295,11 @@ func (n *node) assignSlots() {
 		in.sink, in.early = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
 		r.sendReceipt()
 	}
+}
+
+// receivingFrom spreads the work over the senders: each is asked for one snapshot at a time.
+func (n *node) receivingFrom(sender wire.Addr) bool {
+	return slices.ContainsFunc(n.slots[:], func(in *incoming) bool { return in != nil && in.from == sender })
 }
 
 func (r *replica) sendReceipt() {
@@ -379,7 +393,10 @@ func (r *replica) tickImport() {
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
 	switch {
-	case unwanted || in.idle >= abandonTicks:
+	case unwanted || !in.complete && in.slot >= r.node.usableSlots():
+		r.endImport()
+	case in.idle >= abandonTicks:
+		r.node.firstToImport = int(r.shard) + 1 // or else shards that never fit would keep the slots among themselves
 		r.endImport()
 	case in.received > 0:
 		r.sendReceipt() // the last may have been lost
