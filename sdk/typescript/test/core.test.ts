@@ -277,3 +277,14 @@ test("the hook for sleep waits for a backlog", async () => {
   await s.saved(1);
   equal(runs, 1);
 });
+
+test("a Save is repeated as soon as its leader is connected again", async () => {
+  const s = await Story.awake(probe);
+  await s.call("add");
+  await s.wait(400);
+  await s.wait(100);
+  equal(s.saves.length, 2);
+  s.shard.reconnected(1);
+  await s.wait(10);
+  equal(s.saves.length, 3);
+});

@@ -16,3 +16,11 @@ test("a window closes on a refusal, opens as attempts end, and is lifted after a
   equal(window.admits(3), false);
   equal(window.admits(1000), true);
 });
+
+test("a window that is full of slow calls grows again", () => {
+  const window = new Window();
+  for (let i = 0; i < 10; i++) window.sent(0);
+  window.ended(0, 0, create(ReplySchema, { error: { code: "overloaded", full: true } }));
+  for (let now = 0; now < 500; now += 10) window.admits(now);
+  equal(window.admits(500), true);
+});

@@ -9,14 +9,16 @@ const GROWTH = 12;
 const GROW_EVERY = 50;
 /** A limit is lifted once it has not been reached for this long. */
 const LIFE = 1000;
+/** A warning keeps a limit from growing for at most this long. If slow calls fill the window, no reply comes to withdraw it. */
+const WARNING_LIFE = 250;
 
 /** A client's share of one gateway's limit, for one namespace. It shrinks when a reply says that the gateway is congested or full. */
 export class Window {
   #load = 0;
   #limit = 0;
   #setAt = Number.NEGATIVE_INFINITY;
-  /** By the last reply. */
-  #warned = false;
+  /** Until when the last reply's warning holds. */
+  #warnedUntil = Number.NEGATIVE_INFINITY;
 
   limited(now: number): boolean {
     return now < this.#setAt + LIFE;
@@ -26,7 +28,7 @@ export class Window {
     if (!this.limited(now) || this.#load < this.#limit) return true;
     if (now - this.#setAt < GROW_EVERY) return false;
     // Replies come in bunches, one for each commit. Growing between those would undo their warnings.
-    if (!this.#warned) this.#limit += this.#limit / GROWTH + REQUEST_COST / 2;
+    if (now >= this.#warnedUntil) this.#limit += this.#limit / GROWTH + REQUEST_COST / 2;
     this.#setAt = now;
     return false;
   }
@@ -39,8 +41,9 @@ export class Window {
   ended(now: number, bodyBytes: number, reply: Reply | undefined): void {
     const [cost, full] = [REQUEST_COST + bodyBytes, reply?.error?.full ?? false];
     this.#load -= cost;
-    this.#warned = full || (reply?.congested ?? false);
-    if (!this.#warned) return;
+    const warned = full || (reply?.congested ?? false);
+    this.#warnedUntil = warned ? now + WARNING_LIFE : Number.NEGATIVE_INFINITY;
+    if (!warned) return;
     // A refusal shows that the rest are all that there is room for. A window's worth of warnings takes half off.
     const room = full ? this.#load : this.#load + cost;
     const limit = this.limited(now) ? Math.min(room, this.#limit) : room;
