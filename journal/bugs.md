@@ -571,3 +571,17 @@ A node that is not slow is now preferred only if it keeps up: `TestAFollowerThat
 **A follower never caught up under continuous writes.** The log after its snapshot was trimmed before that was installed, and any election threw the transfer away. Found by a run on 35 machines:
 `TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
 **A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).
+
+## Found by a review of admission control
+
+**One warning could shut a client's window for up to ten seconds.** A window did not grow while the last reply had warned it. If slow calls filled it, no later reply came.
+A warning now lapses after 250 ms, in both clients: `TestCallsThatANodeIsHoldingShutNoWindow`.
+
+**A queued request could be started after its deadline.** After a stall, replies made room before the next tick, and a sure "no" became a "maybe": `TestAQueuedRequestIsNotStartedLateAfterAStall`.
+
+**One namespace's callers could shut the limit on a quiet one,** by saying that they had waited long to be read, or by uploading slowly over HTTP. A modest namespace whose own calls meet no queue
+is now not limited: `TestCallersWhoSayThatTheyWaitedHoldBackNobodyElse`.
+
+**A stall of a second was taken for lasting overload over HTTP.** Requests that arrive in a stall all count from its start, so their waits seemed to be rising: `TestTheBacklogOfAStallIsNoLastingOverload`.
+
+**A Save that was lost with a connection waited up to 3.2 s** after the host had connected again, once the wait between repeats had begun to double. Both hosts now repeat it at once: `TestASaveIsRepeatedAsSoonAsItsLeaderIsConnectedAgain`.

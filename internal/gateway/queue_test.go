@@ -145,3 +145,60 @@ func TestAQueuedRequestIsNotStartedLateAfterAStall(t *testing.T) {
 		t.Errorf("replied %v", c.replies)
 	}
 }
+
+// Over HTTP, all the requests that arrived during a stall count from its start. So each has waited longer than the last.
+func TestTheBacklogOfAStallIsNoLastingOverload(t *testing.T) {
+	c := newCrowd(t)
+	stalled := c.now + ms
+	c.now += time.Second
+	for actor := range 80 {
+		m := callOf(actor)
+		m.TimeoutFrom = int64(stalled)
+		c.submit(m)
+		c.wait(5 * ms)
+		if actor < 50 {
+			c.answer(c.take(), new(wire.Reply))
+		}
+	}
+	c.drain(new(wire.Reply))
+	for _, r := range c.replies {
+		if r.Error != nil || r.Congested {
+			t.Fatalf("replied %v", r)
+		}
+	}
+}
+
+func TestANodeThatIsRefusingKeepsItsProcessorsFreeToRefuse(t *testing.T) {
+	c := newCrowd(t)
+	var runWait time.Duration
+	c.g.RunWait = func(time.Duration) time.Duration { return runWait }
+	refuses := func(hasWindow bool) bool {
+		c.replies = nil
+		m := callOf(0)
+		m.FailsOver = hasWindow
+		c.submit(m)
+		c.drain(new(wire.Reply))
+		return c.replies[0].Error != nil
+	}
+	runWait = 30 * ms
+	if refuses(false) {
+		t.Error("refused before the queue had overflowed")
+	}
+	c.behindFor(time.Second)
+	for actor := 0; len(c.replies) == 0; actor++ {
+		c.submit(callOf(actor % crowdSize))
+	}
+	c.drain(new(wire.Reply))
+	if !refuses(false) || refuses(true) {
+		t.Error("with an empty queue and no free processor, only a caller with no window is to be refused")
+	}
+	runWait = 0
+	if refuses(false) {
+		t.Error("refused with a free processor")
+	}
+	c.wait(refusingTime)
+	runWait = 30 * ms
+	if refuses(false) {
+		t.Error("refused after the overload")
+	}
+}

@@ -10,17 +10,19 @@ const gaugeSpan = 50 * time.Millisecond
 type Gauge struct {
 	since             time.Duration // when the current span began
 	current, previous time.Duration
+	// When the newest request of each span began to wait.
+	newest, previousNewest time.Duration
 }
 
 // Add takes one wait.
 func (g *Gauge) Add(now, wait time.Duration) {
 	switch age := now - g.since; {
 	case age < gaugeSpan:
-		g.current = min(g.current, wait)
+		g.current, g.newest = min(g.current, wait), max(g.newest, now-wait)
 	case age < 3*gaugeSpan:
-		*g = Gauge{since: now, current: wait, previous: g.current}
+		*g = Gauge{since: now, current: wait, previous: g.current, newest: now - wait, previousNewest: g.newest}
 	default:
-		*g = Gauge{since: now, current: wait}
+		*g = Gauge{since: now, current: wait, newest: now - wait}
 	}
 }
 
@@ -33,4 +35,5 @@ func (g *Gauge) Read(now time.Duration) time.Duration {
 }
 
 // Rising reports whether the queue is still growing. After a stall it is long, but shrinks.
-func (g *Gauge) Rising() bool { return g.current > g.previous }
+// Waits that all count from the start of one stall grow too, as those of HTTP requests do, but show nothing of the kind.
+func (g *Gauge) Rising() bool { return g.current > g.previous && g.newest > g.previousNewest }
