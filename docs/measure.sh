@@ -9,7 +9,7 @@
 #   docs/measure.sh surge-http    # the same over HTTP
 #   docs/measure.sh surge-10      # ten times, by the Go client
 #
-# A surge's scale suits a core that carries 6,000 operations a second, or 2,400 over HTTP: the surge is 435,200 times the scale.
+# A surge's scale suits a core that carries 6,000 operations a second, or 3,500 over HTTP: the surge is 435,200 times the scale.
 # NODE_CORES and HOST_CORES are the surging datacenter's, OTHER_CORES are for all else, and PORT is the cluster's first.
 #
 # BERTH names another binary, and COMMIT the commit that it was built from.
@@ -29,7 +29,7 @@ big-payloads) edit='.population = 400000 | .awake = 40000 | .phases[].duration_s
 big-states) edit='.population = 20000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 25' concurrency=32 ;;
 overload) edit=. scale=${2:-0.15} concurrency=1024 cores=4 ;;
 surge) edit="$tenth | .awake = 200000" scale=${2:-0.028} concurrency=64 ;;
-surge-http) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.011} concurrency=64 flags=(--http) ;;
+surge-http) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.016} concurrency=64 flags=(--http) ;;
 surge-10) file=surge edit="$tenth | .awake = 200000" scale=${2:-0.14} concurrency=64 ;;
 *) edit=$tenth concurrency=4096 ;;
 esac

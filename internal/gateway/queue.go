@@ -23,7 +23,7 @@ const (
 	// Shedding ends once no request has had to wait or been refused for this long.
 	shedTime = 10 * time.Second
 	// See shortOfCores.
-	refusingTime = time.Second
+	refusingTime, refusingRunWait = time.Second, 150 * time.Millisecond
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
 	shedQueue = 4
 	// At least this part of a queue is under way. A quarter of a full burst stood long enough for hosts to repeat their Saves.
@@ -67,7 +67,7 @@ func (g *Gateway) turnsAway(m *wire.Request, own *tenant) bool {
 // its excess to the node, and each refusal waits for a processor. The limit alone cannot make room for those: it has
 // a floor at every shard, and comes to tolerate a wait that lasts.
 func (g *Gateway) shortOfCores(m *wire.Request, own *tenant) bool {
-	return !m.FailsOver && g.now < own.queue.refusingUntil && runWaitWeight*g.runWait() > shardTarget
+	return !m.FailsOver && g.now < own.queue.refusingUntil && g.runWait() > refusingRunWait
 }
 
 // queueFull reports whether a namespace's queue has no room for its next request.

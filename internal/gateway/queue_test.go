@@ -180,7 +180,7 @@ func TestANodeThatIsRefusingKeepsItsProcessorsFreeToRefuse(t *testing.T) {
 		c.drain(new(wire.Reply))
 		return c.replies[0].Error != nil
 	}
-	runWait = 30 * ms
+	runWait = 200 * ms
 	if refuses(false) {
 		t.Error("refused before the queue had overflowed")
 	}
@@ -197,7 +197,7 @@ func TestANodeThatIsRefusingKeepsItsProcessorsFreeToRefuse(t *testing.T) {
 		t.Error("refused with a free processor")
 	}
 	c.wait(refusingTime)
-	runWait = 30 * ms
+	runWait = 200 * ms
 	if refuses(false) {
 		t.Error("refused after the overload")
 	}

@@ -44,9 +44,6 @@ func (n *node) serve(from *process, f wire.Frame) {
 	if _, save := f.Body.(*wire.Save); save {
 		cost = serviceTime
 	}
-	if !w.surge.slow { // it only waits its turn, or the slowness would outlast the fault that the checker is told of
-		cost = 0
-	}
 	n.busyUntil = max(n.busyUntil, w.now) + cost
 	// As on a real connection, a frame that has become too old is lost. It may have been held up on its way too.
 	expires := w.network.expires
