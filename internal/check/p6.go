@@ -65,9 +65,12 @@ func (k *key) epochs(l *life) []epoch {
 
 // withOldReceiptsFirst moves to the first epoch each write that was answered, after a loss, from a receipt of that epoch.
 // Such a write was sent before the first loss, and its reply lacks the flag that every handler has set since.
+// One that was sent during the outage has no such receipt. Without the flag it ran before its actor was told of the loss.
 func (k *key) withOldReceiptsFirst(epochs []epoch) []epoch {
+	const striking = time.Second // a fault's Start is when it was asked for
 	for i := 1; i < len(epochs); i++ {
-		old := func(op *Op) bool { return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < epochs[1].loss.End }
+		struck := min(epochs[1].loss.Start+striking, epochs[1].loss.End)
+		old := func(op *Op) bool { return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < struck }
 		for j, g := range epochs[i].generations {
 			moved := filter(g.ops, old)
 			if len(moved) == 0 || len(moved) == len(g.ops) {

@@ -171,6 +171,18 @@ func TestAReceiptFromBeforeTheFirstLossCountsThere(t *testing.T) {
 	s.and(write(2, a, 2).until(23).gen(2)).holds(t, "the receipt was kept")
 	s.and(write(2, a, 1).until(23).gen(2)).breaks(t, "but it must fit the counts before the loss", P6, P7)
 	s.and(write(2, a, 2).until(23).gen(2), write(25, a, 6).gen(2).with(Lost)).breaks(t, "and it excuses no later count", P6, P7)
+	s.and(write(2, a, 5).until(23).gen(2).with(Lost), write(25, a, 7).gen(2).with(Lost)).breaks(t, "nor may it count twice after the loss", P6, P7)
+	s.and(write(2, a, 2).until(23).gen(2), write(3, a, 2).until(23).gen(2)).breaks(t, "two receipts cannot have one count", P6, P7)
+	s.and(write(2, a, 2).until(23).gen(2), write(3, a, 6).until(23).gen(2)).breaks(t, "nor can a receipt skip a count", P6, P7)
+	s.and(write(22, a, 2).gen(2)).breaks(t, "and a write that was sent after the loss has no old receipt", P6)
+}
+
+// The write ran after the loss, but before the actor was told of it, and the hook for lost state then erased it.
+func TestAWriteThatWasSentDuringAnOutageHasNoOldReceipt(t *testing.T) {
+	script{
+		oneReplica{}, Actor{ID: a}, write(1, a, 1), fault(Rollback, 10, 20, usEast),
+		write(15, a, 2).until(23).gen(2), read(24, a, 0).gen(2).with(Lost),
+	}.breaks(t, "an edit was lost after the report", P6, P7)
 }
 
 func TestP7(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net"
 
 	"berth.dev/berth/internal/auth"
@@ -42,6 +43,17 @@ func (n *node) passOf(hello *wire.Hello) (*auth.Pass, *wire.Error) {
 		return pass, nil
 	}
 	return pass, cmp.Or(n.namespaces.Need(pass.Namespace()), n.gate.Blocked(pass, pass.Namespace()))
+}
+
+// clusterLimits are those of tokens for the whole cluster. They have no record, so nobody could raise a default.
+var clusterLimits = &wire.Limits{SubjectConnections: math.MaxInt32}
+
+// limitsOf returns the limits of a token's namespace.
+func (n *node) limitsOf(namespace string) *wire.Limits {
+	if namespace == auth.Everywhere {
+		return clusterLimits
+	}
+	return n.namespaces.Get(namespace).GetLimits()
 }
 
 // guest is the connection of a client or a host. Its token is checked when it starts and when it is refreshed, and never for a frame.

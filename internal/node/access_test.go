@@ -7,6 +7,8 @@ import (
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/provision"
 )
 
@@ -36,6 +38,21 @@ func TestOnlyAGuardedNodeListensBeyondLoopback(t *testing.T) {
 			if (err == nil) != (loopback || name == "guarded") {
 				t.Errorf("%s, at %s: %v", name, ip, err)
 			}
+		}
+	}
+}
+
+// No record holds limits for "*", so nobody could raise the default.
+func TestTheClustersAdminIsNotHeldToSubjectConnections(t *testing.T) {
+	n := &node{namespaces: namespace.NewSet([]string{"default"})}
+	tenants := limit.NewTenants(100_000, n.limitsOf)
+	for name, want := range map[string]int{auth.Everywhere: 5000, "default": 2000} {
+		got := 0
+		for got < 5000 && tenants.Connect(limit.Caller{Party: limit.Party{Namespace: name}}, nil) == nil {
+			got++
+		}
+		if got != want {
+			t.Errorf("a token for %q got %d connections; want %d", name, got, want)
 		}
 	}
 }

@@ -100,7 +100,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.credentials, n.forgeries.Interval = credentials, time.Minute
 	n.self, _ = n.cluster.Find(cfg.Name)
 	n.namespaces = namespace.NewSet(n.cluster.Namespaces)
-	n.tenants = limit.NewTenants(cfg.MaxConnections, func(name string) *wire.Limits { return n.namespaces.Get(name).GetLimits() })
+	n.tenants = limit.NewTenants(cfg.MaxConnections, n.limitsOf)
 	n.memory = newBudget(max(cfg.Memory, memory.MinNode))
 	n.tenants.OutOfMemory = n.memory.refuses
 	n.ledger = quota.NewLedger(n.self.DC(), n.namespaces)

@@ -15,13 +15,14 @@ const drainTimeout = 5 * time.Second
 // host is driven as package actor drives the real one.
 type host struct {
 	*process
-	number   uint16
-	config   hosting.Config
-	shards   []*hosting.Shard
-	ticks    int
-	short    bool          // of memory
-	drainBy  time.Duration // 0 unless it is draining
-	replaced bool          // another process is due on its machine once it has drained
+	number    uint16
+	config    hosting.Config
+	shards    []*hosting.Shard
+	ticks     int
+	lastTried map[wire.Shard]string // the key of the last trial that it began
+	short     bool                  // of memory
+	drainBy   time.Duration         // 0 unless it is draining
+	replaced  bool                  // another process is due on its machine once it has drained
 }
 
 // startHost does nothing if the machine has a host, or its datacenter is lost. One that is draining is replaced later.
@@ -30,7 +31,7 @@ func (w *world) startHost(dc *datacenter, index int) {
 		old.replaced = true
 		return
 	}
-	h := &host{number: uint16(len(w.hosts))}
+	h := &host{number: uint16(len(w.hosts)), lastTried: map[wire.Shard]string{}}
 	h.process = w.newProcess(dc, firstHost+index, wire.HostAddr(uint64(h.number)), fmt.Sprintf(hostName, dc.index, h.number))
 	h.receive, h.hangUp, h.restart = h.onFrame, h.closeLinks, func() { w.startHost(dc, index) }
 	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
@@ -128,6 +129,9 @@ func (h *host) Heartbeat() { h.after(wakeTime, func() { h.beat(false, false) }) 
 func (h *host) Send(f wire.Frame) {
 	if reply, ok := f.Body.(*wire.Reply); !h.inspectAgent(f.Body) && ok && reply.Error == nil && len(reply.Body) > 0 && (!h.w.plan.sockets || isResult(reply.Body)) {
 		h.released(reply)
+	}
+	if trial, ok := f.Body.(*wire.Trial); ok && !trial.Ended {
+		h.lastTried[f.Shard] = trial.Key
 	}
 	h.send(h.w.node(f.To).process, f)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
@@ -61,7 +62,9 @@ func (l *leader) run() {
 		return
 	}
 	for _, f := range frames {
-		l.core.Receive(now, f)
+		if n.pressure < memory.Exhausted || !f.Payload() {
+			l.core.Receive(now, f)
+		}
 	}
 	if next := l.core.Settle(now); !l.roused {
 		n.w.events.Set(&l.alarm, n.w.now+n.lasts(next-now))
@@ -85,10 +88,11 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 					n.w.after(operatorsDelay, func() { n.w.endQuarantines(n.dc, l.shard) })
 				}
 			},
-			Aside:     func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
-			Secret:    []byte(lead.Number(uint64(now))),
-			Elsewhere: noQuotas,
-			Space:     func() *wire.Space { return n.dc.space },
+			Aside:       func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
+			Secret:      []byte(lead.Number(uint64(now))),
+			Elsewhere:   noQuotas,
+			OutOfMemory: func() bool { return n.pressure >= memory.Tight },
+			Space:       func() *wire.Space { return n.dc.space },
 			Transmit: func(f wire.Frame) {
 				if t.group.current != t {
 					n.w.note("sim: a deposed leader spoke")

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/health"
+	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/wire"
 )
@@ -22,6 +23,7 @@ type node struct {
 
 	totals   health.Totals
 	tickedAt time.Duration
+	pressure memory.Pressure
 
 	store *nodeStore // nil unless the seed has storeSeeds
 }
@@ -69,6 +71,7 @@ func (w *world) eachNode(visit func(*node)) {
 
 func (n *node) tick() {
 	n.joined = n.joined || !slices.ContainsFunc(n.dc.nodes, func(peer *node) bool { return !n.reaches(peer.process) })
+	n.varyMemory()
 	n.measureHealth()
 	n.settleMesh()
 	for _, g := range n.gateways {

@@ -34,7 +34,7 @@ var (
 	reachedOnlyInSoak = []string{
 		"copied again to a new life", "gave up a move that may have been made", "shed a message",
 		"surveyed an empty datacenter again", "erased a partial restore",
-		"erased a copy that had lost pages", "let a restore replace older state", "quarantined an actor",
+		"erased a copy that had lost pages", "let a restore replace older state", "quarantined an actor", operatorHelped,
 	}
 	// They take more requests at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{
@@ -85,6 +85,18 @@ func TestHostsShortOfMemory(t *testing.T) {
 	if reached[everyHostFull] == 0 && !t.Failed() && *count == 0 {
 		t.Errorf("no seed reached %q", everyHostFull)
 	}
+}
+
+func TestNodesShortOfMemory(t *testing.T) {
+	seeds := uint64(shortSeeds / 10)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 10
+	}
+	kinds := []uint64{0, alarmSeeds, agentSeeds, SocketSeeds, restoreSeeds, deploySeeds}
+	sweep(t, func(yield func(uint64) bool) {
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(nodeMemorySeeds+kinds[seed%6]+seed); seed++ {
+		}
+	})
 }
 
 func TestSockets(t *testing.T) {
@@ -261,10 +273,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		45966, 52335, 84850, // a slow call that failed was run again and again
 		65058, 75752, // a late question created an actor
 		237, 560, 1599, // so did an attempt that its client had given up on
-		21278,                                                        // a destroy reached the key's next actor
-		10057,                                                        // a call followed its own caller's destroy into a cut
-		100329,                                                       // a destroy did not know its own work
-		27, 33, 534, 601, 805, 1056, 1118, 1850, 1946, 2476, 7301823, // the checker was wrong
+		21278,                                                              // a destroy reached the key's next actor
+		10057,                                                              // a call followed its own caller's destroy into a cut
+		100329,                                                             // a destroy did not know its own work
+		27, 33, 534, 601, 805, 1056, 1118, 1850, 1946, 2476, 4585, 7301823, // the checker was wrong
 		204, 6342, 18691704983694, 20890728237947, // the simulator was wrong
 		1007310552, 1007310579, 17593193356450, // a burst of posts closed sockets
 		35184372088856, 35184372089120, 35188667056253, // a shard was handed back in the middle of its rejoin
@@ -303,6 +315,9 @@ func TestReplay(t *testing.T) {
 	}
 }
 
+// operatorHelped is the note of a seed in which an innocent actor got a long quarantine. About one in a thousand has it.
+const operatorHelped = "sim: an operator ended a quarantine"
+
 // sweep runs seeds on all cores, until a few have failed, and adds up their notes.
 func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int) {
 	t.Helper()
@@ -310,6 +325,7 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int) {
 		mu               sync.Mutex
 		workers          sync.WaitGroup
 		ran, failed, ops int
+		helped           []uint64
 	)
 	reached = map[string]int{}
 	todo := make(chan uint64)
@@ -321,6 +337,9 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int) {
 				ran, ops = ran+1, ops+outcome.Ops
 				for note, n := range outcome.Notes {
 					reached[note] += n
+				}
+				if outcome.Notes[operatorHelped] > 0 {
+					helped = append(helped, seed)
 				}
 				if outcome.Err != nil {
 					failed++
@@ -342,6 +361,11 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int) {
 	close(todo)
 	workers.Wait()
 	t.Logf("%d seeds, %d operations, %d failed", ran, ops, failed)
+	if len(helped) > 1+ran/200 {
+		t.Errorf("too many innocent actors were quarantined until an operator came: seeds %v", helped)
+	} else if len(helped) > 0 {
+		t.Logf("an operator ended a quarantine in seeds %v", helped)
+	}
 	return reached
 }
 

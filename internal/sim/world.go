@@ -41,6 +41,7 @@ type world struct {
 	operator *operator // nil unless it has restoreSeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
+	nodesShort      bool // the seed has nodeMemorySeeds
 	diskWillWitness bool // a drill has kept a disk that will show a loss
 
 	history    *check.History
@@ -83,7 +84,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
-	w.shortOfMemory = seed&memorySeeds != 0
+	w.shortOfMemory, w.nodesShort = seed&memorySeeds != 0, seed&nodeMemorySeeds != 0
 	w.plan.largeReplies = seed%3 == 2
 	if seed&restoreSeeds != 0 {
 		w.hireOperator()
@@ -97,7 +98,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(spaceSeeds|memorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(spaceSeeds|memorySeeds|nodeMemorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)
