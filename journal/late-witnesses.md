@@ -25,6 +25,7 @@ An actor is affected if it came before the latest such life, and had not left be
 The first row assumes that the lost history ended in L. Had it finished another rejoin, a quorum would have met that life and refused it to the old disk, which is the fourth row. Several witnesses widen the range, and never narrow it.
 
 The store passes a replica's epoch to the leader in memory only. It is unknown after a restart, if two reports differ, or if another leader recorded the loss, and every actor is then told.
+An earlier report stands in for that only if it reaches back to the first takeover on record.
 The store records one loss for each Raft term, so a leader that has recorded a known epoch moves to another term. A second replica then makes a second report, unless it entered the epoch in the moment before that.
 Two replicas can be left out in that way only if an operator has vouched.
 

@@ -87,6 +87,7 @@ The largest node held 851 MiB instead of 257, and the largest host 386 instead o
 | States of 100 KB to 1 MB and payloads of 30 to 250 KB, a node frozen and then killed: nodes; hosts | 512; 256 MiB | 459; 220 | |
 
 The simulator also has seeds in which hosts run short of memory among all its other faults (`TestHostsShortOfMemory`). 1,200 of them passed.
+In others nodes do (`TestNodesShortOfMemory`). Either shortage counts as trouble in its datacenter, so these seeds check safety and recovery, and say little about P5.
 
 In the last run of the table half of the calls were refused as `overloaded`, and every promise held. The machine was overloaded, and we did not find out how many of the refusals were for memory.
 With half the rate, a third of the share of writes and no fault, a host with more state than room woke 100 actors a second, put as many to sleep, and failed no call.

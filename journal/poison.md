@@ -45,7 +45,17 @@ That price was too high: an alarm killed a third host after 40 s, and so did a c
 
 What is left is an innocent actor whose second host is killed for good in the first second of its trial. It waits for an hour, or for an operator, with a retryable error and a line in `berth status`.
 The simulator aims at hosts that have just run a handler, and did that in 7 of 6,000 seeds. In seed 1099511633829 the host dies in the microsecond in which an alarm's trial begins, so no rule can both spare that actor and stop a poison alarm after two hosts.
-Its operator therefore reschedules an actor 18 s into a long quarantine, but only if the host of the trial really is dead (`sim/quarantine.go`). The checks themselves are unchanged.
+Its operator therefore reschedules an actor 18 s into a long quarantine, but only if the host really is dead, and the last trial that it began was that actor's (`sim/quarantine.go`).
+That excuses a wait which the simulator used to forbid, so a sweep fails if more than one seed in 200 needs the operator.
+
+A review ran 6,000 seeds without the operator, and 7 failed. In the four that it traced, the host was killed 0.2 to 0.7 s into a call's trial. It found no further evidence to use:
+
+| Evidence | Why not |
+|---|---|
+| The actor had passed other trials on that host | So does a poison actor, if harmless calls are queued ahead of the one that kills. |
+| The host had many suspects | So has the host of a poison actor with busy neighbours. |
+| The host died with its datacenter | That is already no evidence: trials are only in the leader's memory, and a rejoin skips the generation that a suspect's record names. |
+| A shorter bound than a second for a prompt death | It spares more, but not all, and a handler that takes half a second to exhaust memory would kill a third host. |
 
 ## Result
 

@@ -109,7 +109,11 @@ func (d *Directory) checkReplica() {
 	progress := &d.t.Progress
 	g, exact := d.gapOfReplica()
 	reported := d.own().Life > 0 && progress.LossReportedIn == d.own().Life && progress.LossReportedEpoch == d.t.Epoch
-	covered := progress.MissingLatestLife >= min(g.latest, d.own().Life) && (!exact || progress.MissingEarliestLife <= g.earliest)
+	earliest := g.earliest
+	if !exact && len(progress.Rejoins) > 0 && len(progress.Rejoins) < maxRejoins {
+		earliest = progress.Rejoins[0].Life // any takeover on record may have left the replica out, and not only the one reported
+	}
+	covered := progress.MissingLatestLife >= min(g.latest, d.own().Life) && progress.MissingEarliestLife <= earliest
 	if !reported || !covered {
 		d.witnessGap(g)
 	}

@@ -165,3 +165,29 @@ func TestAFoundersDiskRejoinsThoughItsPeersAreInLaterLives(t *testing.T) {
 	s.run(2 * prologue)
 	s.wantRejoined(dcA, true)
 }
+
+// The report of the second loss says nothing of the first, and the replica cannot show which of the two it is a witness of.
+func TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss(t *testing.T) {
+	s := newStageOfFive(t)
+	s.run(s.now.Truncate(time.Second) + time.Second + 100*time.Millisecond - s.now) // between two beats
+	old := s.copyDisk(dcA)
+	s.write(s.call(dcA), 2, 1)
+	s.takeOver(old.data)
+	s.wantRejoined(dcA, false)
+	if err := s.moveTo(dcB); err != nil {
+		t.Fatal(err)
+	}
+
+	second := s.copyDisk(dcA)
+	s.run(2 * time.Second)
+	s.takeOver(second.data)
+	s.wantRejoined(dcA, true)
+
+	cfg := s.leaders[dcA].t.Config
+	cfg.Epoch, cfg.Suspect, cfg.Lost, cfg.LostEpochEnd = s.leaders[dcA].t.Epoch, true, true, 0
+	*s.leaders[dcA] = *Lead(cfg, s.now)
+	s.run(2 * prologue)
+	if markOf(s.call(dcB).woken.Entries) == 0 {
+		t.Fatal("the actor was never told of the first loss")
+	}
+}
