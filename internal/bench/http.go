@@ -21,6 +21,7 @@ import (
 	"berth.dev/berth/internal/bench/report"
 	"berth.dev/berth/internal/bench/testactor"
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -35,6 +36,7 @@ type httpCaller struct {
 	tokens    *bearer.Keeper
 	keyPrefix string
 	requests  atomic.Uint64
+	retries   throttle.Budget
 }
 
 func newHTTPCaller(urls []string, tokens *bearer.Keeper) *httpCaller {
@@ -70,6 +72,7 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 	defer cancel()
 	defer time.AfterFunc(timeout, cancel).Stop() // a flight's deadline has no timer behind it
 
+	c.retries.Earn(clock.Now())
 	plan := attempt.New(intent, clock.Now(), timeout, mathrand.Uint64)
 	var req wire.Request
 	for number := 1; ; number++ {
@@ -88,7 +91,7 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 		if neverLeft(err) {
 			step = plan.Unsent(clock.Now())
 		} else {
-			step = plan.Answered(reply, clock.Now())
+			step = plan.AnsweredWithin(&c.retries, reply, clock.Now())
 		}
 		if step.Result != nil {
 			return step.Result

@@ -62,9 +62,11 @@ func (l *leader) run() {
 		return
 	}
 	for _, f := range frames {
-		if n.pressure < memory.Exhausted || !f.Payload() {
-			l.core.Receive(now, f)
+		if n.pressure == memory.Exhausted && f.Payload() {
+			continue
 		}
+		l.core.Waited(now, f.Body, n.runWait(now))
+		l.core.Receive(now, f)
 	}
 	if next := l.core.Settle(now); !l.roused {
 		n.w.events.Set(&l.alarm, n.w.now+n.lasts(next-now))

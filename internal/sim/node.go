@@ -21,9 +21,10 @@ type node struct {
 	leaders  []*leader
 	joined   bool // its replicas have heard from both of their peers since it started
 
-	totals   health.Totals
-	tickedAt time.Duration
-	pressure memory.Pressure
+	busyUntil time.Duration // see serve
+	totals    health.Totals
+	tickedAt  time.Duration
+	pressure  memory.Pressure
 
 	store *nodeStore // nil unless the seed has storeSeeds
 }
@@ -36,13 +37,14 @@ func (w *world) startNode(dc *datacenter, index int) {
 	}
 	addr := wire.NodeAddr(dc.index, index)
 	n := &node{process: w.newProcess(dc, index, addr, addr.String()), joined: old == nil}
-	n.receive, n.hangUp, n.restart = n.onFrame, n.closeLinks, func() { w.startNode(dc, index) }
+	n.receive, n.hangUp, n.restart = n.serve, n.closeLinks, func() { w.startNode(dc, index) }
 	n.mesh, n.tickedAt = mesh.New(w.cluster, n.addr, n.clock()), n.clock()
 	for shard := range wire.Shard(w.cluster.Shards) {
 		n.leaders = append(n.leaders, newLeader(n, shard))
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{
 			Cluster: w.cluster, Self: n.addr, Shard: shard,
 			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.note,
+			RunWait:   n.runWait,
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },
 		}))
 	}

@@ -42,6 +42,8 @@ func (m *Request) CloneVT() *Request {
 	r.Tombstone = m.Tombstone
 	r.DoubtedMs = m.DoubtedMs
 	r.Stream = m.Stream
+	r.Resumed = m.Resumed
+	r.Throttled = m.Throttled
 	r.Subject = m.Subject
 	r.CreateForbidden = m.CreateForbidden
 	r.Trace = m.Trace.CloneVT()
@@ -101,6 +103,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Binding = m.Binding.CloneVT()
 	r.HeldUs = m.HeldUs
 	r.SavingUs = m.SavingUs
+	r.Congested = m.Congested
 	r.Opened = m.Opened
 	r.Ticket = m.Ticket
 	if rhs := m.Body; rhs != nil {
@@ -206,6 +209,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Generation = m.Generation
 	r.Done = m.Done
 	r.Receipt = m.Receipt.CloneVT()
+	r.BacklogUs = m.BacklogUs
 	r.Woke = m.Woke
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -292,6 +296,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Throttled {
+		i--
+		if m.Throttled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Resumed {
+		i--
+		if m.Resumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Chain) > 0 {
 		for iNdEx := len(m.Chain) - 1; iNdEx >= 0; iNdEx-- {
@@ -511,6 +539,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Congested {
+		i--
+		if m.Congested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Opened {
 		i--
@@ -924,6 +964,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.BacklogUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Receipt != nil {
 		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1070,6 +1117,12 @@ func (m *Request) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Resumed {
+		n += 3
+	}
+	if m.Throttled {
+		n += 3
+	}
 	l = len(m.Subject)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1158,6 +1211,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 10
 	}
 	if m.Opened {
+		n += 3
+	}
+	if m.Congested {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1299,6 +1355,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Receipt != nil {
 		l = m.Receipt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BacklogUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogUs))
 	}
 	if m.Woke {
 		n += 3
@@ -1794,6 +1853,46 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Chain = append(m.Chain, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resumed = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Throttled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Throttled = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
@@ -2415,6 +2514,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Opened = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Congested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3358,6 +3477,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogUs", wireType)
+			}
+			m.BacklogUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Woke", wireType)

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A request that is over the gateway's limit is either refused at once, or queued and then served. A burst, a stall or an
+// election must fail nothing, so a namespace's queue may hold a few seconds of its usual work. A queue that outgrows that
+// shows lasting overload. The namespace is then shedding: its queue is kept short, and the rest is refused on arrival.
+
+const (
+	// A burst may be as much as the namespace has had served in about this long, and its oldest request this old.
+	burstTime = 2 * time.Second
+	// minBurst is the cost that may be queued in any case.
+	minBurst = 256 << 10
+	// A modest namespace may queue this many times more. Its requests pile up behind the first wave of another's flood.
+	modestFactor = 4
+	// See swamped.
+	maxRunWait, maxReadWait = 500 * time.Millisecond, 250 * time.Millisecond
+	// Shedding ends once no request has had to wait or been refused for this long.
+	shedTime = 10 * time.Second
+	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
+	shedQueue = 4
+	// At least this part of a queue is under way. A quarter of a full burst stood long enough for hosts to repeat their Saves.
+	drainTrips = 10
+)
+
+// admissionQueue holds one namespace's requests that are waiting for room under the limit.
+type admissionQueue struct {
+	requests  []*request // oldest first; some may have ended
+	cost      int        // of those that have not
+	served    int        // the cost of the requests that ended in about the last burstTime
+	shedUntil time.Duration
+}
+
+// age is called every reviewEvery.
+func (q *admissionQueue) age() { q.served -= q.served / int(burstTime/reviewEvery) }
+
+// oldest returns nil if no request is waiting.
+func (q *admissionQueue) oldest() *request {
+	for len(q.requests) > 0 && q.requests[0].standing != unadmitted {
+		q.requests[0], q.requests = nil, q.requests[1:]
+	}
+	if len(q.requests) == 0 {
+		return nil
+	}
+	return q.requests[0]
+}
+
+// queueFull reports whether a namespace's next request must be refused.
+func (g *Gateway) queueFull(m *wire.Request, own *tenant) bool {
+	q := &own.queue
+	if q.cost == 0 {
+		return false
+	}
+	allowance := max(minBurst, q.served)
+	if own.modest {
+		allowance *= modestFactor
+	}
+	burst := q.cost < allowance && g.now-q.oldest().arrived < burstTime && !g.swamped()
+	if burst && !m.Throttled && g.now >= q.shedUntil {
+		return false
+	}
+	q.shedUntil = g.now + shedTime
+	room := shedQueue * g.limit.Limit()
+	if m.Resumed { // it has only its sender's word for that, so the extra room is bounded
+		room += allowance
+	}
+	return q.cost >= room
+}
+
+// swamped reports whether requests come faster than the node can even read them. Most of the queue is then in its sockets,
+// and the admission queue would take a second to show that.
+func (g *Gateway) swamped() bool {
+	return g.runWait() >= maxRunWait || g.readWait.Read(g.now) >= maxReadWait && g.readWait.Rising()
+}
+
+// congested reports whether a namespace's clients should send less. Half a limit's worth is left in the queue, to take the
+// place of the requests that a commit releases together.
+func (g *Gateway) congested(own *tenant) bool {
+	return g.now < own.queue.shedUntil && (own.queue.cost > g.limit.Limit()/2 || g.swamped())
+}
+
+// hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.
+// Otherwise the requests at its end would be refused after seconds.
+func (g *Gateway) hasRoom(own *tenant) bool {
+	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips
+}
+
+// skipsQueue lets an actor's call to another go first, up to twice the limit. Otherwise the calls that wait for it could
+// fill the limit, and nothing would move.
+func (g *Gateway) skipsQueue(m *wire.Request, own *tenant) bool {
+	return m.Op == wire.Op_DECLARE_LOST || len(m.Chain) > 0 && g.limit.Admits(g.now, g.weigh(g.load, own.load)/2)
+}
+
+// enter starts a new request if there is room, and otherwise queues it.
+func (g *Gateway) enter(r *request) {
+	q := &r.tenant.queue
+	if q.cost == 0 && g.hasRoom(r.tenant) || g.skipsQueue(r.Request, r.tenant) {
+		g.use(r.tenant, usage{load: r.cost})
+		g.try(r)
+		return
+	}
+	g.Note("queued a request for admission")
+	if !slices.Contains(g.queueing, r.tenant) {
+		g.queueing = append(g.queueing, r.tenant)
+	}
+	r.standing = unadmitted
+	q.requests, q.cost = append(q.requests, r), q.cost+r.cost
+	// With less than half of its time left it might time out at its actor, and that would turn a sure no into a maybe.
+	g.timers.Set(&r.timer, g.now+(r.deadline-g.now)/2)
+}
+
+// release takes a request that has ended out of the load, or out of the admission queue.
+func (g *Gateway) release(r *request) {
+	q := &r.tenant.queue
+	if r.standing == unadmitted {
+		q.cost -= r.cost
+		return
+	}
+	q.served += r.cost
+	g.limit.Done(r.cost)
+	g.use(r.tenant, usage{load: -r.cost})
+}
+
+// admitQueued starts queued requests while there is room, first those of the namespace that has least under way.
+func (g *Gateway) admitQueued() {
+	if len(g.queueing) == 0 || g.admitting { // a request may end as it starts, and the recursion would have no bound
+		return
+	}
+	g.admitting = true
+	for own := g.nextToAdmit(); own != nil && g.hasRoom(own); own = g.nextToAdmit() {
+		r := own.queue.oldest()
+		r.standing, own.queue.cost = outside, own.queue.cost-r.cost
+		g.use(own, usage{load: r.cost})
+		g.try(r)
+	}
+	g.admitting = false
+}
+
+func (g *Gateway) nextToAdmit() *tenant {
+	g.queueing = slices.DeleteFunc(g.queueing, func(t *tenant) bool { return t.queue.oldest() == nil })
+	if len(g.queueing) == 0 {
+		return nil
+	}
+	return slices.MinFunc(g.queueing, func(a, b *tenant) int { return a.load - b.load })
+}
