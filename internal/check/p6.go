@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"berth.dev/berth/internal/wire"
 )
 
 // noLostEdits checks P6: each actor's counter is linearizable through every sleep, reschedule and move.
@@ -129,7 +131,8 @@ func (k *key) withStraddlers(pending []*Op, epochs []epoch, this int) []*Op {
 		crossed := epochs[min(i, this)+1 : max(i, this)+1]
 		for _, g := range e.generations {
 			all = append(all, filter(g.ops, func(op *Op) bool {
-				return op.Has(Write) && straddles(op, crossed) && !slices.Contains(epochs[this].oldReceipts, op)
+				return op.Has(Write) && (straddles(op, crossed) || i < this && k.outlivesItsAnswer(op, crossed)) &&
+					!slices.Contains(epochs[this].oldReceipts, op)
 			})...)
 		}
 	}
@@ -142,6 +145,14 @@ func (k *key) withStraddlers(pending []*Op, epochs []epoch, this int) []*Op {
 // straddles reports whether an operation overlaps the loss that began each of the epochs.
 func straddles(op *Op, epochs []epoch) bool {
 	return !slices.ContainsFunc(epochs, func(e epoch) bool { return !e.loss.during(op.Sent, op.Answered, healing) })
+}
+
+// outlivesItsAnswer reports whether an attempt that the caller gave up on was still in time at the loss that began each of the
+// epochs. Its gateway goes on repeating it, though a later attempt has been answered, and only the lost receipt would have stopped it.
+func (k *key) outlivesItsAnswer(op *Op, epochs []epoch) bool {
+	late := func(e epoch) bool { return e.loss.Start > op.Sent+wire.MaxTimeout }
+	abandoned := func(a Attempt) bool { return a.Op == op.Number && a.Flags&Maybe != 0 }
+	return !slices.ContainsFunc(epochs, late) && slices.ContainsFunc(k.attempts, abandoned)
 }
 
 func (op *Op) lacksState() bool { return op.Code == StateLost || op.Code == Held }

@@ -185,6 +185,21 @@ func TestAWriteThatWasSentDuringAnOutageHasNoOldReceipt(t *testing.T) {
 	}.breaks(t, "an edit was lost after the report", P6, P7)
 }
 
+func TestAnAbandonedAttemptMayRunAfterItsReceiptWasLost(t *testing.T) {
+	story := func(lossAt float64, count uint32) script {
+		return script{
+			oneReplica{}, Actor{ID: a}, write(1, a, 1), fault(Wipe, lossAt, lossAt+1, usEast),
+			read(lossAt+5, a, 0).gen(2).with(Lost), write(lossAt+6, a, count).gen(2).with(Lost),
+		}
+	}
+	abandoned := Attempt{Op: 3, Code: Unavailable, Flags: Maybe}
+	story(3, 2).and(abandoned).holds(t, "it was still in time")
+	story(3, 3).and(abandoned).breaks(t, "but it counts only once", P6, P7)
+	story(12, 2).and(abandoned).breaks(t, "and not after its deadline", P6, P7)
+	story(3, 2).and(Attempt{Op: 3, Code: Unavailable}).breaks(t, "nor if it was refused", P6, P7)
+	story(3, 2).breaks(t, "nor if there was none", P6, P7)
+}
+
 func TestP7(t *testing.T) {
 	for _, kind := range []FaultKind{Wipe, Rollback} {
 		disk := script{Actor{ID: a}, write(1, a, 1), fault(kind, 10, 15, usEast)}
