@@ -543,6 +543,8 @@ That correction also took in writes that were sent during the outage, and so exc
 **The checker of P6 assumed that a call's attempts end with its answer.** A client gave up on a slow gateway, and was answered by another. The first went on repeating the call, which ran again once a wipe had taken the write and its receipt.
 Such a write may now count once after a loss that began within its 10 s, but only if the record has an unanswered attempt at it. Found by seed 1125900907143111.
 
+**A shard stayed without a leader for good after one disk went back.** A replica took its floor from that node's last answer before the rollback, so the newest log left could not stand. Yet it counted as the leader that the others could elect, and no takeover began. Found by seed 35185372489700.
+
 **A replica that could not date its loss was ignored if another loss had just been reported.** After two losses, an actor that had left between them was never told. Such a replica is now covered only by a report that reaches back to the first takeover on record. Found by review: `TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss`.
 
 **Tokens for the whole cluster were held to 2,000 connections at a node,** with no record in which to raise that. The bench signs such a token, and opens up to 4,096 over HTTP. Found by review: `TestTheClustersAdminIsNotHeldToSubjectConnections`.

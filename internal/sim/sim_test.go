@@ -292,6 +292,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		984, 15647, 23885, 42865, 17593193364964, // a declaration left out a life
 		5962,                // a rejoin remembered a witness as empty
 		7691,                // a move's copy was lost unreported
+		35185372489700,      // the newest log was short of its own floor, and nobody took over
 		36283883717859,      // an only replica erased itself
 		45966, 52335, 84850, // a slow call that failed was run again and again
 		65058, 75752, // a late question created an actor

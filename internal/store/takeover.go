@@ -73,7 +73,10 @@ func (r *replica) viable() bool {
 	answers = slices.DeleteFunc(answers, func(a answer) bool { return !a.joined || a.epoch() != r.epoch() })
 	var newest raftlog.Position
 	for _, a := range answers {
-		newest = later(newest, a.end)
+		// A log that is short of its own floor cannot stand. If the disk that set that floor has since gone back, it never will.
+		if !a.end.Before(a.floor) {
+			newest = later(newest, a.end)
+		}
 	}
 	answers = slices.DeleteFunc(answers, func(a answer) bool { return newest.Before(a.floor) })
 	return len(answers) > len(voters)/2
