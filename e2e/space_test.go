@@ -28,6 +28,7 @@ type filling struct {
 	actors []*filled
 
 	written, refused, reads atomic.Int64
+	doubtful                atomic.Int64 // refusals that said "maybe"
 }
 
 // filled is one actor, which one goroutine at a time writes to.
@@ -76,6 +77,10 @@ func (f *filling) send(method, path, body string) (a answer) {
 		// A repeat of a call that was saved is answered from its receipt, so a plain no settles earlier attempts too.
 		if !a.Retryable || a.Code == wire.CodeDiskFull && a.Executed == "no" {
 			break
+		}
+		if a.Code == wire.CodeDiskFull {
+			f.doubtful.Add(1)
+			f.Logf("%s got %s", path, a.Body)
 		}
 	}
 	if a.Code == wire.CodeDiskFull && (a.Status != http.StatusInsufficientStorage || !a.Retryable || a.Executed != "no" ||
@@ -231,6 +236,7 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 		return strings.Contains(status, "fail with `disk_full`: the disk of "+usEast) && f.send("PUT", unique(), "").Code == wire.CodeDiskFull
 	})
 
+	writers := len(f.actors)
 	f.each(f.Kill, f.nodes[0])
 	f.each(f.Start, f.nodes[0])
 	f.writeUntil("a node has restarted", func() bool { return fetch("GET", f.nodes[0].URL+"/readyz", "").Status == http.StatusOK })
@@ -251,6 +257,9 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 	f.until("creates have resumed", func() bool { return f.send("PUT", "after", "").Status/100 == 2 })
 	f.change("POST", "mover/move", `{"home": "`+usEast+`"}`)
 	f.verify()
+	if doubtful := f.doubtful.Load(); doubtful > int64(writers) {
+		t.Errorf("%d refusals said maybe, although the one kill cut off at most %d writes", doubtful, writers)
+	}
 }
 
 func TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes(t *testing.T) {
@@ -260,7 +269,7 @@ func TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes(t *testing.T) {
 	f.writeUntil("the small disk is full", func() bool {
 		return gauge("berth_disk_full", small) == 1 && f.written.Load() > 700<<20
 	})
-	if refused := f.refused.Load(); refused > 0 {
+	if refused := f.refused.Load() + f.doubtful.Load(); refused > 0 {
 		t.Errorf("%d writes were refused, although two disks had room", refused)
 	}
 	f.destroy(2)

@@ -562,3 +562,16 @@ A node that is not slow is now preferred only if it keeps up: `TestAFollowerThat
 **A follower never caught up under continuous writes.** The log after its snapshot was trimmed before that was installed, and any election threw the transfer away. Found by a run on 35 machines:
 `TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
 **A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).
+
+**A full node erased its copy of a shard while another replica had lost its disk** (found by review), which left one copy. The empty replica weighed nothing, and so passed for a shard that had shrunk.
+A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVoterLacksTheData`.
+
+**A leader that emptied its replica went on to send queued appends with zeros for data** (found by review). It now drops them, and sending a blank entry is a panic: `TestAppendsThatWereNeverReadAreNeverSent`.
+
+**Two snapshots that each fitted the disk took each other's room, for ever** (found by review). A node that is short of space now receives one at a time, and a shard whose transfer was abandoned goes last: `TestEverySnapshotThatFitsIsInstalled`.
+
+**A node could take more entries than it had room to flush** (found by review), and only a flush frees its log. Buffers now count as written when it decides whether it is full: `TestANodeKeepsRoomToFlushWhatItHasApplied`.
+
+**With 5 GB free and 20 shards, one actor was refused for `disk_full` above 24 MB a second** (found by review). Only scarce space is now divided among the shards: `TestOnlyScarceSpaceIsDividedAmongTheShards`.
+
+**A follower that could almost keep up fell twice as far behind as it had to.** After each release the throttle waited again for a standing lag. Over twelve seeds the worst lag was 133 KiB, against the test's limit of 96, and is now 90.

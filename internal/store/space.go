@@ -22,7 +22,7 @@ import (
 //	twice the reserve      the node frees what it can (reclaim.go), and keeps less log for its peers
 //	the reserve            Space.GrowRoom is 0
 //	halfway to minFree     Space.WriteRoom is 0, and the node takes no snapshot
-//	minFree                the node takes no entries, and leads nothing
+//	minFree                the node takes no entries, and leads nothing; what it has yet to flush counts as written
 //
 // A shard's Space is that of a majority. So a node reaches minFree only if it is fuller than its peers, which then go on
 // without it, or if some other program fills its disk.
@@ -78,7 +78,9 @@ func (n *node) checkSpace() {
 		n.space = diskSpace{free: int64(min(free, wire.Unlimited)), reserve: baseReserve + n.usedBytes.Load()/reserveShare}
 	}
 	free := n.space.free
-	full := n.space.known() && (free < minFree || n.full && free < resumeFree)
+	// The buffers may be larger than minFree. Their log is freed only by a flush, so one that found no room would never find any.
+	afterFlush := free - n.state.Buffered()
+	full := n.space.known() && (afterFlush < minFree || n.full && afterFlush < resumeFree)
 	switch {
 	case full && !n.full:
 		n.Log.Error("the disk is nearly full: taking no entries", "dir", n.Dir, "free_bytes", free)

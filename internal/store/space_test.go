@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -170,4 +171,20 @@ func TestEverySnapshotThatFitsIsInstalled(t *testing.T) {
 			s.until("they are installed", func() bool { return s.marks["installed a snapshot"] == test.fit })
 		})
 	}
+}
+
+// The log is freed only by a flush, so a flush that finds no room would never find any.
+func TestANodeKeepsRoomToFlushWhatItHasApplied(t *testing.T) {
+	s, l := settled(t)
+	s.machines[c].stall[bulkLane] = math.MaxInt
+	s.setFree(c, minFree+8<<10)
+	for i := range 20 {
+		l.commit(kv.Put, fmt.Sprint("padding", i), make([]byte, 1<<10))
+		s.run(1)
+	}
+	if _, buffered := s.machines[c].node.state.Memory(); buffered > 12<<10 {
+		t.Fatalf("c has %d bytes to flush, and room for 8 KiB", buffered)
+	}
+	s.machines[c].stall[bulkLane] = 0
+	s.converge()
 }

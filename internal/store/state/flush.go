@@ -59,6 +59,9 @@ func (p *pending) size() int64 {
 	return int64(p.filling.bytes)
 }
 
+// Buffered returns the bytes that are applied and not yet durable. It never waits.
+func (db *DB) Buffered() int64 { return db.buffered.Load() }
+
 // Full reports that flushes are not keeping up. Apply still works, so its caller must stop taking on work.
 func (db *DB) Full() bool { return db.buffered.Load() >= 2*db.bufferBytes }
 
