@@ -128,8 +128,10 @@ func (f *filling) writeUntil(what string, happened func() bool) {
 	}
 	defer writers.Wait()
 	defer done.Store(true)
+	defer func() {
+		f.Logf("%s: %d MiB written, %d writes refused, disks of %v MiB", what, f.written.Load()>>20, f.refused.Load(), f.diskMB())
+	}()
 	f.until(what, happened)
-	f.Logf("%s: %d MiB written, %d writes refused, disks of %v MiB", what, f.written.Load()>>20, f.refused.Load(), f.diskMB())
 }
 
 // keepReading reads one actor that stays awake, and one that must be woken each time. No read may be refused for space.
