@@ -14,7 +14,9 @@ func newSpaceStage(t *testing.T) *quotaStage {
 }
 
 func (s *quotaStage) setSpace(dc wire.DC, growRoom, writeRoom int64) {
-	s.leaders[dc].t.Space = func() *wire.Space { return &wire.Space{Node: "n7", GrowRoom: growRoom, WriteRoom: writeRoom, Reserve: 32 << 20} }
+	s.leaders[dc].t.Space = func() *wire.Space {
+		return &wire.Space{Node: "n7", GrowRoom: growRoom, WriteRoom: writeRoom, Reserve: 32 << 20}
+	}
 }
 
 func (s *quotaStage) wantDiskFull(answer wire.Message) {
