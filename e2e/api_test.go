@@ -185,5 +185,18 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	node = w.processes("node", usEast)[0].URL
 	a.expect(200, node, "POST /v1/admin/nodes", `{"name": "us-east-fourth", "address": "127.0.0.1:1"}`)
 	a.expect(200, node, "DELETE /v1/admin/nodes/us-east-fourth", "")
+
+	// Only there can a node be slower than the others.
+	slow := w.processes("node", usEast)[1]
+	w.must(w.Slow(w.ctx, slow.Name, 200*time.Millisecond))
+	w.until("the slow node says so in its answer to a call", func() bool {
+		const add = listing + "/counter/k/call/add"
+		if fetch("POST", slow.URL+add, "").Header.Get("Berth-Node-Slow") == "" {
+			return false
+		}
+		status, _ := a.try(slow.URL, "POST "+add, "")
+		return status == 200
+	})
+	w.each(w.Resume, slow)
 	a.allSeen()
 }

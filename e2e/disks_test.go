@@ -89,6 +89,7 @@ func TestAnEmptyOrCorruptDiskIsRebuilt(t *testing.T) {
 }
 
 func TestAPowerCutHealsByItself(t *testing.T) {
+	t.Parallel()
 	for name, nodes := range map[string]int{"three replicas": 3, "one replica": 1} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t, nodes)
@@ -111,6 +112,7 @@ func (c *counters) restarted(from string) {
 }
 
 func TestAHomeThatLosesEveryCopySaysSo(t *testing.T) {
+	t.Parallel()
 	for name, nodes := range map[string]int{"three replicas": 3, "one replica": 1} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t, nodes)
