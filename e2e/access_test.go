@@ -92,7 +92,10 @@ var whoMayConnect = map[wire.Hello_Role]string{
 // Nobody may send a frame, or ask for an operation, that has no row. So one that is meant for nodes needs none.
 var (
 	whoMaySend = map[wire.Hello_Role]map[protoreflect.Name]string{
-		wire.Hello_CLIENT: {"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone},
+		wire.Hello_CLIENT: {
+			"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone,
+			"Acknowledge": anyone, // names no key, and a ticket cannot be guessed
+		},
 		wire.Hello_HOST: {
 			"Heartbeat": "host", "Load": "host", "Save": "host", "Nudge": "host", "Recall": "host", "Stopped": "host", "Trial": "host",
 			"Request": anyone, "Refresh": anyone, "Ping": anyone,
