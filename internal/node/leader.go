@@ -165,6 +165,7 @@ func (l *leader) takeTurn() {
 			l.prefetch(now, letters)
 		}
 		for _, m := range letters {
+			l.core.Waited(now, m.Body, now-m.at)
 			if !m.stale(now) && l.affords(m.Frame) {
 				l.core.Receive(now, m.Frame)
 			}
