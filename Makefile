@@ -9,18 +9,29 @@ RACE = $(if $(filter 1 darwin,$(shell go env CGO_ENABLED GOOS)),-race,$(warning 
 E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$(RACE))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build browser typescript test test-typescript soak fuzz lint generate check-generated
+.PHONY: build browser typescript test test-e2e test-sim test-typescript soak fuzz lint generate check-generated
 
 build:
 	go build -o bin/berth ./cmd/berth
 
-# The simulator runs each seed on one goroutine, so the race detector would only slow it tenfold.
-# The clusters of e2e need the machine to themselves.
-test: check-generated lint browser test-typescript
-	$(TEST) $(RACE) $$(go list ./... | grep -v -e /internal/sim$$ -e /e2e$$)
-	$(TEST) $(E2E_RACE) ./e2e
-	$(TEST) ./internal/sim
+# Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
+SLOWEST := ./internal/store ./internal/shard ./internal/consensus ./audit
+TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
+
+# The clusters of e2e spend most of their time waiting, but must get a core at once when they want one.
+# So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
+test: check-generated
+	$(MAKE) $(TOGETHER) lint browser test-typescript
+	$(TEST) $(RACE) $(SLOWEST) $$(go list ./... | grep -v -e /internal/sim$$ -e /e2e$$)
+	$(MAKE) $(TOGETHER) test-e2e test-sim
 	$(TEST) -tags mutants ./mutants
+
+test-e2e:
+	$(TEST) $(E2E_RACE) ./e2e
+
+# The simulator runs each seed on one goroutine, so the race detector would only slow it tenfold.
+test-sim:
+	nice -n 19 $(TEST) ./internal/sim
 
 # Building is also the check of its types. The tests in e2e/ run what this builds.
 typescript: sdk/typescript/node_modules/.package-lock.json
