@@ -22,6 +22,7 @@ var ledger = actor.Spec[ledgerState]{
 			s.Count++
 			return json.Marshal(s)
 		},
+		"get": func(_ *actor.Context, s *ledgerState, _ []byte) ([]byte, error) { return json.Marshal(s) },
 	},
 	OnStateLost: func(ctx *actor.Context, s *ledgerState) error {
 		s.Told++
@@ -48,6 +49,13 @@ func TestOlderStateIsKeptAndTheLossIsShown(t *testing.T) {
 	copied := time.Now()
 	add()
 	w.add(euWest, "k", 2)
+	// A write's caller may be answered 200 ms before its host hears of the commit, and P6 promises no report of a loss in that
+	// time. A host answers a read only once it has heard, so these make both hosts witnesses.
+	w.until("the ledger is read", func() bool {
+		_, err := w.call(ref, "get", nil)
+		return err == nil
+	})
+	w.do(200, euWest, "POST", "k/call/get", "")
 	w.each(w.Rollback, nodes...)
 	w.each(w.Start, nodes...)
 
