@@ -35,11 +35,12 @@ func TestClientsThatDoNotReadShareOneBudget(t *testing.T) {
 	const size = 1 << 30
 	pool := limit.PoolOf(size)
 	share, ended := pool.NewShare(), make(chan error)
+	// More than the kernel takes. It is made beforehand and sent as one frame, since growing a queue takes seconds under the
+	// race detector on a busy machine, and the connection would go stale first.
+	large := request(1, 15<<20)
 	listen(t, func(c *Conn, _ *wire.Hello) {
 		c.ChargeQueueTo(share)
-		for range 32 { // more than the kernel takes
-			c.Send(request(1, 1<<20))
-		}
+		c.Send(large)
 		pool.NewShare().Add(size) // others hold all the rest
 		ended <- c.Run(ignore)
 	}).client(t)
