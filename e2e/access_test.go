@@ -73,6 +73,7 @@ var whoMayUseARoute = map[string]string{
 	"POST /v1/admin/vouch":                                     operators,
 	"POST /v1/admin/nodes":                                     operators,
 	"DELETE /v1/admin/nodes/{name}":                            operators,
+	"GET /v1/frames":                                           whoMayConnect[wire.Hello_CLIENT],
 	"GET /v1/nodes":                                            whoMayConnect[wire.Hello_CLIENT],
 	"GET /debug/pprof/{name}":                                  operators,
 	"GET /metrics":                                             "monitor operator none", // the last only since `berth dev` has an open namespace
@@ -92,7 +93,10 @@ var whoMayConnect = map[wire.Hello_Role]string{
 // Nobody may send a frame, or ask for an operation, that has no row. So one that is meant for nodes needs none.
 var (
 	whoMaySend = map[wire.Hello_Role]map[protoreflect.Name]string{
-		wire.Hello_CLIENT: {"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone},
+		wire.Hello_CLIENT: {
+			"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone,
+			"Acknowledge": anyone, // names no key, and a ticket cannot be guessed
+		},
 		wire.Hello_HOST: {
 			"Heartbeat": "host", "Load": "host", "Save": "host", "Nudge": "host", "Recall": "host", "Stopped": "host", "Trial": "host",
 			"Request": anyone, "Refresh": anyone, "Ping": anyone,

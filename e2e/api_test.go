@@ -90,6 +90,8 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{400, "POST /v1/admin/vouch", `{"name": "eu-west"}`, nil},
 		{400, "POST /v1/admin/nodes", `{"name": "us-east-second", "address": "127.0.0.1:1"}`, nil},
 		{400, "DELETE /v1/admin/nodes/us-east-node-1", "", nil},
+		{101, "GET /v1/frames", "", upgrade},
+		{426, "GET /v1/frames", "", nil},
 		{200, "GET /v1/nodes", "", nil},
 		{403, "GET /v1/nodes", "", page},
 		{400, "GET /v1/admin/status?limit=1", "", nil},
@@ -185,5 +187,18 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	node = w.processes("node", usEast)[0].URL
 	a.expect(200, node, "POST /v1/admin/nodes", `{"name": "us-east-fourth", "address": "127.0.0.1:1"}`)
 	a.expect(200, node, "DELETE /v1/admin/nodes/us-east-fourth", "")
+
+	// Only there can a node be slower than the others.
+	slow := w.processes("node", usEast)[1]
+	w.must(w.Slow(w.ctx, slow.Name, 200*time.Millisecond))
+	w.until("the slow node says so in its answer to a call", func() bool {
+		const add = listing + "/counter/k/call/add"
+		if fetch("POST", slow.URL+add, "").Header.Get("Berth-Node-Slow") == "" {
+			return false
+		}
+		status, _ := a.try(slow.URL, "POST "+add, "")
+		return status == 200
+	})
+	w.each(w.Resume, slow)
 	a.allSeen()
 }

@@ -1,0 +1,18 @@
+import { equal } from "node:assert/strict";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { Window } from "../src/framed/window.js";
+import { ReplySchema } from "../src/wire/messages.js";
+
+test("a window closes on a refusal, opens as attempts end, and is lifted after a quiet second", () => {
+  const window = new Window();
+  for (let i = 0; i < 10; i++) window.sent(0);
+  equal(window.admits(0), true);
+  window.ended(0, 0, create(ReplySchema, { error: { code: "overloaded", full: true } }));
+  equal(window.admits(1), false);
+  window.ended(2, 0, create(ReplySchema));
+  equal(window.admits(2), true);
+  window.sent(0);
+  equal(window.admits(3), false);
+  equal(window.admits(1000), true);
+});
