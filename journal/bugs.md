@@ -545,6 +545,9 @@ Such a write may now count once after a loss that began within its 10 s, but onl
 
 **A shard stayed without a leader for good after one disk went back.** A replica took its floor from that node's last answer before the rollback, so the newest log left could not stand. Yet it counted as the leader that the others could elect, and no takeover began. Found by seed 35185372489700.
 
+**Not mended: a snapshot that never began,** in seed 52776558333911 at `b2350ac`. Each export queues 64 reads. The simulator draws their durations when they are queued, so a stalled disk's backlog outlasts the fault, and every later export is abandoned behind it.
+Reads that start few and double passed that seed, but failed `TestSnapshotThatIsBeingInstalledIsNotDenied`, and were not kept.
+
 **A replica that could not date its loss was ignored if another loss had just been reported.** After two losses, an actor that had left between them was never told. Such a replica is now covered only by a report that reaches back to the first takeover on record. Found by review: `TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss`.
 
 **Tokens for the whole cluster were held to 2,000 connections at a node,** with no record in which to raise that. The bench signs such a token, and opens up to 4,096 over HTTP. Found by review: `TestTheClustersAdminIsNotHeldToSubjectConnections`.
