@@ -16,6 +16,9 @@ import (
 // settle is how long after the last phase the sweep begins, unless the cluster is known to be quiet.
 const settle = 30 * time.Second
 
+// refusalPatience is for how long the sweep repeats a read that is refused for overload.
+const refusalPatience = time.Minute
+
 // sweep reads back everything that the run changed, so that what was lost and never asked for again is missed too.
 func (g *generator) sweep(ctx context.Context) error {
 	// With no fault and no failure, nothing is still under way. Of other generators, that cannot be known.
@@ -58,16 +61,17 @@ func (g *generator) sweepFlight(ctx context.Context, op workload.Op) *flight {
 	return f
 }
 
-// run repeats a refusal for overload until the deadline, since the sweep sends as fast as it is answered.
-// Its pauses shrink, so that a read which has been unlucky gets ahead of newer ones.
+// run repeats a refusal for overload, each time with a new deadline. The sweep sends as fast as it is answered, so all
+// its reads gather at the slowest shard, which is right to refuse most. Any other failure counts.
 func (f *flight) run() {
-	f.record.Sent = f.g.now()
-	for longest := time.Second; ; longest = max(longest/2, 10*time.Millisecond) {
+	giveUp := f.g.now() + refusalPatience
+	for {
+		f.record.Sent, f.deadline = f.g.now(), f.g.now()+report.Patience
 		result, err := call(f, f.g.callers[f.record.Origin], f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request)
-		again := errors.Is(err, client.ErrOverloaded) && f.g.now()+time.Second < f.deadline
-		if !again || !pause(f, rand.N(longest)) {
+		if !errors.Is(err, client.ErrOverloaded) || f.g.now() >= giveUp {
 			f.land(result, err)
 			return
 		}
+		pause(f.Context, rand.N(time.Second))
 	}
 }

@@ -6,8 +6,9 @@ import "time"
 // capacity that callers leave: their rate rises while this node's commits are about as fast as before, and falls when
 // they are not. That covers the network, the processors and the disk alike.
 const (
-	// minSnapshotRate keeps a catch-up going under any load, since the shards have only two copies until it ends.
-	minSnapshotRate = 8 << 20 // bytes a second
+	// minSnapshotRate keeps a catch-up going under any load. Until it ends the shards have only two copies, and the load
+	// may be too much only because a node is missing.
+	minSnapshotRate = 24 << 20 // bytes a second
 
 	// Commits may take this much longer than usual. The constant part is for commits so fast that nobody would notice.
 	toleratedFactor = 1.4
