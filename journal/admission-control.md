@@ -74,7 +74,39 @@ So **recovery within 5 s depends on the HTTP caller.** One that keeps queueing r
 
 **The target of 50 ms for a refusal is missed over HTTP.** `net/http` and its system calls took about 130 µs for each request, refused or not, which at twice the capacity is 60% of the core.
 Every request that waits makes its caller open another connection, which costs more. Without turns, refusals were quicker at p50, but in one run of three the loop starved and commits took 9 s.
-We chose to protect the loop. The next attack would be to refuse before `net/http` parses the request.
+We chose to protect the loop.
+
+### Further attacks
+
+These runs all [serve calls without `net/http`](http-calls.md), refusals included. The core then carried 3,500 a second, so each run offered eu-west 7,000 a second for 30 s.
+The generator had three cores to itself, and the other datacenters shared busy ones. **Two runs of one binary differed by a factor of two in throughput,** so every run is listed.
+
+| No node frozen | Answered a second | Refusals at p50 and p99, ms | Timeouts |
+|---|---|---|---|
+| Cheaper refusals alone | 1,600 | 580, 6,300 | 3,900 |
+| Also refuse on arrival while the wait for a processor is over 20 ms | 2,500; 2,400; 1,600 | 110 to 220; 4,300 to 6,500 | 0; 0; 370 |
+| That, and new connections keep their whole budget on a crowded node | 2,300 | 190, 3,200 | 0 |
+| **Refuse while that wait is over 150 ms** | 2,800 | 140, 3,800 | 0 |
+
+| One node frozen for 12 s | Answered a second | Refusals at p50 and p99, ms | Timeouts at that node, and at the others |
+|---|---|---|---|
+| Cheaper refusals alone | 2,300 | 470, 8,200 | 5,400; 2,000 |
+| 20 ms | 1,300; 1,300; 2,600 | 240 to 660; 4,500 to 8,500 | 5,700 to 10,000; 0 to 1,800 |
+| **150 ms** | 1,500 | 940, 7,400 | 800; 3,800 |
+
+Every run was normal within 2 s. **Refusals still miss 50 ms, and with a frozen node, requests time out at the others too.**
+
+- **The limit alone could not keep a node responsive.** Twelve gateways at their floors still admitted enough to fill a third of a core, so 10,000 requests stood waiting for a processor.
+  Refusing on arrival leaves about 2,000 under way. A threshold of 20 ms measured no better than 150, and failed a seed of `TestSurges`.
+- **The p99 is the first two seconds, and those after a thaw.** Each request that waits makes its caller open a connection, and a new connection waits up to 9 s for the strangers' budget before its request is read.
+  Giving newcomers four times the budget halved the worst wait in one run. We did not keep that, since the smaller budget is what protects established callers from a flood.
+- **In between, refusals take 200 to 700 ms at p99, and that is the node's doing.** A probe on a connection of its own waited as long. We suspect garbage collection on a third of a core, but have not shown it.
+- **The generator matters too.** When it shared four cores with the other datacenters, it was 3 s late at p99. With three of its own it was 50 to 400 ms late, which alone is over the target.
+  We did not measure its wait for a connection separately.
+- **A canned refusal was not built.** Under overload the whole handler, with its token check and its JSON, was 13% of the node's CPU time, and system calls were 30%.
+
+The next attack would be to keep callers from opening thousands of connections, by HTTP/2 or by a shorter burst for HTTP. The second would cost the promise about stalls:
+at 1,900 a second, freezing a node, a host and then all three nodes for a second each now fails nothing, where it had 2,900 requests refused.
 
 ## What amplified load
 
@@ -90,3 +122,4 @@ We chose to protect the loop. The next attack would be to refuse before `net/htt
 In a seed of `TestSurges`, one datacenter's nodes take 8 ms over a Save and 0.8 ms over any other frame, in order. It is offered 2, 4 or 10 times what it can carry. It must answer 80% of that,
 fail nothing except by a refusal, and be normal 5 s afterwards. Then it is overloaded again amid the seed's faults, and every promise is checked.
 At ten times, all callers have windows. When a third had none, refusing them left only 56 to 70%.
+A node stays slow until its backlog has drained, which may be after the fault that the checker is told of has ended. In one seed of a trial design that took 12 s, and the refusals counted as violations.
