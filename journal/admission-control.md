@@ -94,7 +94,7 @@ The generator had three cores to itself, and the other datacenters shared busy o
 | 20 ms | 1,300; 1,300; 2,600 | 240 to 660; 4,500 to 8,500 | 5,700 to 10,000; 0 to 1,800 |
 | **150 ms** | 1,500 | 940, 7,400 | 800; 3,800 |
 
-Every run was normal within 2 s. **Refusals still miss 50 ms, and with a frozen node, requests time out at the others too.**
+Every run was normal within 3 s. **Refusals still miss 50 ms, and with a frozen node, requests time out at the others too.**
 
 - **The limit alone could not keep a node responsive.** Twelve gateways at their floors still admitted enough to fill a third of a core, so 10,000 requests stood waiting for a processor.
   Refusing on arrival leaves about 2,000 under way. A threshold of 20 ms measured no better than 150, and failed a seed of `TestSurges`.
@@ -107,6 +107,9 @@ Every run was normal within 2 s. **Refusals still miss 50 ms, and with a frozen 
 
 The next attack would be to keep callers from opening thousands of connections, by HTTP/2 or by a shorter burst for HTTP. The second would cost the promise about stalls:
 at 1,900 a second, freezing a node, a host and then all three nodes for a second each now fails nothing, where it had 2,900 requests refused.
+
+By the Go client, 12,200 a second with a frozen node then gave 4,700 answers a second, refusals in 9.7 ms at p99, and no timeout.
+A run at ten times showed nothing: its generator fell over 10 s behind, for a reason that we did not find.
 
 ## What amplified load
 
