@@ -22,6 +22,7 @@ var attacks = []attack{
 
 	{"healthz", "No token: 200 connections pipeline /healthz.", pipelineHealthz},
 	{"bad-signatures", "No token: 200 connections pipeline tokens with bad signatures.", pipelineBadSignatures},
+	{"bad-calls", "No token: 2,000 connections make one call at a time, which bypasses net/http.", callWithoutToken},
 	{"silent", "No token: 3,000 connections to each port say nothing.", staySilent},
 	{"greetings", "No token: 200 connections greet with 128 KiB of empty entries.", sendLargeGreetings},
 	{"handshakes", "No token: 200 callers do nothing but TLS handshakes, on both ports.", floodHandshakes},
@@ -36,9 +37,11 @@ var attacks = []attack{
 	{"unknown-fields", "A token for one key: one connection sends calls with 2 MiB of unknown fields.", sendUnknownFields},
 	{"host-entries", "A host: 8 connections send Saves of 1 or 2 MiB of empty entries.", sendEmptySaves},
 	{"large-calls", "A token for one key: 8 connections send calls of 1 MiB.", sendLargeCalls},
+	{"small-calls", "A token for one key: 1,000 connections send small calls without waiting.", sendSmallCalls},
 	{"empty-fragments", "A token for one key: 8 WebSockets send pings and empty fragments.", floodFragments},
 	{"pings", "A token for one key: 8 connections send nothing but pings.", floodPings},
 	{"forbidden", "A token for one key: 200 connections pipeline calls to another key.", pipelineForbidden},
+	{"forbidden-calls", "A token for one key: 2,000 connections make one call at a time, and all but the first to another key.", callAnotherKey},
 	{"many-tokens", "Valid tokens: 200 connections pipeline calls, each with another token.", pipelineManyTokens},
 	{"refreshes", "Valid tokens: 8 connections replace their token without pause.", floodRefreshes},
 

@@ -3,13 +3,16 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
+	"github.com/coder/websocket"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"berth.dev/berth/internal/auth"
@@ -43,8 +46,27 @@ type session struct {
 	ended  chan struct{}
 }
 
+// connectFrames lends use a connection that carries frames.
+func (a *attacker) connectFrames(role wire.Hello_Role, token string, use func(net.Conn)) {
+	if !a.Tunnel || role != wire.Hello_CLIENT {
+		a.connectTLS(a.Address, use)
+		return
+	}
+	a.connectTLS(a.HTTP, func(conn net.Conn) {
+		dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+		socket, _, err := websocket.Dial(a.ctx, "wss://127.0.0.1/v1/frames", &websocket.DialOptions{ //nolint:bodyclose // there is none
+			HTTPClient: &http.Client{Transport: &http.Transport{DialTLSContext: dial}},
+			HTTPHeader: http.Header{"Authorization": {"Bearer " + token}},
+		})
+		if err == nil {
+			defer func() { _ = socket.CloseNow() }()
+			use(websocket.NetConn(a.ctx, socket, websocket.MessageBinary))
+		}
+	})
+}
+
 func (a *attacker) greet(role wire.Hello_Role, token string, use func(*session)) {
-	a.connectTLS(a.Address, func(conn net.Conn) {
+	a.connectFrames(role, token, func(conn net.Conn) {
 		hello := &wire.Hello{Protocol: wire.Protocol, Role: role, Token: token}
 		if role == wire.Hello_HOST {
 			hello.Addr = uint64(wire.HostAddr(rand.Uint64()))
@@ -154,6 +176,10 @@ func sendLargeCalls(a *attacker) {
 		f.Body.(*wire.Request).Body = make([]byte, wire.MaxBody)
 		return f.Append(nil)
 	})
+}
+
+func sendSmallCalls(a *attacker) {
+	a.flood(1000, oneKey, func(shards int) []byte { return bytes.Repeat(callFrame(shards).Append(nil), 64) })
 }
 
 func floodPings(a *attacker) {

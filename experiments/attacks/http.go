@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,32 @@ func (a *attacker) pipeline(next func() []byte) {
 			}
 		})
 	})
+}
+
+// takeTurns has 2,000 connections wait for each response. A node serves such calls without net/http, but never pipelined ones.
+func (a *attacker) takeTurns(first, later []byte) {
+	a.repeat(2000, func(int) {
+		a.connectTLS(a.HTTP, func(conn net.Conn) {
+			responses := bufio.NewReader(conn)
+			for request := first; a.send(conn, request); request = later {
+				response, err := http.ReadResponse(responses, nil)
+				if err != nil {
+					return
+				}
+				_ = response.Body.Close() // which reads it
+			}
+		})
+	})
+}
+
+func callWithoutToken(a *attacker) {
+	request := callRequest("0", "none", 0)
+	a.takeTurns(request, request)
+}
+
+func callAnotherKey(a *attacker) {
+	token := a.token("mallory", oneKey)
+	a.takeTurns(callRequest("0", token, 0), callRequest("1", token, 0))
 }
 
 func pipelineHealthz(a *attacker) {

@@ -28,6 +28,7 @@ type settings struct {
 	From     string
 	ActorMiB int
 	SDK      string
+	Tunnel   bool
 
 	Dir     string // the cluster's folder
 	Address string // the attacked node's port for frames
@@ -66,6 +67,7 @@ func benchmark(ctx context.Context) error {
 	flag.StringVar(&o.From, "from", "127.0.0.1", "the source address of the attacker's raw connections; the victim's is 127.0.0.1")
 	flag.IntVar(&o.ActorMiB, "actor-mib", 500, "the size of the actor in large-backup")
 	flag.StringVar(&o.SDK, "sdk", "sdk/typescript", "the TypeScript SDK, built, for poison-call")
+	flag.BoolVar(&o.Tunnel, "tunnel", false, "send a client's frames in a WebSocket on the HTTP port, as Node.js does")
 	flag.StringVar(&o.workDir, "dir", "", "where to put the clusters (default: the temporary folder)")
 	flag.StringVar(&o.profiles, "profiles", "", "a folder in which to save the node's log, and its CPU and heap profiles")
 	flag.StringVar(&o.limit, "limit", "", "a limit of the attacker's namespace, such as requests_per_second=5000 (default: none is set)")

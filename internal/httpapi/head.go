@@ -118,19 +118,16 @@ type framing struct {
 	partial    []byte // of a head
 	bodyLeft   int64
 	unanswered int
-	answered   bool // any at all
+	posted     bool // the last was a POST, after which alone net/http skips the empty line that some callers put after a body
 }
 
 // between reports whether net/http has answered all that it was given, and waits for another request.
 func (f *framing) between() bool {
-	return !f.lost && f.answered && f.unanswered == 0 && f.bodyLeft == 0 && len(f.partial) == 0
+	return !f.lost && f.posted && f.unanswered == 0 && f.bodyLeft == 0 && len(f.partial) == 0
 }
 
 // idle notes that net/http has finished with a request.
-func (f *framing) idle() {
-	f.unanswered--
-	f.answered = true
-}
+func (f *framing) idle() { f.unanswered-- }
 
 func (f *framing) gave(text []byte) {
 	for len(text) > 0 && !f.lost {
@@ -161,5 +158,6 @@ func (f *framing) gaveHead(text []byte) (rest []byte) {
 	plain := h.parse(string(f.partial[:end]))
 	f.lost, f.partial, f.bodyLeft = !plain, nil, h.bodyLength
 	f.unanswered++
+	f.posted = h.method == http.MethodPost
 	return text[end-before:]
 }

@@ -59,7 +59,15 @@ func (n *node) serve(conn *transport.Conn, hello *wire.Hello) {
 
 // ServeFrames implements httpapi.Framer.
 func (n *node) ServeFrames(stream net.Conn, token string, greeted func()) {
-	transport.ServeTunnel(n.running, stream, token, n.admit, func(conn *transport.Conn, hello *wire.Hello) {
+	// Unlike n.admit, this asks for no room. The connection already has a place, and would otherwise need a second.
+	admit := func(hello *wire.Hello, _ tls.ConnectionState) (*wire.Welcome, error) {
+		_, err := n.passOf(hello)
+		if err != nil {
+			return nil, &transport.Refusal{Code: err.Code, Detail: err.Detail}
+		}
+		return n.welcome(), nil
+	}
+	transport.ServeTunnel(n.running, stream, token, admit, func(conn *transport.Conn, hello *wire.Hello) {
 		greeted()
 		n.serveGuest(conn, hello)
 	})

@@ -115,13 +115,50 @@ test("a request that is aborted, or that could be misread, says so", async () =>
   });
 });
 
-test("a program ends when its last request does", async () => {
-  const program = `import { Client } from "@berth/sdk/client";
-    console.log((await new Client({ url: "${urlsOf("us-west")[0]}" }).actor("counter", "exit").call.add()).count);`;
-  const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], {
-    timeout: 20_000, // an idle connection lasts for longer
+for (const [name, setUp] of [
+  ["as usual", ""],
+  ["without WebAssembly", "delete globalThis.WebAssembly;"],
+]) {
+  test(`a program ends when its last request does, ${name}`, async () => {
+    const program = `import { Client } from "@berth/sdk/client";
+      ${setUp}
+      console.log((await new Client({ url: "${urlsOf("us-west")[0]}" }).actor("counter", "${name}").call.add()).count);`;
+    const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], {
+      timeout: 20_000, // an idle connection lasts for longer
+    });
+    equal(stdout, "1\n");
   });
-  equal(stdout, "1\n");
+}
+
+test("behind a load balancer that spans datacenters and drops connections, every write takes effect once", async (t) => {
+  const proxy = await balancer(
+    t,
+    ["us-west", "eu-central", "us-east"].map((dc) => urlsOf(dc)[0] as string),
+  );
+  const client = new Client({ url: proxy.url });
+  const counts = Array.from({ length: 16 }, (): number[] => []);
+  let stopping = false;
+  const caller = async (_: unknown, number: number) => {
+    while (!stopping) {
+      const { count } = await counter(client, `spanning ${number % 16}`).call.add();
+      counts[number % 16]?.push(count);
+    }
+  };
+  const load = Promise.all(Array.from({ length: 32 }, caller));
+  for (let cut = 0; cut < 6; cut++) {
+    const before = proxy.ops.length;
+    await Promise.race([load, until(() => proxy.ops.length > before + 20 * cut * cut)]);
+    for (const connection of proxy.open) connection.terminate();
+  }
+  stopping = true;
+  await load;
+  for (const [number, seen] of counts.entries()) {
+    deepEqual(
+      seen.toSorted((a, b) => a - b),
+      Array.from(seen, (_, i) => i + 1),
+    );
+    equal((await counter(client, `spanning ${number}`).call.get()).count, seen.length);
+  }
 });
 
 for (const [dc, ...faults] of [

@@ -1,5 +1,6 @@
 // One connection from a client to a node: frames in a WebSocket, on the node's HTTP port.
 
+import type { Socket } from "node:net";
 import { create } from "@bufbuild/protobuf";
 import { WebSocket } from "ws";
 import { now } from "../host/clock.js";
@@ -36,6 +37,9 @@ export class Link {
   readonly #decoder = new Decoder(decodePlainReply);
   readonly #encoder = new Encoder();
   readonly #pings = new Pings(now());
+  /** What lies beneath the WebSocket, and how much had been read from it at the last tick. */
+  #stream: Socket | undefined;
+  #bytesRead = 0;
   #heard = now();
   #flushDue = false;
   #refused = false;
@@ -59,6 +63,9 @@ export class Link {
     this.#socket.on("unexpected-response", (_, { statusCode = 0 }) => {
       this.#refused = statusCode < 502 || statusCode > 504; // those are a proxy's words for a node that is down
       this.close();
+    });
+    this.#socket.on("upgrade", ({ socket }) => {
+      this.#stream = socket;
     });
     this.#socket.on("open", () => {
       const speaks = { protocol: PROTOCOL, oldestProtocol: OLDEST_PROTOCOL };
@@ -84,6 +91,10 @@ export class Link {
 
   /** Notices silence, and keeps a quiet connection alive. */
   tick(time: number): void {
+    // Over a slow link, one large message can take longer than MAX_SILENCE to arrive. Each retry would then be given up too.
+    const bytesRead = this.#stream?.bytesRead ?? 0;
+    if (this.node !== undefined && bytesRead !== this.#bytesRead) this.#heard = time;
+    this.#bytesRead = bytesRead;
     const quiet = time - this.#heard;
     this.silent = this.node !== undefined && quiet > MAX_SILENCE;
     if (this.node === undefined ? quiet > GREET_TIMEOUT : this.#pings.stale(time)) this.close();

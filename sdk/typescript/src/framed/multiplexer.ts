@@ -37,6 +37,8 @@ const OPS: Record<Operation["op"], Op> = {
 
 /** wire.HashKey. It is loaded while the first connection is made. */
 let hashKey: ((key: string) => bigint) | undefined;
+/** There is no WebAssembly, as under `node --jitless` or a limit on address space. */
+let cannotHash = false;
 let loading: Promise<void> | undefined;
 
 /** One request, from its first attempt until its result. */
@@ -116,9 +118,14 @@ export class Multiplexer implements Transport {
   }
 
   #open(): NodeJS.Timeout {
-    loading ??= xxhash().then(({ h64 }) => {
-      hashKey = h64;
-    });
+    loading ??= xxhash().then(
+      ({ h64 }) => {
+        hashKey = h64;
+      },
+      () => {
+        cannotHash = true;
+      },
+    );
     void loading.then(() => this.#reconsider(now()));
     this.#pool.open();
     return setInterval(() => this.#sweep(), SWEEP_EVERY);
@@ -128,7 +135,7 @@ export class Multiplexer implements Transport {
     const [pool, { plan }] = [this.#pool, pending];
     if (time >= plan.deadline) {
       this.#abandon(pending, "timeout", "no answer came in time");
-    } else if (pool.refused && !plan.inDoubt) {
+    } else if (cannotHash || (pool.refused && !plan.inDoubt)) {
       // Nothing has taken effect, so it can start again over HTTP. That either works, or says exactly what is wrong.
       this.#release(pending);
       pending.resolve(undefined);

@@ -197,14 +197,16 @@ export class Pool {
     const roster = nodes.join();
     if (roster === this.#roster) return;
     this.#roster = roster;
-    try {
-      const urls = await this.#askForUrls(url);
-      if (this.#roster !== roster) return;
-      this.#learned = urls;
-      const each = Math.min(Math.ceil(nodes.filter(Boolean).length / this.#seeds.length), MAX_PER_URL);
-      this.#dial(urls.length > 0 ? urls : this.#seeds.flatMap((seed) => new Array<string>(each).fill(seed)));
-    } catch {
-      this.#roster = ""; // the next welcome asks again
+    // It keeps asking, since a client that knows only one node would have nowhere to go when that fails.
+    for (let failures = 0; this.#roster === roster; failures++) {
+      const urls = await this.#askForUrls(this.#links[failures % this.#links.length]?.url ?? url).catch(() => {});
+      if (urls && this.#roster === roster) {
+        this.#learned = urls;
+        const each = Math.min(Math.ceil(nodes.filter(Boolean).length / this.#seeds.length), MAX_PER_URL);
+        this.#dial(urls.length > 0 ? urls : this.#seeds.flatMap((seed) => new Array<string>(each).fill(seed)));
+        return;
+      }
+      await sleep(backoff(failures, MAX_REDIAL, MAX_FRUITLESS_REDIAL), 0, { ref: false });
     }
   }
 

@@ -1,0 +1,79 @@
+// The client's framed connections, against nodes that follow a script.
+
+import { equal } from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import type { Duplex } from "node:stream";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
+import { WebSocketServer } from "ws";
+import { Multiplexer } from "../src/framed/multiplexer.js";
+import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
+import { PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
+
+const call = { op: "call", namespace: "n", name: "a", key: "k", method: "m", timeout: 9000 } as const;
+
+/** Writes one binary WebSocket message, in so many pieces that are 100 ms apart. */
+async function write(socket: Duplex, message: Message, pieces: number): Promise<void> {
+  const encoder = new Encoder();
+  encoder.add(0, message);
+  const payload = encoder.take();
+  const bytes = Buffer.concat([Buffer.from([0x82, payload.length]), payload]);
+  for (let piece = 0; piece < pieces; piece++) {
+    if (piece > 0) await sleep(100);
+    socket.write(bytes.subarray((piece * bytes.length) / pieces, ((piece + 1) * bytes.length) / pieces));
+  }
+}
+
+/** Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces. */
+async function twoNodes(t: TestContext, { refusals = 0, pieces = 1 }) {
+  const seen = { urls: [] as string[], greeted: 0, asked: 0 };
+  for (const addr of [1n, 2n]) {
+    const server = createServer((_, response) => {
+      seen.asked++;
+      if (seen.asked <= refusals) response.writeHead(429).end("{}");
+      else response.end(JSON.stringify({ urls: seen.urls }));
+    });
+    const sockets = new WebSocketServer({ server }).on("connection", (client, { socket }) => {
+      const decoder = new Decoder();
+      let written = Promise.resolve();
+      const send = (message: Message, pieces = 1) => {
+        written = written.then(() => write(socket, message, pieces));
+      };
+      client.on("message", (chunk: Buffer) => {
+        for (const { message } of decoder.frames(chunk)) {
+          if (message.$typeName === "berth.v1.Hello") {
+            seen.greeted++;
+            send(create(WelcomeSchema, { addr, shards: 1, nodes: ["first", "second"] }));
+          } else if (message.$typeName === "berth.v1.Ping") {
+            send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
+          } else if (message.$typeName === "berth.v1.Request") {
+            send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces);
+          }
+        }
+      });
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    seen.urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    t.after(() => {
+      server.close().closeAllConnections();
+      for (const client of sockets.clients) client.terminate();
+    });
+  }
+  return seen;
+}
+
+test("a node whose reply is still arriving over a slow link is not taken for silent", async (t) => {
+  const nodes = await twoNodes(t, { pieces: 15 });
+  const outcome = await new Multiplexer(nodes.urls, undefined, () => {}).send(call);
+  equal(outcome?.id, "id");
+});
+
+test("a client that could not learn of the other nodes asks again", async (t) => {
+  const nodes = await twoNodes(t, { refusals: 1 });
+  await new Multiplexer(nodes.urls.slice(0, 1), undefined, () => {}).send(call);
+  for (let waited = 0; waited < 10_000 && nodes.greeted < 2; waited += 20) await sleep(20);
+  equal(nodes.greeted, 2);
+});
