@@ -584,3 +584,13 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **With 5 GB free and 20 shards, one actor was refused for `disk_full` above 24 MB a second** (found by review). Only scarce space is now divided among the shards: `TestOnlyScarceSpaceIsDividedAmongTheShards`.
 
 **A follower that could almost keep up fell twice as far behind as it had to.** After each release the throttle waited again for a standing lag. Over twelve seeds the worst lag was 133 KiB, against the test's limit of 96, and is now 90.
+
+**One token could make a node on a large machine hold 3.1 GiB** (found by the attack `half-bodies`), since the share for unfinished reads had come to grow with the budget. It is again at most 128 MiB: `TestUnfinishedReadsDoNotGrowWithALargeBudget`.
+
+**An empty line after a call's body closed the connection** (found by review), if that call was served directly and `net/http` had last seen something other than a `POST`: `FuzzWholeConnections`.
+
+**A WebSocket to `/v1/frames` needed two free places under `subject_connections`** (found by review), because its greeting asked for room while its upgrade already had a place: `TestATunnelHasOnlyItsTokensRights`.
+
+**On Node.js, a reply that took over 750 ms to arrive was never received** (found by review). The client heard only whole WebSocket messages, so it took each node in turn for silent.
+**A client whose one question about the other nodes failed never asked again,** and so could not fail over. The tests are in `test/framed.test.ts`.
+**Without WebAssembly, the first call ended the process** with an unhandled rejection. Such a client now uses HTTP: `TestTypeScriptFrames`.

@@ -41,7 +41,7 @@ If that is one whole head of a `POST` to an actor, with a body of at most 32 KiB
 So tokens, origins, metering, arrival times and deadlines are the same code on both paths. A connection's first request, streams, WebSockets and all other routes go to `net/http`.
 
 The danger is a second parser that disagrees with the first, which is how requests are smuggled. Ours accepts a small subset of HTTP/1.1, and refuses nothing: after any request outside that subset, it leaves the connection to `net/http` for good.
-`FuzzPlainHeads` compares the two parsers. To `net/http` such a connection looks idle, so a server that stops would close it in mid-call. The close is put off until the response is written.
+`FuzzPlainHeads` compares the two parsers, and `FuzzWholeConnections` the requests that they find in a connection, however its bytes are cut. To `net/http` such a connection looks idle, so a server that stops would close it in mid-call. The close is put off until the response is written.
 
 The options that lost:
 

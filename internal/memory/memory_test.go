@@ -72,3 +72,10 @@ func TestTheCollectorIsTunedOnlyWhileWatched(t *testing.T) {
 		t.Error("the limit was not put back")
 	}
 }
+
+// A token for one key can fill half of this share, and the garbage triples that.
+func TestUnfinishedReadsDoNotGrowWithALargeBudget(t *testing.T) {
+	if reads := NodePlan(96 << 30).Reads; reads > 128<<20 {
+		t.Errorf("unfinished frames and bodies may take %d MiB", reads>>20)
+	}
+}

@@ -29,6 +29,9 @@ const WriteBuffers = 3
 // minQueue holds the largest frame, with room to spare.
 const minQueue = 32 << 20
 
+// maxReads holds however large the budget is, since any token can fill its part of that share with bodies that it never finishes.
+const maxReads = 128 << 20
+
 // NodePlan divides a node's budget.
 func NodePlan(budget Size) Plan {
 	part := int64(budget) / 64
@@ -36,7 +39,8 @@ func NodePlan(budget Size) Plan {
 	return Plan{
 		Budget:     int64(budget),
 		BlockCache: 12 * part, Routes: 3 * part, Bindings: 3 * part,
-		Reads: queue(2), Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2), Sends: queue(2), Sockets: queue(2),
+		Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2), Sends: queue(2), Sockets: queue(2),
+		Reads:       min(queue(2), maxReads),
 		WriteBuffer: min(queue(4), 256<<20),
 	}
 }
