@@ -164,6 +164,7 @@ test("behind a load balancer that spans datacenters and drops connections, every
 for (const [dc, ...faults] of [
   ["us-east", ["kill", "us-east-node-1"], ["kill", "us-east-host-1"]],
   ["eu-west", ["pause", "eu-west-node-1"]],
+  ["eu-central", ["restart", "eu-central-node-1"]],
 ] as const) {
   test(`every write takes effect exactly once under load: ${faults.join(" and ")}`, async () => {
     // It is given only the node that will fail, and must have learned of the others.
