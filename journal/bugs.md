@@ -621,3 +621,6 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **On Node.js, a reply that took over 750 ms to arrive was never received** (found by review). The client heard only whole WebSocket messages, so it took each node in turn for silent.
 **A client whose one question about the other nodes failed never asked again,** and so could not fail over. The tests are in `test/framed.test.ts`.
 **Without WebAssembly, the first call ended the process** with an unhandled rejection. Such a client now uses HTTP: `TestTypeScriptFrames`.
+
+**A connection with a backlog of 100 MB copied 1.7 GB,** because its queue grew by a quarter at a time, and did so even for a frame that it then refused. It also encrypted the whole backlog in one step.
+Its loop stalled, so other connections timed out and sent everything again. The queue now doubles, and is encrypted in parts. Found by `TestNodesKeepToTheirBudget`.

@@ -42,6 +42,8 @@ const (
 	linger = 500 * time.Millisecond
 	// maxQueue is how many bytes may wait for the driver before Send refuses more.
 	maxQueue = 3 * wire.MaxFrame
+	// maxSealed leaves room in a driver's buffer for what TLS adds.
+	maxSealed = maxTransfer - maxRecord
 )
 
 // ErrStale ends a connection that has been silent, or has fallen behind, for wire.MaxFrameAge.
@@ -58,11 +60,14 @@ type Conn struct {
 	tunnelled bool // see ServeTunnel
 
 	// These belong to the driver.
-	receive   func(wire.Frame)
-	in        decoder
-	spare     []byte
-	used      usage
-	peerClock peerClock
+	receive     func(wire.Frame)
+	in          decoder
+	spare       []byte
+	unsealed    []byte // the end of spare
+	tookInParts bool   // the last seal left some of that
+	final       bool   // spare was taken after the connection had closed
+	used        usage
+	peerClock   peerClock
 
 	// Readings of the clock.
 	heard  atomic.Int64 // ours, at the last read
@@ -135,14 +140,18 @@ func (c *Conn) Send(f wire.Frame) bool {
 	if c.closed.Load() || before >= maxQueue || c.account.overdrawn && f.Payload() {
 		return false
 	}
-	queue := f.Append(c.queue)
-	if len(queue)-before > wire.LengthSize+wire.MaxFrame {
+	length := f.Length()
+	if length > wire.LengthSize+wire.MaxFrame {
 		return false
 	}
-	if cap(queue) != cap(c.queue) && !c.account.afford(cap(queue), f) {
-		return false
+	if before+length > cap(c.queue) {
+		capacity := max(before+length, c.account.grown(cap(c.queue)))
+		if !c.account.afford(capacity, f) {
+			return false
+		}
+		c.queue = append(make([]byte, 0, capacity), c.queue...)
 	}
-	c.queue = queue
+	c.queue = f.AppendMeasured(c.queue, length)
 	switch {
 	case c.woken:
 	case !f.Lazy:
@@ -154,10 +163,35 @@ func (c *Conn) Send(f wire.Frame) bool {
 	return true
 }
 
-// seal appends to buf all that is queued, encrypted, and reports whether nothing will follow it.
+// seal appends to buf what is next to be sent, encrypted, and reports whether nothing will follow it.
+// It encrypts no more than fits a driver's buffer, and wakes the driver again for the rest.
 func (c *Conn) seal(buf []byte, now time.Duration) (sealed []byte, last bool, err error) {
+	if len(c.unsealed) == 0 {
+		c.takeQueue(now)
+	}
+	part := c.unsealed[:min(len(c.unsealed), maxSealed)]
+	c.unsealed = c.unsealed[len(part):]
+	if len(c.unsealed) == 0 {
+		c.unsealed, last = nil, c.final
+	}
+	sealed = c.socket.capture(buf, func() {
+		if _, err = c.tls.Write(part); last {
+			_ = c.tls.CloseWrite() // only a courtesy: the socket closes soon anyway
+		}
+	})
+	if c.unsealed != nil || c.tookInParts {
+		c.driver.wake() // after the last part too, since the driver may have spent a Send's wake-up on it
+	}
+	c.tookInParts = c.unsealed != nil
+	return sealed, last, err
+}
+
+// takeQueue gives the driver all that is queued, with a ping if one is due.
+func (c *Conn) takeQueue(now time.Duration) {
 	c.mu.Lock()
-	if last = c.closed.Load(); !last && now-c.lastPing >= pingEvery-c.pingEarly {
+	defer c.mu.Unlock()
+	c.final = c.closed.Load()
+	if !c.final && now-c.lastPing >= pingEvery-c.pingEarly {
 		c.pingEarly = rand.N(pingJitter)
 		if theirs := c.pinged.Swap(0); theirs != 0 {
 			c.queue = wire.Frame{Body: &wire.Ping{SentAt: theirs, Echo: true, Held: int64(now) + c.ahead.Load() - theirs}}.Append(c.queue)
@@ -165,16 +199,9 @@ func (c *Conn) seal(buf []byte, now time.Duration) (sealed []byte, last bool, er
 		c.queue, c.lastPing = wire.Frame{Body: &wire.Ping{SentAt: int64(now)}}.Append(c.queue), now
 	}
 	c.spare, c.queue, c.woken = c.queue, c.spare[:0], false
+	c.unsealed = c.spare
 	c.account.spare, c.account.overdrawn = cap(c.spare), false
 	c.account.settle(cap(c.queue))
-	c.mu.Unlock()
-
-	sealed = c.socket.capture(buf, func() {
-		if _, err = c.tls.Write(c.spare); last {
-			_ = c.tls.CloseWrite() // only a courtesy: the socket closes soon anyway
-		}
-	})
-	return sealed, last, err
 }
 
 // Run hands each frame to receive until the connection ends. It returns why: net.ErrClosed after

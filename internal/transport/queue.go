@@ -37,6 +37,15 @@ func (c *Conn) ChargeQueueTo(share *limit.Share) {
 // owed is the charge for a queue of the given capacity. Buffers that any connection needs are free.
 func (a *queueAccount) owed(capacity int) int { return max(0, capacity+a.spare-limit.Small) }
 
+// grown is the capacity that follows one which has become too small. Doubling keeps a large backlog from being copied
+// many times over, but room that is charged for is added more sparingly.
+func (a *queueAccount) grown(capacity int) int {
+	if a.share != nil && capacity >= limit.Small/4 {
+		return capacity + capacity/4
+	}
+	return 2 * capacity
+}
+
 // afford reports whether a queue may grow to the given capacity for a frame, and if so charges for it.
 func (a *queueAccount) afford(capacity int, f wire.Frame) bool {
 	more := a.owed(capacity) - a.charged
@@ -72,6 +81,9 @@ func (a *queueAccount) close() {
 // recycle is called by the driver once it has written all that seal gave it. It gives up a buffer that has outlived its
 // burst, and while memory is short any large one.
 func (c *Conn) recycle() {
+	if len(c.unsealed) > 0 {
+		return
+	}
 	wasteful := c.used.wasteful(len(c.spare), cap(c.spare))
 	if !wasteful && cap(c.spare) <= limit.Small {
 		return

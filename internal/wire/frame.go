@@ -93,13 +93,19 @@ var kindOf = func() map[reflect.Type]byte {
 }()
 
 // Append adds the frame to buf, length first.
-func (f Frame) Append(buf []byte) []byte {
+func (f Frame) Append(buf []byte) []byte { return f.AppendMeasured(buf, f.Length()) }
+
+// Length is how many bytes Append adds.
+func (f Frame) Length() int { return LengthSize + headerSize + f.Body.SizeVT() }
+
+// AppendMeasured is Append for a caller that already has the frame's Length.
+func (f Frame) AppendMeasured(buf []byte, length int) []byte {
 	kind, ok := kindOf[reflect.TypeOf(f.Body)]
 	if !ok {
 		panic(fmt.Sprintf("wire: %T is not sent by itself", f.Body))
 	}
-	size := f.Body.SizeVT()
-	buf = slices.Grow(buf, LengthSize+headerSize+size)
+	size := length - LengthSize - headerSize
+	buf = slices.Grow(buf, length)
 	buf = binary.BigEndian.AppendUint32(buf, uint32(headerSize+size))
 	buf = append(buf, kind, f.Shard, f.Hops)
 	buf = appendAddr(appendAddr(buf, f.From), f.To)
