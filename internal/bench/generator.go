@@ -29,6 +29,7 @@ type generator struct {
 
 	zero    time.Time
 	offset  atomic.Int64 // added to this machine's clock, to get the coordinator's
+	sweptAt atomic.Int64 // when a read of the sweep was last answered
 	seen    *sightings
 	history *check.History
 	gauges  gauges

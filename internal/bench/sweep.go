@@ -62,14 +62,20 @@ func (g *generator) sweepFlight(ctx context.Context, op workload.Op) *flight {
 }
 
 // run repeats a refusal for overload, each time with a new deadline. The sweep sends as fast as it is answered, so all
-// its reads gather at the slowest shard, which is right to refuse most. Any other failure counts.
+// its reads gather at the slowest shard, which is right to refuse most. Any other failure counts. So does a refusal once no
+// read at all has been answered for the usual deadline, or a shard that goes on refusing when it is idle would pass.
 func (f *flight) run() {
-	giveUp := f.g.now() + refusalPatience
+	began := f.g.now()
 	for {
 		f.record.Sent, f.deadline = f.g.now(), f.g.now()+report.Patience
 		result, err := call(f, f.g.callers[f.record.Origin], f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request)
+		progressed := max(began, time.Duration(f.g.sweptAt.Load()))
+		giveUp := min(began+refusalPatience, progressed+report.Patience)
 		if !errors.Is(err, client.ErrOverloaded) || f.g.now() >= giveUp {
 			f.land(result, err)
+			if !f.record.Failed() {
+				f.g.sweptAt.Store(int64(f.record.Answered))
+			}
 			return
 		}
 		pause(f.Context, rand.N(time.Second))

@@ -72,7 +72,9 @@ func (k *key) withOldReceiptsFirst(epochs []epoch) []epoch {
 	const striking = time.Second // a fault's Start is when it was asked for
 	for i := 1; i < len(epochs); i++ {
 		struck := min(epochs[1].loss.Start+striking, epochs[1].loss.End)
-		old := func(op *Op) bool { return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < struck }
+		old := func(op *Op) bool {
+			return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < struck && k.ranOnlyInEarlierGenerations(op)
+		}
 		for j, g := range epochs[i].generations {
 			moved := filter(g.ops, old)
 			if len(moved) == 0 || len(moved) == len(g.ops) {
@@ -84,6 +86,13 @@ func (k *key) withOldReceiptsFirst(epochs []epoch) []epoch {
 		}
 	}
 	return epochs
+}
+
+// ranOnlyInEarlierGenerations reports whether the executions show that a call was answered from an earlier generation's receipt.
+// A record without executions needs no such allowance, since its calls name the generation that ran them.
+func (k *key) ranOnlyInEarlierGenerations(op *Op) bool {
+	executions := filter(k.ops, func(e *Op) bool { return e.Kind == admitted && e.Number == op.Number })
+	return len(executions) > 0 && !slices.ContainsFunc(executions, func(e *Op) bool { return e.Generation == op.Generation })
 }
 
 // withoutFalseLosses joins epochs that add up only as one. An actor goes on saying that it once lost its state,

@@ -167,6 +167,7 @@ func TestAReceiptFromBeforeTheFirstLossCountsThere(t *testing.T) {
 	s := script{
 		oneReplica{}, Actor{ID: a}, write(1, a, 1), write(4, a, 3), write(5, a, 4),
 		fault(Rollback, 20, 21, usEast), read(24, a, 4).gen(2).with(Lost),
+		handler(10, 2, 2.1, a, 1, false), handler(11, 3, 3.1, a, 1, false), // of the two writes that a case may add
 	}
 	s.and(write(2, a, 2).until(23).gen(2)).holds(t, "the receipt was kept")
 	s.and(write(2, a, 1).until(23).gen(2)).breaks(t, "but it must fit the counts before the loss", P6, P7)
@@ -183,6 +184,19 @@ func TestAWriteThatWasSentDuringAnOutageHasNoOldReceipt(t *testing.T) {
 		oneReplica{}, Actor{ID: a}, write(1, a, 1), fault(Rollback, 10, 20, usEast),
 		write(15, a, 2).until(23).gen(2), read(24, a, 0).gen(2).with(Lost),
 	}.breaks(t, "an edit was lost after the report", P6, P7)
+}
+
+// The same, for a write that was sent just before the loss. Its count fits there too, so only its execution tells the two apart.
+func TestAWriteThatRanAfterALossHasNoOldReceipt(t *testing.T) {
+	s := script{
+		oneReplica{}, Actor{ID: a}, write(1, a, 1), fault(Rollback, 20, 21, usEast),
+		write(19.9, a, 2).until(23).gen(2), read(24, a, 0).gen(2).with(Lost),
+	}
+	before, after := handler(5, 19.9, 20, a, 1, false), handler(5, 22, 22.5, a, 2, true)
+	s.and(before).holds(t, "it ran before the loss")
+	s.and(after).breaks(t, "it ran after the loss", P6, P7)
+	s.and(before, after).breaks(t, "it ran again after the loss", P6, P7)
+	s.breaks(t, "the actor itself named the generation", P6, P7)
 }
 
 func TestAnAbandonedAttemptMayRunAfterItsReceiptWasLost(t *testing.T) {

@@ -223,7 +223,11 @@ func (s *sim) crash(i int) {
 // crashInTask cuts a machine's power part of the way through its next task, if it has one.
 func (s *sim) crashInTask(i int) {
 	m := s.machines[i]
-	for _, l := range []lane{importLane, importLane + 1, bulkLane, replayLane, logLane} {
+	var lanes []lane
+	for l := importLane; l < laneCount; l++ {
+		lanes = append(lanes, l)
+	}
+	for _, l := range append(lanes, bulkLane, replayLane, logLane) {
 		if len(m.tasks[l]) > 0 {
 			m.fuse.Store(1 + s.rand.Int64N(1<<s.rand.IntN(7)))
 			must(s.t, m.tasks[l][0].run())
