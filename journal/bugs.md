@@ -539,6 +539,9 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 
 **The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seeds 4585 and 1099511627909.
 That correction also took in writes that were sent during the outage, and so excused one that ran before its actor was told of the loss and was then erased. Found by review: `TestAWriteThatWasSentDuringAnOutageHasNoOldReceipt`.
+It still excused such a write if it was sent just before the loss. The record's executions must now show that it ran only in an earlier generation. Found by review: `TestAWriteThatRanAfterALossHasNoOldReceipt`.
+
+**The benchmark's sweep repeated a refused read for a minute, whatever else happened,** so a shard that went on refusing with no load would have passed. It now gives up once no read has been answered for 10 s. Found by review: `TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered`.
 
 **The checker of P6 assumed that a call's attempts end with its answer.** A client gave up on a slow gateway, and was answered by another. The first went on repeating the call, which ran again once a wipe had taken the write and its receipt.
 Such a write may now count once after a loss that began within its 10 s, but only if the record has an unanswered attempt at it. Found by seed 1125900907143111.
