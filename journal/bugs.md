@@ -626,4 +626,4 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **Without WebAssembly, the first call ended the process** with an unhandled rejection. Such a client now uses HTTP: `TestTypeScriptFrames`.
 
 **A connection with a backlog of 100 MB copied 1.7 GB,** because its queue grew by a quarter at a time, and did so even for a frame that it then refused. It also encrypted the whole backlog in one step.
-Its loop stalled, so other connections timed out and sent everything again. The queue now doubles, and is encrypted in parts. Found by `TestNodesKeepToTheirBudget`.
+Its loop stalled, so other connections timed out and sent everything again. The queue now doubles, and is encrypted in parts. Found by `TestNodesKeepToTheirMemoryBudget`.
