@@ -210,6 +210,25 @@ func holdFrames(a *attacker) {
 	})
 }
 
+// ignoreReplies asks for 2 GiB a second in all. A connection that the node closes is opened again.
+func ignoreReplies(a *attacker) {
+	token := a.token("mallory", oneKey)
+	a.repeat(200, func(int) {
+		a.connectFrames(wire.Hello_CLIENT, token, func(conn net.Conn) {
+			a.send(conn, wire.Frame{Body: &wire.Hello{Protocol: wire.Protocol, Role: wire.Hello_CLIENT, Token: token}}.Append(nil))
+			welcome, _ := readFrame(conn).(*wire.Welcome)
+			if welcome.GetShards() == 0 {
+				return
+			}
+			frame := callFrame(int(welcome.Shards))
+			request := frame.Body.(*wire.Request)
+			for request.Method = "large"; a.send(conn, frame.Append(nil)); request.Seq++ {
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	})
+}
+
 func alternateHeartbeats(a *attacker) {
 	const bytesPerSecond = 8000
 	token := a.token("mallory", hostScope)

@@ -15,6 +15,7 @@ import (
 	"berth.dev/berth/actor"
 	"berth.dev/berth/client"
 	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/wire"
 )
 
 const (
@@ -28,6 +29,7 @@ func (s settings) host(ctx context.Context, namespace string) error {
 		Name: namespace, Nodes: []string{s.Address}, CAFile: s.manifest().CA,
 		Token: fixed(s.token("host", auth.Scope{Role: auth.RoleHost, Namespace: namespace})),
 	}
+	large := make([]byte, wire.MaxBody)
 	return actor.Serve(ctx, config, actor.Spec[actor.NoState]{
 		Namespace: namespace, Name: "cell",
 		Methods: actor.Methods[actor.NoState]{
@@ -40,6 +42,7 @@ func (s settings) host(ctx context.Context, namespace string) error {
 				time.Sleep(100 * time.Millisecond) // so that calls pile up at the node
 				return nil, nil
 			},
+			"large": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) { return large, nil },
 			"grow": func(c *actor.Context, _ *actor.NoState, _ []byte) ([]byte, error) {
 				for range 16 {
 					value := make([]byte, 64<<10)
@@ -49,7 +52,10 @@ func (s settings) host(ctx context.Context, namespace string) error {
 				return nil, nil
 			},
 		},
-		OnMessage: func(*actor.Context, *actor.NoState, actor.Conn, actor.Message) error { return nil },
+		OnMessage: func(_ *actor.Context, _ *actor.NoState, conn actor.Conn, _ actor.Message) error {
+			conn.Send(actor.Message{Data: large[:256<<10]})
+			return nil
+		},
 	})
 }
 
