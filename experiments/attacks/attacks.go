@@ -49,6 +49,7 @@ var attacks = []attack{
 	{"refreshes", "Valid tokens: 8 connections replace their token without pause.", floodRefreshes},
 
 	{"creates", "A token for a prefix: creates keys of 1 KiB as fast as it can.", createKeys},
+	{"unread-streams", "A token for a namespace: 2,000 HTTP connections start endless streams, and read nothing.", ignoreStreams},
 	{"heartbeats", "A host: alternates a heartbeat that says it has gone with an empty one, at 8 KB/s.", alternateHeartbeats},
 	{"reconnects", "A host: starts a session at every shard and ends it, 20 times a second.", reconnectAsHost},
 	{"heartbeat-flood", "A host: sends heartbeats as fast as it can.", floodHeartbeats},

@@ -142,6 +142,15 @@ func ignoreResponses(a *attacker) {
 	a.repeat(2000, func(int) { a.connectTLS(a.HTTP, func(conn net.Conn) { a.nag(conn, request) }) })
 }
 
+func ignoreStreams(a *attacker) {
+	token := a.token("mallory", wholeNamespace)
+	a.repeat(2000, func(loop int) {
+		request := httpRequest("POST "+cellsPath+strconv.Itoa(loop)+"/call/endless",
+			"Authorization: Bearer "+token, "Accept: text/event-stream", "Content-Length: 0")
+		a.connectTLS(a.HTTP, func(conn net.Conn) { a.nag(conn, request) })
+	})
+}
+
 func ignoreMessages(a *attacker) {
 	a.sockets(500, func(conn net.Conn) { a.nag(conn, fragment(wholeBinary, 0)) })
 }

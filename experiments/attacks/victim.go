@@ -43,6 +43,12 @@ func (s settings) host(ctx context.Context, namespace string) error {
 				return nil, nil
 			},
 			"large": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) { return large, nil },
+			"endless": func(c *actor.Context, _ *actor.NoState, _ []byte) (_ []byte, err error) {
+				for err == nil {
+					err = c.Emit(large[:64<<10])
+				}
+				return nil, err
+			},
 			"grow": func(c *actor.Context, _ *actor.NoState, _ []byte) ([]byte, error) {
 				for range 16 {
 					value := make([]byte, 64<<10)

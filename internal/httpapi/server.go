@@ -257,7 +257,7 @@ func (c *conn) Write(p []byte) (int, error) {
 		if c.meter.tenant.Load() == nil && !c.meter.pay(time.Duration(len(p))*limit.BulkBytePrice) { // such as the console's files
 			return 0, net.ErrClosed
 		}
-		return c.Conn.Write(p)
+		return c.writeResponse(p)
 	}
 	why := badRequest("the request is not well-formed HTTP/1.1; in a path, each %% must be followed by two hexadecimal digits")
 	if own, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(p)), nil); err == nil {
@@ -267,6 +267,25 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	writeProblem(c.Conn, why)
 	return len(p), nil
+}
+
+var errUnreadResponses = errors.New("too many of the namespace's responses are waiting to be read")
+
+// writeResponse charges a large write to the caller's namespace for as long as it lasts. Otherwise each of thousands of
+// connections could make the node keep a reply of 1 MiB, by not reading it. After an error the server closes the connection.
+// A WebSocket's messages are counted in its backlog instead.
+func (c *conn) writeResponse(p []byte) (int, error) {
+	caller := c.caller.Load()
+	if len(p) <= limit.Small || caller == nil || c.meter.upgraded.Load() {
+		return c.Conn.Write(p)
+	}
+	share := limit.SendsOf(caller.Party)
+	charged := share.TakeAtLeastOnce(len(p))
+	if !charged {
+		return 0, errUnreadResponses
+	}
+	defer share.Return(len(p))
+	return c.Conn.Write(p)
 }
 
 func writeProblem(c net.Conn, why *wire.Error) {

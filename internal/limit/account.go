@@ -24,7 +24,20 @@ var (
 	Reads        = NewPool(maxReserved)
 	tenantBudget = sync.OnceValue(quarterOfTheCores)
 	accounts     sync.Map // Party → *Account
+
+	// Sends is the memory for what waits to be sent to clients and hosts. A node resizes it to its budget.
+	Sends      = NewPool(maxReserved)
+	sendShares sync.Map // Party → *Share
 )
+
+// SendsOf returns the share of Sends that pays for the frames and responses that wait for a party's connections.
+func SendsOf(p Party) *Share {
+	share, ok := sendShares.Load(p)
+	if !ok {
+		share, _ = sendShares.LoadOrStore(p, Sends.NewShare())
+	}
+	return share.(*Share)
+}
 
 func quarterOfTheCores() *Budget {
 	cores := runtime.GOMAXPROCS(0)
@@ -69,7 +82,9 @@ func (a *Account) Pay(ctx context.Context, price time.Duration) error {
 }
 
 // TryReserve counts bytes until Release, if that needs no waiting.
-func (a *Account) TryReserve(bytes int) bool { return len(a.first) == 0 && a.take(bytes) }
+func (a *Account) TryReserve(bytes int) bool {
+	return len(a.first) == 0 && a.memory.TakeAtLeastOnce(bytes)
+}
 
 // Reserve waits until it can count bytes, or ctx ends. The caller must reserve at once all that it needs to finish:
 // if readers waited for more while they held some, they could all wait for each other.
@@ -80,7 +95,7 @@ func (a *Account) Reserve(ctx context.Context, bytes int) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for !a.take(bytes) {
+	for !a.memory.TakeAtLeastOnce(bytes) {
 		select {
 		case <-time.After(retryReserve):
 		case <-ctx.Done():
@@ -88,15 +103,6 @@ func (a *Account) Reserve(ctx context.Context, bytes int) error {
 		}
 	}
 	return nil
-}
-
-// take never refuses an account that holds nothing, so that no number of other parties can stop it altogether.
-func (a *Account) take(bytes int) bool {
-	if a.memory.held.Load() == 0 {
-		a.memory.Add(bytes)
-		return true
-	}
-	return a.memory.Take(bytes)
 }
 
 // Release undoes a reservation, or a part of one.

@@ -51,6 +51,15 @@ func (s *Share) Take(bytes int) bool {
 	return true
 }
 
+// TakeAtLeastOnce is Take, but never refuses a share that holds nothing, so that no number of others can stop it altogether.
+func (s *Share) TakeAtLeastOnce(bytes int) bool {
+	if s.held.Load() == 0 {
+		s.Add(bytes)
+		return true
+	}
+	return s.Take(bytes)
+}
+
 // Return undoes a Take.
 func (s *Share) Return(bytes int) { s.Add(-bytes) }
 

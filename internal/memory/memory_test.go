@@ -79,3 +79,10 @@ func TestUnfinishedReadsDoNotGrowWithALargeBudget(t *testing.T) {
 		t.Errorf("unfinished frames and bodies may take %d MiB", reads>>20)
 	}
 }
+
+func TestWhatIsNeverReadDoesNotGrowWithALargeBudget(t *testing.T) {
+	p := NodePlan(96 << 30)
+	if unread := p.Sends + p.Sockets; unread > 320<<20 {
+		t.Errorf("unread replies and messages may take %d MiB", unread>>20)
+	}
+}

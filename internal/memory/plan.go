@@ -19,7 +19,7 @@ type Plan struct {
 	Commits     int64 // batches that leaders have proposed, with the Saves and the copies that go with them
 	Links       int64 // frames that wait to be sent to other nodes
 	WriteBuffer int64 // applied writes: see WriteBuffers
-	Sends       int64 // frames that wait to be sent to clients and hosts
+	Sends       int64 // frames and large HTTP responses that wait to be sent to clients and hosts
 	Sockets     int64 // messages that wait for slow WebSockets
 }
 
@@ -29,8 +29,9 @@ const WriteBuffers = 3
 // minQueue holds the largest frame, with room to spare.
 const minQueue = 32 << 20
 
-// maxReads holds however large the budget is, since any token can fill its part of that share with bodies that it never finishes.
-const maxReads = 128 << 20
+// These bounds hold however large the budget is. Any token can fill its namespace's part of these shares at no cost to
+// itself, with bodies that it never finishes or with replies and messages that it never reads.
+const maxReads, maxSends, maxSockets = 128 << 20, 192 << 20, 128 << 20
 
 // NodePlan divides a node's budget.
 func NodePlan(budget Size) Plan {
@@ -39,8 +40,8 @@ func NodePlan(budget Size) Plan {
 	return Plan{
 		Budget:     int64(budget),
 		BlockCache: 12 * part, Routes: 3 * part, Bindings: 3 * part,
-		Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2), Sends: queue(2), Sockets: queue(2),
-		Reads:       min(queue(2), maxReads),
+		Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2),
+		Reads: min(queue(2), maxReads), Sends: min(queue(2), maxSends), Sockets: min(queue(2), maxSockets),
 		WriteBuffer: min(queue(4), 256<<20),
 	}
 }

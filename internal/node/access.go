@@ -75,7 +75,7 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 	}
 	defer n.tenants.Disconnect(callerOf(pass, hello))
 	conn.ChargeTo(limit.AccountOf(callerOf(pass, hello).Party))
-	conn.ChargeQueueTo(n.memory.sendsOf(callerOf(pass, hello).Party))
+	conn.ChargeQueueTo(limit.SendsOf(callerOf(pass, hello).Party))
 	g := &guest{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()
 	if g.host {

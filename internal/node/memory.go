@@ -1,8 +1,6 @@
 package node
 
 import (
-	"sync"
-
 	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/memory"
@@ -18,21 +16,21 @@ type budget struct {
 	memory.Plan
 	monitor *memory.Monitor // nil until the node runs
 
-	requests, commits, links, sends *limit.Pool
-	sendShares                      sync.Map // limit.Party → *limit.Share
+	requests, commits, links *limit.Pool
 }
 
 func newBudget(size memory.Size) *budget {
 	p := memory.NodePlan(size)
 	return &budget{
 		Plan:     p,
-		requests: limit.PoolOf(p.Requests), commits: limit.PoolOf(p.Commits), links: limit.PoolOf(p.Links), sends: limit.PoolOf(p.Sends),
+		requests: limit.PoolOf(p.Requests), commits: limit.PoolOf(p.Commits), links: limit.PoolOf(p.Links),
 	}
 }
 
 // enforce sizes the pools that belong to the process, and starts the monitor. It returns how to stop that.
 func (b *budget) enforce() (stop func()) {
 	limit.Reads.Resize(b.Reads)
+	limit.Sends.Resize(b.Sends)
 	httpapi.SocketBacklogs.Resize(b.Sockets)
 	b.monitor = memory.Watch(b.Monitor())
 	return b.monitor.Release
@@ -56,12 +54,6 @@ func (b *budget) refuses(p limit.Party) bool {
 		return b.exhausted()
 	}
 	return b.tight()
-}
-
-// sendsOf returns the share that pays for the frames that wait for a party's connections.
-func (b *budget) sendsOf(p limit.Party) *limit.Share {
-	share, _ := b.sendShares.LoadOrStore(p, b.sends.NewShare())
-	return share.(*limit.Share)
 }
 
 // roomForRequests returns how many bytes of requests one of so many gateways may have, given what it has. Each gets an
@@ -98,7 +90,7 @@ func (n *node) reportMemory() *wire.MemoryReport {
 	add("commits", b.Commits, b.commits.Used())
 	add("links", b.Links, b.links.Used())
 	add("write_buffers", memory.WriteBuffers*b.WriteBuffer, buffered)
-	add("sends", b.Sends, b.sends.Used())
+	add("sends", b.Sends, limit.Sends.Used())
 	add("sockets", b.Sockets, httpapi.SocketBacklogs.Used())
 	return r
 }
