@@ -45,7 +45,7 @@ func (s settings) host(ctx context.Context, namespace string) error {
 			"large": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) { return large, nil },
 			"endless": func(c *actor.Context, _ *actor.NoState, _ []byte) (_ []byte, err error) {
 				for err == nil {
-					err = c.Emit(large[:64<<10])
+					err = c.Emit(large[:16<<10])
 				}
 				return nil, err
 			},

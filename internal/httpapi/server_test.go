@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -115,5 +116,49 @@ func TestAnEmptyLineBetweenRequestsStartsNoTimeout(t *testing.T) {
 	}
 	if got := c.firstByte.Load(); got != 2 {
 		t.Errorf("the timeout counts from read %d, want 2", got)
+	}
+}
+
+// unreadConn reports each write when it begins, and blocks it until the test lets it go.
+type unreadConn struct {
+	net.Conn
+	writing, read chan struct{}
+}
+
+func (c unreadConn) Write(p []byte) (int, error) {
+	c.writing <- struct{}{}
+	<-c.read
+	return len(p), nil
+}
+
+func TestUnreadResponsesAreBoundedForEachNamespace(t *testing.T) {
+	peer := unreadConn{writing: make(chan struct{}), read: make(chan struct{})}
+	var writers sync.WaitGroup
+	kept := func(namespace string, response []byte) bool {
+		c := &conn{Conn: peer, meter: tenantsMeter(0)}
+		c.caller.Store(&limit.Caller{Party: limit.Party{Namespace: namespace}})
+		c.handling.Store(true)
+		ended := make(chan struct{})
+		writers.Go(func() { _, _ = c.Write(response); close(ended) })
+		select {
+		case <-peer.writing:
+			return true
+		case <-ended:
+			return false
+		}
+	}
+	share, large := limit.SendsOf(limit.Party{Namespace: "deaf"}), make([]byte, wire.MaxBody)
+	for held := int64(0); kept("deaf", large); held += wire.MaxBody {
+		if held > share.PoolSize() {
+			t.Fatal("one namespace's unread responses exceed the pool")
+		}
+	}
+	if !kept("deaf", large[:limit.Small]) || !kept("other", large) {
+		t.Error("a small response, or another namespace's, was refused")
+	}
+	close(peer.read)
+	writers.Wait()
+	if share.Held() != 0 {
+		t.Errorf("%d bytes are still charged", share.Held())
 	}
 }

@@ -82,7 +82,7 @@ func TestUnfinishedReadsDoNotGrowWithALargeBudget(t *testing.T) {
 
 func TestWhatIsNeverReadDoesNotGrowWithALargeBudget(t *testing.T) {
 	p := NodePlan(96 << 30)
-	if unread := p.Sends + p.Sockets; unread > 320<<20 {
+	if unread := p.Sends + p.Sockets; unread > 256<<20 {
 		t.Errorf("unread replies and messages may take %d MiB", unread>>20)
 	}
 }

@@ -29,19 +29,20 @@ const WriteBuffers = 3
 // minQueue holds the largest frame, with room to spare.
 const minQueue = 32 << 20
 
-// These bounds hold however large the budget is. Any token can fill its namespace's part of these shares at no cost to
-// itself, with bodies that it never finishes or with replies and messages that it never reads.
-const maxReads, maxSends, maxSockets = 128 << 20, 192 << 20, 128 << 20
+// maxHoarded bounds three shares however large the budget is. Any token can fill its namespace's part of them at no cost
+// to itself, with bodies that it never finishes, or with replies and messages that it never reads.
+const maxHoarded = 128 << 20
 
 // NodePlan divides a node's budget.
 func NodePlan(budget Size) Plan {
 	part := int64(budget) / 64
 	queue := func(parts int64) int64 { return max(parts*part, minQueue) }
+	hoarded := min(queue(2), maxHoarded)
 	return Plan{
 		Budget:     int64(budget),
 		BlockCache: 12 * part, Routes: 3 * part, Bindings: 3 * part,
 		Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2),
-		Reads: min(queue(2), maxReads), Sends: min(queue(2), maxSends), Sockets: min(queue(2), maxSockets),
+		Reads: hoarded, Sends: hoarded, Sockets: hoarded,
 		WriteBuffer: min(queue(4), 256<<20),
 	}
 }
