@@ -46,7 +46,7 @@ func (g *Gateway) call(r *request, route *route) {
 	switch {
 	case route.host != 0:
 		m.Generation, r.host = route.generation, route.host
-		r.generation = route.generation
+		r.generation, m.StateSent = route.generation, route.woke
 		g.pass(r, route.host, m, patience)
 	case g.reachable(r, route.home):
 		// The node that leads the shard there can find a route without leaving its process.

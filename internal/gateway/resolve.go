@@ -84,6 +84,7 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 		}
 		copy(route.id[:], b.Id)
 		g.routes.put(r.Key, route)
+		route.woke = m.Woke // only for this call, and not in the cache
 		g.call(r, &route)
 	case r.Op == wire.Op_DESTROY, r.Op == wire.Op_MOVE, r.Op == wire.Op_RESCHEDULE:
 		g.change(r, b)

@@ -19,6 +19,7 @@ const (
 type route struct {
 	id         [wire.IDLength]byte
 	home       wire.DC
+	woke       bool // the question that it answers woke the actor
 	version    uint64
 	host       wire.Addr // 0 if the home is abroad
 	generation uint64

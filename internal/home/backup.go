@@ -266,5 +266,5 @@ func (h *Home) writerOf(b *wire.Binding) (hostVersion uint64, awake bool) {
 	if !h.t.Stored(lead.Placements, b.Key, &p) { // it may have moved away this moment, and taken that along
 		h.t.Stored(lead.Bindings, b.Key, &left)
 	}
-	return max(b.HostVersion, p.HostVersion, left.Binding.GetHostVersion()), p.Session != 0
+	return max(b.HostVersion, p.HostVersion, left.Binding.GetHostVersion()), p.Session != 0 && p.ReservedIn == 0
 }

@@ -185,7 +185,7 @@ func (h *Home) stop(c *change) {
 		h.propose(c, tombstone)
 	default:
 		h.endQuarantine(c.Binding.Key)
-		route, err := h.wake(c.Binding, c.ranOn)
+		route, err := h.wake(c.Binding, c.ranOn, 0)
 		h.finish(c, func() {
 			if err != nil {
 				c.Failed(err)
@@ -210,7 +210,7 @@ func (h *Home) owesHook(c *change, last past) bool {
 
 // askForHook wakes the actor if it must. If no host is fit for that now, the next nudge tries again.
 func (h *Home) askForHook(c *change) {
-	if route, err := h.wake(c.Binding, nil); err == nil {
+	if route, err := h.wake(c.Binding, nil, 0); err == nil {
 		h.t.Note("asked for the hook of a destroy")
 		h.NoteUnanswered(c.Binding, route.Generation)
 		h.t.Send(route.Host, &wire.Order{

@@ -118,8 +118,11 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 }
 
 // place finds a host for a sleeping actor.
-func (h *Home) place(key string, last past, avoid *session) (*session, *wire.Error) {
-	kind, here := wire.KindOf(key), h.t.Cluster.Datacenters[h.t.DC()].Name
+func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
+	if s := last.reserved; s != nil && s != avoid && h.suits(s, b) && !h.overloaded(s, b.Key) {
+		return s, nil
+	}
+	kind, here := wire.KindOf(b.Key), h.t.Cluster.Datacenters[h.t.DC()].Name
 	all := h.byKind[kind]
 	if last.handedTo > last.hostVersion {
 		if s := h.choose(kind, all.from(last.handedTo), avoid); s != nil {

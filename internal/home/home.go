@@ -8,6 +8,7 @@
 // unless that has an alarm that is due.
 //
 //   - session.go keeps hosts' leases, and choose.go picks a host for an actor that wakes. generation.go bounds its generations.
+//   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves. receipt.go drops the replies that callers have received.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
@@ -81,7 +82,18 @@ type actor struct {
 	overrun    int64     // how much this generation has grown past the quota for one actor
 
 	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
+
+	gateways    gatewaySet // that may have its route
+	inherited   bool       // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
+	placedEarly bool       // its generation was durable before it was started
 }
+
+// gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.
+type gatewaySet uint32
+
+const allGateways = ^gatewaySet(0)
+
+func gatewayOf(node wire.Addr) gatewaySet { return 1 << (uint(node.Index()) % 32) }
 
 // Route is where calls to an actor go.
 type Route struct {
@@ -148,16 +160,25 @@ func (h *Home) Pending() int {
 }
 
 // Wake returns the route to a live actor of this home, and gives it a host if it has none.
-// The route must not leave before the actor's placement has committed.
-func (h *Home) Wake(b *wire.Binding) (Route, *wire.Error) {
-	return h.wake(b, nil)
+// The route is for a gateway, and must leave through OncePlaced.
+func (h *Home) Wake(b *wire.Binding, gateway wire.Addr) (Route, *wire.Error) {
+	route, err := h.wake(b, nil, gateway)
+	if err == nil {
+		h.awake[b.Key].gateways |= gatewayOf(gateway)
+	}
+	return route, err
 }
 
-// wake is Wake, but chooses the host to avoid only if there is no other.
-func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
+// wake is Wake, but chooses the host to avoid only if there is no other. The gateway is 0 if none has asked.
+func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, *wire.Error) {
 	a, last := h.placement(b)
-	asleep := a == nil
-	if asleep {
+	asleep := a == nil || a.inherited
+	if a != nil && a.inherited {
+		if err := h.wakeInherited(a, gateway); err != nil {
+			return Route{}, err
+		}
+	}
+	if a == nil {
 		if h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
 			return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
 		}
@@ -172,10 +193,10 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
-		if h.t.OutOfMemory != nil && h.t.OutOfMemory() {
+		if h.outOfMemory() {
 			return Route{}, wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
 		}
-		s, err := h.place(b.Key, last, avoid)
+		s, err := h.place(b, last, avoid)
 		if err != nil {
 			return Route{}, err
 		}
@@ -185,14 +206,14 @@ func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
 			last.size = wire.Size{}
 		}
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
-		h.addAwake(a)
-		h.putPlacement(b.Key, &wire.Placement{Generation: a.generation, Session: s.number, HostVersion: s.version}, a.size)
-		h.t.Hurry()
+		h.start(a, s == last.reserved && h.wakesPlainly(b))
 		blank := last.generation == 0 // no generation has had the chance to save anything
-		h.t.Then(func() { h.sendState(a, nil, blank) })
+		h.sendFirstPage(a, gateway, blank)
 	}
 	return Route{Host: a.session.host, Generation: a.generation, Woke: asleep}, nil
 }
+
+func (h *Home) outOfMemory() bool { return h.t.OutOfMemory != nil && h.t.OutOfMemory() }
 
 // Cold reports whether Wake would have to read the store.
 func (h *Home) Cold(key string) bool { return h.awake[key] == nil }
@@ -201,22 +222,27 @@ func (h *Home) Cold(key string) bool { return h.awake[key] == nil }
 type past struct {
 	generation, hostVersion, handedTo uint64
 	size                              wire.Size
+	reserved                          *session // the host that this term has reserved for the next generation, or nil
 }
 
-// placement returns a live actor of this home if it is awake, and its past either way.
+// placement returns a live actor of this home if it is or may be awake, and its past either way.
 func (h *Home) placement(b *wire.Binding) (*actor, past) {
 	a := h.awake[b.Key]
 	if a == nil {
-		var p wire.Placement
-		h.t.Get(lead.Placements, b.Key, &p)
+		p, reserved := h.readPlacement(b.Key)
 		s := h.sessions[p.Session]
 		if s == nil {
 			floor, _ := h.dir.Generations(b)
 			generation := max(p.Generation, floor)
-			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size()}
+			if generation != p.Generation { // the next generation is not the one that was reserved
+				reserved = nil
+			}
+			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved}
 		}
-		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size()}
-		h.addAwake(a)
+		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways, inherited: p.ReservedIn != 0}
+		if !a.inherited { // its host may not know of it, and would then never say that it has stopped
+			h.addAwake(a)
+		}
 	}
 	return a, past{generation: a.generation, hostVersion: a.session.version, size: a.size}
 }
@@ -255,10 +281,14 @@ func (h *Home) current(host wire.Addr, key, id string, generation uint64) *actor
 		}
 	}
 	if a != nil && a.binding.Id == id && a.generation == generation && a.session.host == host {
+		if a.inherited {
+			h.t.Note("found an earlier leader's reservation on its host")
+			h.start(a, true)
+		}
 		return a
 	}
 	h.t.Note("evicted a stale generation")
-	if a == nil { // the store was read in vain
+	if a == nil || a.inherited { // the store was read in vain
 		h.budgetsOf(key).stale.charge(h.t.Now, 1)
 	}
 	h.t.Send(host, &wire.Order{Term: h.t.Number(), Kind: wire.Order_EVICT, Key: key, Id: id, Generation: generation})
@@ -281,20 +311,30 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	if a.session.draining {
 		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
 	}
-	h.putPlacement(m.Key, asleep, a.size)
-	h.order(wire.Order_EVICT, a)
-	h.t.Then(func() { h.retireRoute(a.binding) })
+	reserved := h.reserve(a.binding, past{generation: a.generation, hostVersion: asleep.HostVersion, handedTo: asleep.HandedTo, size: a.size})
+	if !reserved {
+		h.putPlacement(m.Key, asleep, a.size)
+	}
+	evict := h.t.Frame(host, &wire.Order{Term: h.t.Number(), Kind: wire.Order_EVICT, Key: m.Key, Id: m.Id, Generation: m.Generation})
+	evict.Lazy = !a.session.draining && !a.session.full // only those hosts are waiting for it
+	h.t.Then(func() {
+		h.t.Transmit(evict)
+		h.retireRoute(a)
+	})
 	if c := h.changes[m.Key]; c != nil && c.stage == stopping {
 		c.ready = m.ReadyToDestroy
 		h.stop(c)
 	}
 }
 
-// retireRoute tells this datacenter's gateways that an actor has left its host. That is only a hint, but a call that
+// retireRoute tells the gateways that have an actor's route that it has left its host. That is only a hint, but a call that
 // went there would take two round trips and a commit to find out, before its wake could begin.
-func (h *Home) retireRoute(b *wire.Binding) {
+func (h *Home) retireRoute(a *actor) {
 	for _, node := range h.t.Roster.NodesOf(h.t.DC()) {
-		f := h.t.Frame(node, &wire.Answer{Binding: b})
+		if a.gateways&gatewayOf(node) == 0 {
+			continue
+		}
+		f := h.t.Frame(node, &wire.Answer{Binding: a.binding})
 		f.Lazy = true
 		h.t.Transmit(f)
 	}
@@ -305,9 +345,11 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	old := was.Binding
 	stays := h.dir.Owns(next) && next.Id == old.GetId() && next.Generation == old.Generation
 	if h.dir.Owns(old) && !stays {
-		_, last := h.placement(old)
-		if a := h.awake[old.Key]; a != nil { // only if this home was wrongly declared lost
+		a, last := h.placement(old)
+		if a != nil { // only if this home was wrongly declared lost, or an earlier leader ignored its own reservation
 			h.order(wire.Order_EVICT, a)
+		}
+		if a != nil && !a.inherited {
 			h.removeAwake(a)
 		}
 		h.t.Delete(lead.Placements, old.Key)

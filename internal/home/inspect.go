@@ -11,6 +11,9 @@ import (
 func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspected {
 	var p wire.Placement
 	h.t.Get(lead.Placements, b.Key, &p)
+	if p.ReservedIn != 0 {
+		p.Generation, p.Session = p.Generation-1, 0
+	}
 	m := &wire.Inspected{
 		Id: b.Id, Home: h.t.Cluster.Datacenters[b.Home].Name, Generation: max(p.Generation, b.Generation),
 		StateLost: h.stateLost(b) && h.blank(b),

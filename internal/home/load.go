@@ -42,7 +42,7 @@ func (h *Home) onLoad(host wire.Addr, m *wire.Load) {
 		return
 	}
 	if len(m.From) == 0 {
-		h.chargeRead(m.Key, h.sendState(a, nil, false).SizeVT())
+		h.chargeRead(m.Key, h.sendState(a, nil).SizeVT())
 		return
 	}
 	if a.load == nil {
@@ -102,7 +102,7 @@ func (h *Home) sendLoads() {
 			continue
 		}
 		l := a.load
-		page := h.sendState(a, l.starts[len(l.starts)-1], false)
+		page := h.sendState(a, l.starts[len(l.starts)-1])
 		if a.hasBeenSent(page.From) {
 			h.chargeRead(a.binding.Key, page.SizeVT())
 		} else {
@@ -116,9 +116,24 @@ func (h *Home) sendLoads() {
 	}
 }
 
-// sendState sends an actor's host a page of its state. The generation must be durable, since all earlier writes then are
-// too, and the page is read from the store. If a host has asked, it is: the host could not have heard of it otherwise.
-func (h *Home) sendState(a *actor, from []byte, blank bool) *wire.State {
+// sendFirstPage sends the state of an actor that has just been started, once its generation is durable.
+func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
+	h.OncePlaced(a.binding.Key, func() {
+		f := h.t.Frame(a.session.host, h.readState(a, nil, blank))
+		f.Lazy = gateway == h.t.Self // the call is about to follow on the same connection, and the two can share a packet
+		h.t.Transmit(f)
+	})
+}
+
+// sendState sends a page that an actor's host has asked for. The generation is durable, or the host could not have heard of it.
+func (h *Home) sendState(a *actor, from []byte) *wire.State {
+	m := h.readState(a, from, false)
+	h.t.SendNow(a.session.host, m)
+	return m
+}
+
+// readState reads a page of an actor's state from the store. The generation must be durable, since all earlier writes then are too.
+func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	m := &wire.State{
 		Term: h.t.Number(), Session: a.session.number, Key: a.binding.Key, Id: a.binding.Id, Generation: a.generation,
 		From: from, Lost: h.stateLost(a.binding), Quota: h.quota(wire.NamespaceOf(a.binding.Key)), Crashes: h.crashesBefore(a),
@@ -127,6 +142,5 @@ func (h *Home) sendState(a *actor, from []byte, blank bool) *wire.State {
 	if !blank {
 		m.Entries, m.Next = h.readPage(a.binding, wire.RestorationKey[0]+1, from)
 	}
-	h.t.SendNow(a.session.host, m)
 	return m
 }

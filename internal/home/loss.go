@@ -157,18 +157,17 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	if loss == nil {
 		return
 	}
-	var p wire.Placement
-	h.t.Get(lead.Placements, b.Key, &p)
+	p, _ := h.readPlacement(b.Key)
 	if h.sessions[p.Session] != nil {
 		return // the loss is an earlier home's, and the actor is marked once stopUntold has stopped it
 	}
-	p.Session = 0 // it has ended
+	p.Session, p.ReservedIn = 0, 0 // it has ended
 	writtenUntil := loss.WrittenUntil
 	if unmarkedLateLoss(h.losses, b, h.t.Get) != nil {
 		h.noteLateMarks(b)
 		writtenUntil = max(writtenUntil, wire.Millis(h.t.Wall())) // it has gone on writing since it left that home
 	}
-	h.putPlacement(b.Key, &p, p.Size())
+	h.putPlacement(b.Key, p, p.Size())
 	if h.blank(b) { // a host tells an actor that has nothing without any mark
 		return
 	}

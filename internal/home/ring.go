@@ -195,7 +195,7 @@ func (h *Home) ring(r *ring) {
 		if r.generation != 0 {
 			h.NoteUnanswered(b, r.generation)
 		}
-		route, err := h.Wake(b)
+		route, err := h.wake(b, nil, 0)
 		if err != nil {
 			h.giveUp(r)
 			return
@@ -203,7 +203,7 @@ func (h *Home) ring(r *ring) {
 		h.t.Note("rang an alarm")
 		r.generation = route.Generation
 		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now}
-		h.t.Once(lead.Placements, key, func() { h.t.SendNow(route.Host, m) })
+		h.OncePlaced(key, func() { h.t.SendNow(route.Host, m) })
 		h.tryAgain(r)
 	}
 }

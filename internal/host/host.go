@@ -45,6 +45,8 @@ const (
 
 const (
 	resendEvery = 400 * time.Millisecond
+	// statePatience is how long to wait for a State that is known to have been sent, before asking for it.
+	statePatience = 50 * time.Millisecond
 	// A lease with this much left can wait for a lazy heartbeat and a lazy answer, and then still outlast an election.
 	ampleLease = 1800 * time.Millisecond
 	// An actor that was called this recently will probably be called again before a lazy Saved arrives.

@@ -28,9 +28,14 @@ func (s *Shard) onRequest(from wire.Addr, m *wire.Request) {
 	if err := s.admit(a, at, m); err != nil {
 		s.reply(at, m, nil, err)
 	}
-	if a != nil && a.work != nil {
-		s.advance(a)
+	if a == nil || a.work == nil {
+		return
 	}
+	if w := a.work; m.StateSent && a.phase == loading && w.askedIn == 0 {
+		// The call has overtaken the State. A Load would only have the home read and send that twice.
+		w.askedIn, w.askAt = s.term, s.now+statePatience
+	}
+	s.advance(a)
 }
 
 // admit queues a call, or joins it to an earlier attempt, or says why not.

@@ -259,6 +259,11 @@ func (t *Term) Once(table Table, key string, fn func()) {
 	t.await(t.dirty[string(t.key(table, key))].batch, waiter{fn: fn})
 }
 
+// Durable reports whether the present value of one record is durable.
+func (t *Term) Durable(table Table, key string) bool {
+	return t.dirty[string(t.key(table, key))].batch == nil
+}
+
 // Confirm is Then, but also proves that this replica still led when it was called. It always waits for a commit, if need be
 // of an empty batch.
 func (t *Term) Confirm(fn func()) { t.await(t.batch(), waiter{fn: fn}) }

@@ -26,7 +26,7 @@ func newAlarmStage(t *testing.T, actors int) *alarmStage {
 	s.due = s.now + time.Second
 	for i := range actors {
 		b := s.leaders[0].dir.Binding(fmt.Sprint(kind, i))
-		route, _ := s.leaders[0].home.Wake(b)
+		route, _ := s.leaders[0].home.Wake(b, 0)
 		s.setAlarm(s.hosts[route.Host], &wire.Ring{Key: b.Key, Id: b.Id, Generation: route.Generation}, s.due)
 	}
 	s.hook(func(*host, *wire.Ring) {})

@@ -50,7 +50,7 @@ func (a *ask) resolve() {
 	case wire.Op_LOOKUP_AUTHORITATIVE:
 		a.query(directory.Authoritative, a.tell)
 	case wire.Op_GET_OR_CREATE:
-		a.query(directory.Current, a.tell)
+		a.query(directory.Current, a.gotOrCreated)
 	case wire.Op_CALL:
 		a.query(directory.Routable, a.route)
 	case wire.Op_INQUEST:
@@ -73,6 +73,15 @@ func (a *ask) ours(r directory.Result) bool {
 	return a.l.dir.Owns(r.Binding) && (a.Id == "" || a.Id == r.Binding.Id)
 }
 
+// gotOrCreated answers a get-or-create. A call is likely to follow one that has created, so the home prepares for that in
+// the same commit.
+func (a *ask) gotOrCreated(r directory.Result) {
+	if r.Created && a.ours(r) {
+		a.l.home.Reserve(r.Binding)
+	}
+	a.tell(r)
+}
+
 // route answers a call's question. If the actor is homed here it is woken, unless a change has stopped it: then the question
 // waits for the end of that.
 func (a *ask) route(r directory.Result) {
@@ -84,7 +93,7 @@ func (a *ask) route(r directory.Result) {
 			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
 		}
 		var route home.Route
-		route, r.Err = a.l.home.Wake(r.Binding)
+		route, r.Err = a.l.home.Wake(r.Binding, a.from)
 		a.tellRoute(r, route)
 	}
 }
@@ -127,10 +136,10 @@ func (a *ask) tellRoute(r directory.Result, route home.Route) {
 		Seq: a.Seq, Error: r.Err, Binding: r.Binding, Created: r.Created, SettledMs: r.SettledMs,
 		Host: uint64(route.Host), Generation: route.Generation, Woke: route.Woke,
 	}
-	// A placement is written after its binding, so the one being durable covers the other.
-	table := lead.Bindings
+	send := func() { t.SendNow(a.from, answer) }
 	if route.Host != 0 {
-		table = lead.Placements
+		a.l.home.OncePlaced(a.Key, send)
+		return
 	}
-	t.Once(table, a.Key, func() { t.SendNow(a.from, answer) })
+	t.Once(lead.Bindings, a.Key, send)
 }

@@ -22,7 +22,7 @@ func TestANewHostGetsEveryHandoverButOnlyItsShareOfWakes(t *testing.T) {
 	call := func(key string) *host {
 		s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key, Create: true}})
 		s.run(60 * time.Millisecond)
-		route, err := s.leaders[0].home.Wake(s.leaders[0].dir.Binding(key))
+		route, err := s.leaders[0].home.Wake(s.leaders[0].dir.Binding(key), 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -151,7 +151,9 @@ type Request struct {
 	// The sender's span, if the caller traces.
 	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Of a call: an earlier attempt went unanswered, so it may be what killed a host. See Trial.
-	Repeat        bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Gateway to host: this call woke the actor, so its State is on the way and the host need not ask for it yet.
+	StateSent     bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *Request) GetTrace() *Trace {
 func (x *Request) GetRepeat() bool {
 	if x != nil {
 		return x.Repeat
+	}
+	return false
+}
+
+func (x *Request) GetStateSent() bool {
+	if x != nil {
+		return x.StateSent
 	}
 	return false
 }
@@ -973,7 +982,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x8f\x05\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xae\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1003,7 +1012,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
-	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\"5\n" +
+	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\x12\x1d\n" +
+	"\n" +
+	"state_sent\x18K \x01(\bR\tstateSent\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\xf8\x02\n" +

@@ -91,8 +91,11 @@ type Placement struct {
 	// The number of the shard's last Loss when this was written. The actor's state has been marked for that one and all before.
 	LastLoss uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// What the actor is charged for. The second may be out by less than receiptStep, in internal/home/quota.go.
-	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	StateBytes   int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	// If it is not 0, the generation was placed in advance, in this term, and is not known to have started.
+	// See internal/home/reserve.go.
+	ReservedIn    uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +175,13 @@ func (x *Placement) GetStateBytes() int64 {
 func (x *Placement) GetReceiptBytes() int64 {
 	if x != nil {
 		return x.ReceiptBytes
+	}
+	return 0
+}
+
+func (x *Placement) GetReservedIn() uint64 {
+	if x != nil {
+		return x.ReservedIn
 	}
 	return 0
 }
@@ -1284,7 +1294,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xe8\x01\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\x89\x02\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1295,7 +1305,9 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tlast_loss\x18( \x01(\rR\blastLoss\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x8a\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1f\n" +
+	"\vreserved_in\x18K \x01(\x04R\n" +
+	"reservedIn\"\x8a\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

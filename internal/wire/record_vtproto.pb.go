@@ -50,6 +50,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.LastLoss = m.LastLoss
 	r.StateBytes = m.StateBytes
 	r.ReceiptBytes = m.ReceiptBytes
+	r.ReservedIn = m.ReservedIn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,6 +453,13 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ReservedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedIn))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.ReceiptBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptBytes))
@@ -1481,6 +1489,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.ReceiptBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiptBytes))
 	}
+	if m.ReservedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedIn))
+	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
@@ -2098,6 +2109,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceiptBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedIn", wireType)
+			}
+			m.ReservedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -73,6 +73,7 @@ export class Actor implements Generation {
 
   onRequest(attempt: Attempt, request: wire.Request): void {
     this.calls.admit(attempt, request);
+    if (request.stateSent && this.phase === "loading") this.#question.expectState();
     this.advance();
   }
 

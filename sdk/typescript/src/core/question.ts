@@ -3,6 +3,9 @@ import type { Actor } from "./actor.js";
 import { MIN_BULK, PAGE_BYTES, patience, type Ticket } from "./bulk.js";
 import { asHost } from "./origin.js";
 
+/** How long to wait for a State that is known to have been sent, in milliseconds, before asking for it. */
+const STATE_PATIENCE = 50;
+
 /** Says when to send an actor's one open question to the leader: a Load, a Save or Stopped. */
 export class Question {
   readonly #actor: Actor;
@@ -34,6 +37,14 @@ export class Question {
     shard.send(shard.leader, message);
     this.#askedIn = shard.term;
     this.#againAt = shard.host.now() + patience(this.#ticket);
+  }
+
+  /** Puts off the first Load, because the State is known to be on its way. */
+  expectState(): void {
+    if (this.#askedIn !== undefined) return;
+    const { shard } = this.#actor;
+    this.#askedIn = shard.term;
+    this.#againAt = shard.host.now() + STATE_PATIENCE;
   }
 
   answered(): void {

@@ -1,0 +1,113 @@
+package home
+
+import (
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A generation may run only once its placement is durable. So that a call need not wait for that commit, the home makes it
+// in advance: when an actor falls asleep, or is created, it *reserves* the next generation on a host, and tells nobody.
+// To wake the actor is then only to send that host the state.
+//
+// A reservation is an ordinary placement that also names the term in which it was made. Starting it rewrites the placement
+// without the term, but nothing waits for that write, so it may be lost with its leader. Hence the one rule:
+//
+//   - The leader that made a reservation knows whether it has started it. If it has not, it may ignore or replace it.
+//   - Any later leader must assume that it is running. It may start it too, since that is the same generation on the same host.
+//     Before anything else it must stop it, as it would any actor that is awake.
+//
+// journal/waking.md has the full argument.
+
+// readPlacement returns an actor's placement as if this term had reserved nothing, and the session that this term has
+// reserved for the following generation, or nil.
+func (h *Home) readPlacement(key string) (p *wire.Placement, reserved *session) {
+	p = new(wire.Placement)
+	h.t.Get(lead.Placements, key, p)
+	if p.ReservedIn != 0 && p.ReservedIn == h.t.Number() {
+		reserved = h.sessions[p.Session]
+		p.Generation, p.Session, p.ReservedIn = p.Generation-1, 0, 0
+	}
+	return p, reserved
+}
+
+// Reserve prepares the first wake of an actor that has just been created.
+func (h *Home) Reserve(b *wire.Binding) {
+	a, last := h.placement(b)
+	if a == nil && last.reserved == nil {
+		h.reserve(b, last)
+	}
+}
+
+// reserve writes a reservation for a sleeping actor, and reports whether it could.
+func (h *Home) reserve(b *wire.Binding, last past) bool {
+	if h.changes[b.Key] != nil || !h.wakesPlainly(b) || last.handedTo > last.hostVersion || h.mayWake(b, last) != nil {
+		return false
+	}
+	kind := wire.KindOf(b.Key)
+	s := h.choose(kind, h.byKind[kind].from(last.hostVersion), nil)
+	// A placement bars an actor from lower versions of host. If a reservation raised its version, a rollback would
+	// strand actors that the higher version has never run.
+	if s == nil || s.version != last.hostVersion {
+		return false
+	}
+	h.putPlacement(b.Key, &wire.Placement{
+		Generation: last.generation + 1, Session: s.number, HostVersion: s.version, ReservedIn: h.t.Number(),
+	}, last.size)
+	return true
+}
+
+// wakesPlainly reports whether a wake has nothing to write but the placement. After a loss of data it may have to mark or
+// erase the state first, and it may have to end a quarantine.
+func (h *Home) wakesPlainly(b *wire.Binding) bool {
+	return !h.stateLost(b) && h.suspects.byKey[b.Key] == nil
+}
+
+// suits reports whether a host that was reserved for an actor may still be given it.
+func (h *Home) suits(s *session, b *wire.Binding) bool {
+	return h.wakesPlainly(b) && h.fit(s) && !s.full && !h.slow(s, wire.KindOf(b.Key))
+}
+
+// overloaded reports whether a host has far more actors than another drawn at random. Without this check a host
+// that has just been added would get none of the actors that fell asleep before it came.
+func (h *Home) overloaded(s *session, key string) bool {
+	kind := wire.KindOf(key)
+	other := h.draw(kind, h.byKind[kind].from(s.version), s, nil)
+	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
+	return other != nil && s.load > other.load+other.load/2+noise
+}
+
+// wakeInherited starts an earlier leader's reservation. If its host no longer suits, it has that host give it up, and
+// the caller must try again.
+func (h *Home) wakeInherited(a *actor, gateway wire.Addr) *wire.Error {
+	if !h.suits(a.session, a.binding) || h.outOfMemory() {
+		h.t.Note("withdrew an earlier leader's reservation")
+		h.order(wire.Order_STOP, a)
+		return wire.Errorf(wire.CodeUnavailable, "the actor is between hosts")
+	}
+	h.t.Note("started an earlier leader's reservation")
+	h.start(a, true)
+	h.sendFirstPage(a, gateway, false)
+	return nil
+}
+
+// start records that a generation is awake. If it was reserved, and that has committed, nothing need wait for this write.
+// Its Saves follow this write in the log, so no disk has a Save of a generation that it shows as only reserved.
+func (h *Home) start(a *actor, reserved bool) {
+	key := a.binding.Key
+	// The reservation follows the last generation's Saves in the log. Until it is durable, the store may lack those too.
+	a.inherited, a.placedEarly = false, reserved && h.t.Durable(lead.Placements, key)
+	h.addAwake(a)
+	h.putPlacement(key, &wire.Placement{Generation: a.generation, Session: a.session.number, HostVersion: a.session.version}, a.size)
+	if !a.placedEarly {
+		h.t.Hurry()
+	}
+}
+
+// OncePlaced calls fn once the route to an actor that is awake may leave: when its binding and its generation are durable.
+func (h *Home) OncePlaced(key string, fn func()) {
+	if h.awake[key].placedEarly {
+		h.t.Once(lead.Bindings, key, fn)
+		return
+	}
+	h.t.Once(lead.Placements, key, fn) // it was written after the binding
+}
