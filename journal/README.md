@@ -77,6 +77,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Catching up, and flow control between replicas](catching-up.md)
 - [What grows in a node and a host](memory-bounds.md)
 - [What grows in a node and a host](memory-bounds.md), and [one memory budget for each](memory-budget.md)
+- [Waking without a commit](waking.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)
 - [Tidewell's whole peak](full-size.md), and [ten times that](ten-times.md)

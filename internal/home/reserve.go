@@ -64,7 +64,7 @@ func (h *Home) wakesPlainly(b *wire.Binding) bool {
 
 // suits reports whether a host that was reserved for an actor may still be given it.
 func (h *Home) suits(s *session, b *wire.Binding) bool {
-	return h.wakesPlainly(b) && h.fit(s) && !s.full && !h.slow(s, wire.KindOf(b.Key))
+	return h.wakesPlainly(b) && h.fit(s) && !s.full && !h.slow(s, wire.KindOf(b.Key)) && !h.overloaded(s, b.Key)
 }
 
 // overloaded reports whether a host has far more actors than another drawn at random. Without this check a host
@@ -84,6 +84,7 @@ func (h *Home) wakeInherited(a *actor, gateway wire.Addr) *wire.Error {
 		h.order(wire.Order_STOP, a)
 		return wire.Errorf(wire.CodeUnavailable, "the actor is between hosts")
 	}
+	h.t.Note("woke an actor")
 	h.t.Note("started an earlier leader's reservation")
 	h.start(a, true)
 	h.sendFirstPage(a, gateway, false)

@@ -29,6 +29,19 @@ func TestOnlyStateLetsAnActorRun(t *testing.T) {
 	s.sees("x=1 y=")
 }
 
+func TestACallThatOvertakesItsStateWaitsForIt(t *testing.T) {
+	s := leasedStory(t)
+	m := s.request("a")
+	m.StateSent = true
+	s.hear(nodeA, m)
+	s.call("b")
+	s.want()
+	s.pass(TickEvery) // the State was lost after all
+	s.want("load g5")
+	s.hear(nodeA, s.state())
+	s.want("run a")
+}
+
 func TestNothingStartsOrLeavesWithoutALease(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")

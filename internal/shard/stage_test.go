@@ -50,7 +50,7 @@ type host struct {
 	roundTrip        time.Duration // as its node would report it
 	term, session    uint64
 	woken            *wire.State
-	saves            uint64
+	saves, load      uint64
 	full             bool   // its memory is
 	beat, seal       uint64 // of the last Saved
 }
@@ -153,7 +153,7 @@ func (s *stage) say(h *host, m wire.Message) {
 func (s *stage) heartbeat(h *host) {
 	if !h.frozen {
 		s.say(h, &wire.Heartbeat{
-			Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining, Full: h.full,
+			Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining, Full: h.full, Load: h.load,
 			SustainedRoundTrip: int64(h.roundTrip), PeakRoundTrip: int64(h.roundTrip),
 		})
 	}

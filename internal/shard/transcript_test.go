@@ -23,6 +23,7 @@ import (
 //	save on=a1 value=v               a host writes the state of the actor that it last woke, with a receipt if call=c
 //	inquest at=a key=k call=c        into that call
 //	freeze on=a1                     until thaw
+//	sleep on=a1                      the actor that it last woke falls asleep
 //	drain on=a1                      it hands over the actor that it last woke
 //	deploy on=a1 version=2           it leaves, and comes back at that version
 //	cut at=c                         off from the other datacenters, until heal
@@ -69,6 +70,9 @@ func (s *stage) play(t *testing.T, d *datadriven.TestData) {
 		s.lead(t, dc("at"), true)
 	case "freeze", "thaw":
 		s.hostNamed(t, arg("on")).frozen = d.Cmd == "freeze"
+	case "sleep":
+		h := s.hostNamed(t, arg("on"))
+		s.say(h, &wire.Stopped{Session: h.session, Key: h.woken.Key, Id: h.woken.Id, Generation: h.woken.Generation})
 	case "drain":
 		s.drain(s.hostNamed(t, arg("on")))
 	case "deploy":

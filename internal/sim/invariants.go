@@ -152,6 +152,8 @@ func (t *term) inspectFrame(f wire.Frame) {
 	switch m := f.Body.(type) {
 	case *wire.Lease:
 		g.grant(w.hosts[f.To], m)
+	case *wire.State:
+		t.inspectState(m)
 	case *wire.Reply:
 		if !w.plan.sockets || isResult(m.Body) || byAgent(m.Body) {
 			w.inspectRider(from, m)

@@ -63,7 +63,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", reached[note], note)
 		excused := slices.Contains(neverReached, note) || seeds < soakSeeds && slices.Contains(reachedOnlyInSoak, note)
 		if reached[note] == 0 && !excused && !aboutAlarms(note) && !aboutAgents(note) && !aboutDeploys(note) && !aboutRestores(note) && !aboutTheStore(note) &&
-			!aboutSpace(note) && note != everyHostFull {
+			!aboutSpace(note) && !aboutReservations(note) && note != everyHostFull {
 			t.Errorf("no seed reached %q", note)
 		}
 	}
@@ -86,6 +86,31 @@ func TestHostsShortOfMemory(t *testing.T) {
 		t.Errorf("no seed reached %q", everyHostFull)
 	}
 }
+
+// Of every six of these seeds, one has alarms, one agents, one deploys, one restores and one hosts that run short of memory.
+func TestWakes(t *testing.T) {
+	seeds := uint64(shortSeeds / 6)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = soakSeeds / 6
+	}
+	kinds := []uint64{0, alarmSeeds, agentSeeds, deploySeeds, restoreSeeds, memorySeeds}
+	reached := sweep(t, func(yield func(uint64) bool) {
+		for seed := *first; seed < *first+cmp.Or(*count, seeds) && yield(wakeSeeds+kinds[seed%6]+seed); seed++ {
+		}
+	})
+	for _, note := range notesInSource(t, corePackages...) {
+		if !aboutReservations(note) {
+			continue
+		}
+		t.Logf("%10d %s", reached[note], note)
+		if reached[note] == 0 && !t.Failed() && *count == 0 {
+			t.Errorf("no seed reached %q", note)
+		}
+	}
+}
+
+// aboutReservations tells the notes that TestWakes must reach.
+var aboutReservations = regexp.MustCompile(`reservation|with no commit`).MatchString
 
 func TestSockets(t *testing.T) {
 	seeds := uint64(shortSeeds / 2)

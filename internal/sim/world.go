@@ -41,6 +41,7 @@ type world struct {
 	operator *operator // nil unless it has restoreSeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
+	deposesAtWakes  bool // it has wakeSeeds
 	diskWillWitness bool // a drill has kept a disk that will show a loss
 
 	history    *check.History
@@ -80,6 +81,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		latest: map[string]*wire.Binding{},
 	}
 	w.plan, w.alarms.on = w.drawPlan(), seed&alarmSeeds != 0
+	if seed&wakeSeeds != 0 {
+		w.planWakes()
+	}
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
@@ -97,7 +101,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(spaceSeeds|memorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(wakeSeeds|spaceSeeds|memorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)

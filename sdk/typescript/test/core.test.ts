@@ -266,6 +266,14 @@ test("a host that is out of memory refuses calls and gives up loads, until it ha
   deepEqual(await s.state(), ["reply 3: stale_route", "stopped"]);
 });
 
+test("a call that overtakes its State waits a little before asking for it", async () => {
+  const s = await Story.awake(probe);
+  s.generation++;
+  deepEqual(await s.call("get", { stateSent: true }), []);
+  deepEqual(await s.wait(100), ["load"]);
+  deepEqual(await s.state(), ["reply 1: 0"]);
+});
+
 test("the hook for sleep waits for a backlog", async () => {
   const fill = (c: Context<unknown>) => c.kv.put("large", "x".repeat(1 << 20));
   const s = await Story.awake(actor({ name: "large", methods: { fill }, onSleep: () => runs++ }));

@@ -72,7 +72,7 @@ export class Story {
 
   call(
     method: string,
-    more: Partial<Pick<wire.Request, "idempotencyKey" | "stream" | "timeoutMs" | "timeoutFrom">> = {},
+    more: Partial<Pick<wire.Request, "idempotencyKey" | "stream" | "stateSent" | "timeoutMs" | "timeoutFrom">> = {},
   ) {
     const request = {
       ...this.#named,

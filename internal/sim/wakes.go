@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// In a seed that has wakeSeeds, actors sleep between most calls, and leaders are often deposed just as they have started a
+// reservation. The next leader then cannot tell from its disks that the actor is running. Other seeds keep their course.
+const wakeSeeds = 1 << 52
+
+func (w *world) planWakes() {
+	const ms = time.Millisecond
+	w.deposesAtWakes = true
+	w.plan.hosts, w.plan.commitTime = 2+w.IntN(2), pick(w, 5*ms, 30*ms)
+	w.plan.opGap, w.plan.sleepAfter = pick(w, 60*ms, 150*ms), pick(w, 50*ms, 50*ms, 300*ms)
+	w.plan.keys = 2 + w.IntN(7)
+	if !w.plan.hostsWitness { // a host that stops suiting makes a later leader withdraw its reservations
+		w.plan.faults, w.plan.faultGap = append(w.plan.faults, named("depose", "drain", "pause")...), time.Second
+	}
+}
+
+// inspectState requires that a host is sent state only for a generation that some disk has placed. It then strikes,
+// if the disks still show that generation as only reserved.
+func (t *term) inspectState(m *wire.State) {
+	g, w := t.group, t.group.w
+	if g.current != t || !g.intact() || w.plan.realStore {
+		return
+	}
+	var p wire.Placement
+	g.data.record(lead.Placements, m.Key, &p)
+	if b := g.data.binding(m.Key); b.Live() && b.Id == m.Id && b.Home == g.dc.index && p.Generation < m.Generation {
+		w.failf("woken before it was placed: %s sends generation %d of %s, whose disks have %d", t.leader.node.name, m.Generation, m.Id, p.Generation)
+	}
+	if p.ReservedIn == 0 || p.Generation != m.Generation {
+		return
+	}
+	w.note("sim: woke an actor with no commit")
+	if !w.deposesAtWakes || !w.striking() || !w.oneIn(4) {
+		return
+	}
+	w.after(w.upTo(2*localDelay), func() {
+		if g.current != t || !w.striking() {
+			return
+		}
+		w.logf("FAULT depose, at the wake of %s", m.Id)
+		g.elect()
+		f := w.inflict(check.Fault{Kind: check.Pause, In: g.dc.set(), Nodes: 1}, func() {})
+		w.after(longestDenial, func() { w.end(f) })
+	})
+}
