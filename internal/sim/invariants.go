@@ -33,6 +33,9 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectReceipts(key[1:], value)
 		w.inspectDeeds(key[1:], value)
 	}
+	if op == kv.Put && lead.Table(key[0]) == lead.Placements {
+		g.inspectPlacement(string(key[1:]), value)
+	}
 	if op != kv.Put || lead.Table(key[0]) != lead.Bindings {
 		return
 	}

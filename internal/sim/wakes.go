@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/check"
@@ -23,10 +24,56 @@ func (w *world) planWakes() {
 	}
 }
 
+// activation is one generation of an actor, in one session of a host.
+type activation struct {
+	id                  string
+	generation, session uint64
+}
+
+// activations is what a group's leaders have started, whether or not any disk knows of it.
+type activations struct {
+	started map[string][]activation // by key
+	stopped map[activation]bool
+}
+
+func (a *activations) start(m *wire.State) {
+	if a.started == nil {
+		a.started = map[string][]activation{}
+	}
+	started := activation{m.Id, m.Generation, m.Session}
+	if !slices.Contains(a.started[m.Key], started) {
+		a.started[m.Key] = append(a.started[m.Key], started)
+	}
+}
+
+func (a *activations) stop(m *wire.Stopped) {
+	if a.stopped == nil {
+		a.stopped = map[activation]bool{}
+	}
+	a.stopped[activation{m.Id, m.Generation, m.Session}] = true
+}
+
+// inspectPlacement requires that a placement replaces no generation that may be running: its host must have said that it
+// stopped, or have lost its session. Otherwise it would take a call at the wrong moment to show the second copy.
+func (g *group) inspectPlacement(key string, value []byte) {
+	if !g.intact() {
+		return
+	}
+	var p wire.Placement
+	lead.Decode(value, &p)
+	for _, a := range g.activations.started[key] {
+		kept := a.generation == p.Generation && a.session == p.Session
+		if !kept && !g.activations.stopped[a] && g.data.record(lead.Sessions, lead.Number(a.session), new(wire.Session)) {
+			g.w.failf("two copies: %s commits {%v} for %s, whose generation %d may still run", g.dc.name, &p, a.id, a.generation)
+		}
+	}
+}
+
 // inspectState requires that a host is sent state only for a generation that some disk has placed. It then strikes,
 // if the disks still show that generation as only reserved.
 func (t *term) inspectState(m *wire.State) {
 	g, w := t.group, t.group.w
+	g.activations.start(m)
 	if g.current != t || !g.intact() || w.plan.realStore {
 		return
 	}
