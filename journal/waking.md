@@ -1,0 +1,77 @@
+# Waking without a commit
+
+## The problem
+
+A call to a sleeping actor waited for its placement to commit before the host was sent anything. So a waking read waited for one commit, and a waking write for two.
+On separate machines the median call that woke took 20.7 ms, and the median awake call 12.8.
+
+The commit had a purpose. A generation that runs must be on the disks, or the next leader would place the actor again, and two copies would run.
+
+## The options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| **A short lease.** Send the state at once, with leave to run for 100 ms. A new leader waits that out, and skips a generation for each term. | The deadline must be on the host's clock, and the only safe reading is its last heartbeat. That may have waited 200 ms to share a packet, so the leave would often be over before it was granted. An idle leader proves its lead only every 250 ms, and so has no leave to grant for most of the time. It also adds 105 ms to every failover, a confirmation to every wake, and a second lease to every SDK. |
+| **The host's existing lease,** and a new leader that waits for it. | That is a wait of 3 s. |
+| The same, but the new leader waits only until every host has acknowledged its term. | One dead host stops all of the shard's wakes for 3 s, and a machine that fails may hold both a leader and a host. |
+| **Commit the placement earlier.** | Chosen. |
+
+## The design
+
+A sleep already has a commit. It now also places the next generation on a host, which is told nothing. So does a get-or-create that creates. The record is an ordinary placement
+with one more field, `reserved_in`, the term that wrote it. We call it a *reservation* (`internal/home/reserve.go`).
+
+A wake sends the state and the route at once. It also rewrites the placement without `reserved_in`, but nothing waits for that write, so it usually shares another's commit.
+
+- **The leader that made a reservation** knows whether it has started it, since it reads its own writes. If it has not, it may replace or ignore it.
+- **Any later leader** must assume that it is running, since the write that said so may have been lost. It may start it, which is harmless if it has been started.
+  Before it chooses another host, moves, destroys or restores the actor, it must have the host's `Stopped`, or the end of its session.
+
+## Why it is safe
+
+The rule has not changed: a host hears of a generation only when a placement of that generation on its session is durable. To a later leader, a reservation is the same as
+a wake whose `State` is still on its way, which it always had to allow for. So there is no new lease, no clock and no wait at a failover, and the simulator's existing invariants hold unchanged.
+
+| Must hold | Why it does |
+|---|---|
+| One copy at a time | The reservation is written after the last generation's `Stopped`, and is started early only once it is durable. It is replaced without a `Stopped` only in the term that wrote it and has not started it. No earlier term can have seen it, and if a later term has, the replacement cannot commit. The new host hears nothing until it has. |
+| A deposed leader does no harm | It can still start a reservation, but only on the host that its successor assumes is running it. If the successor has ended that generation, the host has either heard the higher term and ignores the old leader, or has lost its session and its lease. |
+| No read from a fenced generation | Reads are released under the host's lease, as before. A later leader ends the generation only by the host's `Stopped`, or once that lease has lapsed. |
+| No generation is reused or falls | The number is on disk before anyone hears it. Only the leader that knows it was never heard uses it for something else. A later one counts it as used, so a generation may be skipped. |
+| The same after a loss of data, a takeover or a vouch | Each ends every session, which voids every reservation, and starts a higher range of generations. A reservation is taken from the same range as a wake, with the same bound below 2^53. The rejoin that follows a vouch keeps its sessions but changes the term's number, so it takes the cautious rule. |
+| The state has every earlier write | The reservation follows the last Save in the log. Until it is durable, the wake waits for its commit as before. An actor whose state may need marking or erasing after a loss, or that is a suspect, has no early wake. |
+| No handler runs before its claim has won | A reservation is made only for a decided binding, and in the same batch or a later one. |
+| A Save is never durable without its wake | It follows the rewritten placement in the log. A later leader rewrites it on first hearing from the host. |
+| Versions of hosts | A reservation is made only on the version that the actor already has. Otherwise it would bar a rollback for an actor that the newer version never ran. |
+
+`TestWakes` in the simulator deposes a leader at one in four of its early wakes, within two network delays. A new invariant, in every seed, fails any placement that replaces a generation
+which was sent to a host and may still run. We added it because the obvious mutant, a leader that ignores its predecessor's reservations, broke a promise in only 2 of 100 seeds:
+the second copy shows only if a stale route reaches it. Six mutants with `reserv` in their names cover the rules above.
+
+## What it costs
+
+- **Some wakes still wait for a commit.** Those are an actor's first after its reserved host has gone, as in a deploy; its first on a higher version, which includes a new actor's first if hosts have versions; its first after a move; and any whose reserved host is draining, full, slow or far busier than another.
+- **After a change of leader, giving up a reservation takes a round trip to its host.** A destroy or move of a sleeping actor pays that, and one more commit. If that host has just died, the actor waits for the end of its session, as the host's awake actors do.
+  Before, only the wakes that chose it in the first 1.2 s waited.
+- A get-or-create that creates reads and writes one more small record in its home.
+- If a leader is lost just after a waking read, an inspection shows the actor as asleep until the new leader hears of it.
+
+## Less waste around a wake and a sleep
+
+| | Before | After |
+|---|---|---|
+| Commits that a waking read waits for; a waking write | 1; 2 | 0; 1 |
+| Commits that a wake causes | 1, hurried | 1, which waits up to 20 ms to share another, such as its own Save's |
+| Packets to the host, if the gateway is in the leader's process | `State` and `Request` could each take one | `State` waits to share the `Request`'s |
+| `Load` and a second `State`, if the `Request` came first | always | only if `State` is 50 ms late |
+| Routes recalled by a sleep | one for each node | one for each gateway that asked for the route |
+| The `EVICT` that ends a sleep | its own packet | shares a packet, unless the host is draining or full |
+
+`internal/shard/testdata/sleep_and_wake.txt` shows the messages. An actor that has receipts still saves its age before it says `Stopped`, so its sleep takes two commits.
+To put that Save into `Stopped` would need a change to every host.
+
+## Measured
+
+MEASURED
