@@ -74,4 +74,16 @@ To put that Save into `Stopped` would need a change to every host.
 
 ## Measured
 
-MEASURED
+`peak.json` at scale 0.005 with 4 shards and 20 timed seconds, a tenth of its population, a fifth of its awake actors, and 3% of its calls cold (952 in each run). Old and new alternated on 16 cores of a
+machine that was heavily overloaded by other work, so compare each run's cold calls with its own awake ones. The tails were that other work's. No run had a failure or a violation.
+
+| p50 / p99 over the floor, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before: awake call | 3.3 / 56 | 3.6 / 35 | 11.2 / 77 |
+| Before: call that wakes | 7.0 / 134 | 7.4 / 41 | 18.9 / 97 |
+| Ratio of the medians | 2.1 | 2.1 | 1.7 |
+| After: awake call | 3.8 / 35 | 4.7 / 56 | 3.8 / 29 |
+| After: call that wakes | 4.7 / 50 | 5.5 / 65 | 4.7 / 38 |
+| Ratio of the medians | 1.2 | 1.2 | 1.2 |
+
+These runs say nothing about CPU. The nodes took 6 to 16% more for each operation after the change, but so did the proxy and the generator, which it does not touch.

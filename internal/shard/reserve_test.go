@@ -103,6 +103,16 @@ func TestAGenerationThatMayHaveRunIsNotReused(t *testing.T) {
 	}
 }
 
+func TestAReservationThatWasStartedIsNotReused(t *testing.T) {
+	s := newBackupStage(t)
+	s.sleep(s.call(0))
+	s.call(0).frozen = true
+	s.run(4 * time.Second)
+	if generation := s.call(0).woken.Generation; generation != 3 {
+		t.Fatalf("reused: generation %d follows 2", generation)
+	}
+}
+
 func TestALeaderReplacesItsOwnReservationAtOnce(t *testing.T) {
 	s := newBackupStage(t)
 	s.sleep(s.call(0))
