@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"berth.dev/berth/internal/clock"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	checkEvery = time.Second
 	// A node gets no requests after this many failed checks in a row, until one succeeds.
 	failedChecksToLeave = 2
+	// avoidSlowFor is how long a node gets no requests after a response has said that it is slow.
+	avoidSlowFor = 5 * time.Second
 )
 
 // balancer chooses nodes as a load balancer that checks /readyz does. Like most, it leaves alone the requests that a
@@ -23,6 +27,7 @@ type balancer struct {
 type balancedNode struct {
 	url          string
 	failedChecks atomic.Int64 // in a row
+	slowUntil    atomic.Int64
 }
 
 // newBalancer checks the nodes until ctx ends.
@@ -67,11 +72,20 @@ func (n *balancedNode) ready(ctx context.Context, timeout time.Duration) bool {
 	return response.StatusCode == http.StatusOK
 }
 
+// avoid takes the news that a node has called itself slow. Its health checks say so too, but seconds later.
+func (b *balancer) avoid(url string) {
+	for _, node := range b.nodes {
+		if node.url == url {
+			node.slowUntil.Store(int64(clock.Now() + avoidSlowFor))
+		}
+	}
+}
+
 // choose returns the URL of the node whose turn it is. The nodes that are in use get equal shares.
 func (b *balancer) choose(turn uint64) string {
 	inUse := make([]*balancedNode, 0, 16)
 	for _, node := range b.nodes {
-		if node.failedChecks.Load() < failedChecksToLeave {
+		if node.failedChecks.Load() < failedChecksToLeave && int64(clock.Now()) >= node.slowUntil.Load() {
 			inUse = append(inUse, node)
 		}
 	}

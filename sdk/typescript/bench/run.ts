@@ -127,7 +127,7 @@ async function measure(nodes: Member[], host: number) {
   });
   const bytesPerAwakeActor = memory(actors);
 
-  // A client asks once for each key's ID, so it is given few enough actors to come back to them, and asks beforehand.
+  // The clients connect beforehand.
   const clients = urls.map(throughClient);
   await everyCaller(async (caller) => void (await checked(clients[caller % clients.length] as Call, caller, "get")));
 

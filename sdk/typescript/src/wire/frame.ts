@@ -14,13 +14,15 @@ export const MAX_FRAME_AGE = 4000;
 const LENGTH_SIZE = 4;
 const HEADER_SIZE = 15;
 
-/** The messages that a host sends or takes, by their number on the wire. */
+/** The messages that a host or a client sends or takes, by their number on the wire. */
 const kinds = {
   1: wire.HelloSchema,
   2: wire.WelcomeSchema,
   3: wire.PingSchema,
+  4: wire.StatusSchema,
   10: wire.RequestSchema,
   11: wire.ReplySchema,
+  14: wire.AcknowledgeSchema,
   20: wire.HeartbeatSchema,
   21: wire.LeaseSchema,
   22: wire.OrderSchema,
@@ -59,9 +61,10 @@ export class Encoder {
     return this.#size;
   }
 
-  add(shard: number, message: Message): void {
+  /** The body is the message's encoding, if the caller has that already. */
+  add(shard: number, message: Message, encoded?: Uint8Array): void {
     const kind = numbers.get(message.$typeName) as number;
-    const body = toBinary(schemas[kind] as DescMessage, message);
+    const body = encoded ?? toBinary(schemas[kind] as DescMessage, message);
     this.#frames.push({ kind, shard, body });
     this.#size += LENGTH_SIZE + HEADER_SIZE + body.length;
   }
@@ -87,6 +90,12 @@ export class Decoder {
   #chunks: Buffer[] = [];
   #size = 0;
   #wanted = LENGTH_SIZE;
+  readonly #decodeReply: ((body: Buffer) => wire.Reply | undefined) | undefined;
+
+  /** It may be given a shortcut for some replies. */
+  constructor(decodeReply?: (body: Buffer) => wire.Reply | undefined) {
+    this.#decodeReply = decodeReply;
+  }
 
   *frames(chunk: Buffer): Generator<Frame> {
     this.#chunks.push(chunk);
@@ -103,7 +112,8 @@ export class Decoder {
       const shard = bytes.readUInt8(at + LENGTH_SIZE + 1);
       const body = bytes.subarray(at + LENGTH_SIZE + HEADER_SIZE, at + this.#wanted);
       at += this.#wanted;
-      if (schema) yield { shard, message: fromBinary(schema, body) as Message };
+      const reply = schema === wire.ReplySchema ? this.#decodeReply?.(body) : undefined;
+      if (schema) yield { shard, message: reply ?? (fromBinary(schema, body) as Message) };
     }
     this.#size = bytes.length - at;
     this.#chunks = this.#size > 0 ? [bytes.subarray(at)] : [];
