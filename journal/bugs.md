@@ -584,3 +584,11 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **With 5 GB free and 20 shards, one actor was refused for `disk_full` above 24 MB a second** (found by review). Only scarce space is now divided among the shards: `TestOnlyScarceSpaceIsDividedAmongTheShards`.
 
 **A follower that could almost keep up fell twice as far behind as it had to.** After each release the throttle waited again for a standing lag. Over twelve seeds the worst lag was 133 KiB, against the test's limit of 96, and is now 90.
+
+**A new host got a sixth of its share of wakes, among 16 hosts** (found by review). A reservation on a busy host was dropped only if a random draw found the new host, and a second draw then had to find it again. The actor now goes to the host that was drawn: `TestANewHostGetsItsShareOfActorsThatWereReservedBeforeItCame`.
+
+**An earlier leader's reservation skipped two checks of a wake** (found by review). It started after a loss had shown, with the actor untold, and a leader that was short of memory withdrew it instead of refusing: `TestAnEarlierLeadersReservationIsNotStartedOnceALossHasShown`, `TestALeaderThatIsShortOfMemoryLeavesAReservationAlone`.
+
+**An alarm was a second or more late if its actor's reservation had to be withdrawn** (found by review). The ring is now repeated after 25 ms: `TestAnAlarmIsNotLateForAReservationThatIsWithdrawn`.
+
+**After a leader was lost during a wake, an inspection showed a lower generation than the caller had seen** (found by review): `TestAnInspectionShowsNoLowerGenerationThanHasRun`.

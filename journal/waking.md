@@ -48,15 +48,20 @@ a wake whose `State` is still on its way, which it always had to allow for. So t
 
 `TestWakes` in the simulator deposes a leader at one in four of its early wakes, within two network delays. A new invariant, in every seed, fails any placement that replaces a generation
 which was sent to a host and may still run. We added it because the obvious mutant, a leader that ignores its predecessor's reservations, broke a promise in only 2 of 100 seeds:
-the second copy shows only if a stale route reaches it. With it, 3,100 seeds of `TestWakes` pass, with 59,000 early wakes. Six mutants with `reserv` in their names cover the rules above.
+the second copy shows only if a stale route reaches it. With it, 3,100 seeds of `TestWakes` pass, with 59,000 early wakes. Ten mutants with `reserv` in their names cover the rules above.
 
 ## What it costs
 
 - **Some wakes still wait for a commit.** Those are an actor's first after its reserved host has gone, as in a deploy; its first on a higher version, which includes a new actor's first if hosts have versions; its first after a move; and any whose reserved host is draining, full, slow or far busier than another.
 - **After a change of leader, giving up a reservation takes a round trip to its host.** A destroy or move of a sleeping actor pays that, and one more commit. If that host has just died, the actor waits for the end of its session, as the host's awake actors do.
-  Before, only the wakes that chose it in the first 1.2 s waited.
+  Before, only the wakes that chose it in the first 1.2 s waited. That is still so for a leader's own reservations, which it replaces as soon as the host is in doubt.
+  The wait cannot be shortened for an earlier leader's, since the host may be cut off and still releasing reads. It adds few delayed calls: only cold ones, for 1.8 s longer.
 - A get-or-create that creates reads and writes one more small record in its home.
 - If a leader is lost just after a waking read, an inspection shows the actor as asleep until the new leader hears of it.
+  It shows an earlier leader's reserved generation, so that it is never lower than one that a caller has seen.
+- After a late loss, the search for running actors reads the binding of every reserved actor too, at its usual pace.
+
+A later leader holds nothing in memory for the reservations that it inherits. It reads one when the actor is asked for, so drains, quotas and counts of awake actors do not see them.
 
 ## Less waste around a wake and a sleep
 

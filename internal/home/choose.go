@@ -119,8 +119,10 @@ func inTurns(all []*wire.Newest) (kept []*wire.Newest) {
 
 // place finds a host for a sleeping actor.
 func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wire.Error) {
-	if s := last.reserved; s != nil && s != avoid && h.suits(s, b) {
-		return s, nil
+	if last.reserved != nil {
+		if s := h.reconsider(last.reserved, b, avoid); s != nil {
+			return s, nil
+		}
 	}
 	kind, here := wire.KindOf(b.Key), h.t.Cluster.Datacenters[h.t.DC()].Name
 	all := h.byKind[kind]

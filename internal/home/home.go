@@ -58,6 +58,9 @@ type Home struct {
 
 	freeSessionsUntil time.Duration
 
+	// nextHosts says, by key, where an actor should go once a busy host has given up its reservation. It is only a hint.
+	nextHosts map[string]*session
+
 	losses  *wire.Losses // replaced and never changed, since other threads read it
 	stopper stopper
 	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
@@ -109,7 +112,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
-		budgets: map[string]*budgets{},
+		budgets: map[string]*budgets{}, nextHosts: map[string]*session{},
 		tickets: tickets{byTicket: map[uint64]*ticketedSlot{}, bySlot: map[slotID]*ticketedSlot{}},
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
@@ -173,15 +176,15 @@ func (h *Home) Wake(b *wire.Binding, gateway wire.Addr) (Route, *wire.Error) {
 func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, *wire.Error) {
 	a, last := h.placement(b)
 	asleep := a == nil || a.inherited
+	if asleep && h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
+		return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
+	}
 	if a != nil && a.inherited {
 		if err := h.wakeInherited(a, gateway); err != nil {
 			return Route{}, err
 		}
 	}
 	if a == nil {
-		if h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
-			return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
-		}
 		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
@@ -193,8 +196,8 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
-		if h.outOfMemory() {
-			return Route{}, wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
+		if err := h.needMemory(); err != nil {
+			return Route{}, err
 		}
 		s, err := h.place(b, last, avoid)
 		if err != nil {
@@ -213,7 +216,13 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 	return Route{Host: a.session.host, Generation: a.generation, Woke: asleep}, nil
 }
 
-func (h *Home) outOfMemory() bool { return h.t.OutOfMemory != nil && h.t.OutOfMemory() }
+// needMemory returns an error if this node has no memory for another awake actor.
+func (h *Home) needMemory() *wire.Error {
+	if h.t.OutOfMemory != nil && h.t.OutOfMemory() {
+		return wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
+	}
+	return nil
+}
 
 // Cold reports whether Wake would have to read the store.
 func (h *Home) Cold(key string) bool { return h.awake[key] == nil }

@@ -9,10 +9,10 @@ import (
 
 // Inspect describes a live actor of this home, with a page of its durable state. It writes nothing, and tells no host.
 func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspected {
-	var p wire.Placement
-	h.t.Get(lead.Placements, b.Key, &p)
+	p, _ := h.readPlacement(b.Key)
+	// An earlier leader's reservation has almost never started. But callers may have seen its generation, so that is shown.
 	if p.ReservedIn != 0 {
-		p.Generation, p.Session = p.Generation-1, 0
+		p.Session = 0
 	}
 	m := &wire.Inspected{
 		Id: b.Id, Home: h.t.Cluster.Datacenters[b.Home].Name, Generation: max(p.Generation, b.Generation),

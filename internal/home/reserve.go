@@ -43,8 +43,12 @@ func (h *Home) reserve(b *wire.Binding, last past) bool {
 	if h.changes[b.Key] != nil || !h.wakesPlainly(b) || last.handedTo > last.hostVersion || h.mayWake(b, last) != nil {
 		return false
 	}
-	kind := wire.KindOf(b.Key)
-	s := h.choose(kind, h.byKind[kind].from(last.hostVersion), nil)
+	s := h.nextHosts[b.Key]
+	delete(h.nextHosts, b.Key)
+	if s == nil || h.sessions[s.number] != s {
+		kind := wire.KindOf(b.Key)
+		s = h.choose(kind, h.byKind[kind].from(last.hostVersion), nil)
+	}
 	// A placement bars an actor from lower versions of host. If a reservation raised its version, a rollback would
 	// strand actors that the higher version has never run.
 	if s == nil || s.version != last.hostVersion {
@@ -62,27 +66,50 @@ func (h *Home) wakesPlainly(b *wire.Binding) bool {
 	return !h.stateLost(b) && h.suspects.byKey[b.Key] == nil
 }
 
-// suits reports whether a host that was reserved for an actor may still be given it.
-func (h *Home) suits(s *session, b *wire.Binding) bool {
-	return h.wakesPlainly(b) && h.fit(s) && !s.full && !h.slow(s, wire.KindOf(b.Key)) && !h.overloaded(s, b.Key)
+// reconsider returns the host that should run an actor which is reserved on s. That is s, or a far less busy host,
+// or nil if s is no longer suitable and any other will do.
+//
+// Without the comparison, a host that has just been added would get none of the actors that fell asleep before it came.
+// The actor must go to the very host that was drawn: a fresh choice would seldom find a lone new host a second time.
+func (h *Home) reconsider(s *session, b *wire.Binding, avoid *session) *session {
+	kind := wire.KindOf(b.Key)
+	if s == avoid || !h.wakesPlainly(b) || !h.fit(s) || s.full || h.slow(s, kind) {
+		return nil
+	}
+	other := h.draw(kind, h.byKind[kind].from(s.version), s, avoid)
+	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
+	if other == nil || s.load <= other.load+other.load/2+noise || h.slow(other, kind) {
+		return s
+	}
+	other.load += uint64(h.t.Cluster.Shards) // as in choose
+	return other
 }
 
-// overloaded reports whether a host has far more actors than another drawn at random. Without this check a host
-// that has just been added would get none of the actors that fell asleep before it came.
-func (h *Home) overloaded(s *session, key string) bool {
-	kind := wire.KindOf(key)
-	other := h.draw(kind, h.byKind[kind].from(s.version), s, nil)
-	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
-	return other != nil && s.load > other.load+other.load/2+noise
-}
+// maxNextHosts bounds Home.nextHosts, whose entries stay if a host never answers.
+const maxNextHosts = 1 << 10
+
+// errWithdrawing is the answer to a wake while a host is asked to give up an earlier leader's reservation.
+// That usually takes one round trip.
+func errWithdrawing() *wire.Error { return wire.Errorf(wire.CodeUnavailable, withdrawing) }
+
+const withdrawing = "the actor is between hosts"
 
 // wakeInherited starts an earlier leader's reservation. If its host no longer suits, it has that host give it up, and
 // the caller must try again.
 func (h *Home) wakeInherited(a *actor, gateway wire.Addr) *wire.Error {
-	if !h.suits(a.session, a.binding) || h.outOfMemory() {
+	if err := h.needMemory(); err != nil {
+		return err
+	}
+	if next := h.reconsider(a.session, a.binding, nil); next != a.session {
 		h.t.Note("withdrew an earlier leader's reservation")
+		if len(h.nextHosts) == maxNextHosts {
+			clear(h.nextHosts)
+		}
+		if next != nil {
+			h.nextHosts[a.binding.Key] = next
+		}
 		h.order(wire.Order_STOP, a)
-		return wire.Errorf(wire.CodeUnavailable, "the actor is between hosts")
+		return errWithdrawing()
 	}
 	h.t.Note("woke an actor")
 	h.t.Note("started an earlier leader's reservation")

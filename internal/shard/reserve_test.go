@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -155,5 +156,106 @@ func TestAReservedActorIsShownAsAsleep(t *testing.T) {
 	s.reservation()
 	if shown := s.leaders[0].home.Inspect(s.latest(), nil, 1); shown.Awake || shown.Generation != 1 {
 		t.Fatalf("awake: %v, at generation %d", shown.Awake, shown.Generation)
+	}
+}
+
+// inherit elects a leader that finds the last one's reservations on its disk.
+func (s *stage) inherit(t *testing.T) {
+	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+	s.leaders[0].t.Elected++
+	s.run(time.Second)
+}
+
+func TestAnInspectionShowsNoLowerGenerationThanHasRun(t *testing.T) {
+	s := newBackupStage(t)
+	s.sleep(s.call(0))
+	ran := s.wakeAndLoseTheLeader().woken.Generation
+	if shown := s.leaders[0].home.Inspect(s.latest(), nil, 1); shown.Generation < ran {
+		t.Fatalf("went back: generation %d is shown after %d has run", shown.Generation, ran)
+	}
+}
+
+func TestAnEarlierLeadersReservationIsNotStartedOnceALossHasShown(t *testing.T) {
+	s := newBackupStage(t)
+	s.sleep(s.call(0))
+	s.inherit(t)
+	l := s.leaders[0]
+	l.dir.Witness(l.t.Progress.Seats[0].Beat + 1000)
+	if route, err := l.home.Wake(s.latest(), 0); err == nil {
+		t.Fatalf("not told: generation %d starts on state that is known to be older", route.Generation)
+	}
+}
+
+func TestALeaderThatIsShortOfMemoryLeavesAReservationAlone(t *testing.T) {
+	s := newBackupStage(t)
+	s.sleep(s.call(0))
+	s.inherit(t)
+	s.leaders[0].t.OutOfMemory = func() bool { return true }
+	if _, err := s.leaders[0].home.Wake(s.latest(), 0); err.GetCode() != wire.CodeOverloaded {
+		t.Fatalf("the caller is not told to back off: %v", err)
+	}
+}
+
+func TestAnAlarmIsNotLateForAReservationThatIsWithdrawn(t *testing.T) {
+	s := newAlarmStage(t, 1)
+	b := s.leaders[0].dir.Binding(kind + "0")
+	route, _ := s.leaders[0].home.Wake(b, 0)
+	h := s.hosts[route.Host]
+	s.due += 3 * time.Second
+	s.setAlarm(h, &wire.Ring{Key: b.Key, Id: b.Id, Generation: route.Generation}, s.due)
+	s.say(h, &wire.Stopped{Session: h.session, Key: b.Key, Id: b.Id, Generation: route.Generation})
+	s.run(100 * time.Millisecond)
+	s.inherit(t)
+	var p wire.Placement
+	s.leaders[0].t.Stored(lead.Placements, b.Key, &p)
+	for _, h := range s.hosts {
+		h.draining = h.dc == 0 && h.session == p.Session
+	}
+	s.wantRung(t, 100*time.Millisecond, 1, 1)
+}
+
+func TestANewHostGetsItsShareOfActorsThatWereReservedBeforeItCame(t *testing.T) {
+	const hosts, actors = 16, 480
+	for _, leader := range []string{"same leader", "later leader"} {
+		t.Run(leader, func(t *testing.T) {
+			s := newStage(t, 3)
+			addHost := func() *host {
+				h := &host{addr: wire.HostAddr(uint64(len(s.hosts)))}
+				s.hosts[h.addr] = h
+				s.heartbeat(h)
+				return h
+			}
+			for range hosts - hostsPerDC - 1 {
+				addHost()
+			}
+			for _, h := range s.hosts {
+				h.load = 1000
+			}
+			s.run(time.Second)
+			for i := range actors {
+				create := &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, i), Create: true}
+				s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: create})
+			}
+			s.run(time.Second)
+			if leader == "later leader" {
+				s.inherit(t)
+			}
+			added, got := addHost(), 0
+			s.run(time.Second)
+			for i := range actors {
+				b := s.leaders[0].dir.Binding(fmt.Sprint(kind, i))
+				route, err := s.leaders[0].home.Wake(b, 0)
+				if err != nil { // its reservation is being withdrawn
+					s.run(10 * tick)
+					route, _ = s.leaders[0].home.Wake(b, 0)
+				}
+				if route.Host == added.addr {
+					got++
+				}
+			}
+			if share := actors / hosts; got < share/2 || got > 2*share {
+				t.Fatalf("unbalanced: the new host got %d actors, and its share is %d", got, share)
+			}
+		})
 	}
 }
