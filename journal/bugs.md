@@ -537,7 +537,21 @@ A body in one large chunk was overcharged likewise. Found by review: `TestAnHone
 
 **A late change to an element or a pointee of a Go state, or to an object that a TypeScript handler had added, was lost with no error.** [Those are now logged](late-errors.md#elements-pointees-and-added-objects).
 
-**The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seed 1099511627909.
+**The checker of P6 counted an old receipt among the writes after a loss,** and then found too few writes for the next count. It already allowed for that after a second loss. Such an answer is now checked among the writes before the first. Found by seeds 4585 and 1099511627909.
+That correction also took in writes that were sent during the outage, and so excused one that ran before its actor was told of the loss and was then erased. Found by review: `TestAWriteThatWasSentDuringAnOutageHasNoOldReceipt`.
+
+**The checker of P6 assumed that a call's attempts end with its answer.** A client gave up on a slow gateway, and was answered by another. The first went on repeating the call, which ran again once a wipe had taken the write and its receipt.
+Such a write may now count once after a loss that began within its 10 s, but only if the record has an unanswered attempt at it. Found by seed 1125900907143111.
+
+**A shard stayed without a leader for good after one disk went back.** A replica took its floor from that node's last answer before the rollback, so the newest log left could not stand. Yet it counted as the leader that the others could elect, and no takeover began. Found by seed 35185372489700.
+
+**Not mended: a snapshot that never began,** in seed 52776558333911 at `b2350ac`. Each export queues 64 reads. The simulator draws their durations when they are queued, so a stalled disk's backlog outlasts the fault, and every later export is abandoned behind it.
+Reads that start few and double passed that seed, but failed `TestSnapshotThatIsBeingInstalledIsNotDenied`, and were not kept.
+
+**A replica that could not date its loss was ignored if another loss had just been reported.** After two losses, an actor that had left between them was never told. Such a replica is now covered only by a report that reaches back to the first takeover on record. Found by review: `TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss`.
+
+**Tokens for the whole cluster were held to 2,000 connections at a node,** with no record in which to raise that. The bench signs such a token, and opens up to 4,096 over HTTP. Found by review: `TestTheClustersAdminIsNotHeldToSubjectConnections`.
+
 **A leader whose commits had stalled kept another copy of every Save in flight each 400 ms,** because each repeat waited for the commit too, and only batches made it congested. A node grew by about 50 MB a second at 3,000 calls a second. A repeat is now dropped while the first waits, and waiting answers count towards congestion. Found by reading, after a node was killed at 32 GB, and confirmed by [a heap profile](memory-budget.md#the-leak).
 **A poison alarm killed a third host after 40 s,** and so did a poison call that was sent again after 18 s. The first quarantine now [lasts an hour](poison.md#a-third-host-was-one-too-many) unless chance could well explain the death. A suspension during a trial also counted as a death. Found by review.
 
@@ -572,6 +586,19 @@ A node that is not slow is now preferred only if it keeps up: `TestAFollowerThat
 `TestEmptyDiskCatchesUpUnderContinuousWrites`, `TestSnapshotOutlastsAChangeOfLeader`.
 **A burst of appends on a slow link caused elections,** since heartbeats waited behind 2 MiB for each shard. **A follower with full buffers was sent the same appends again and again.** See [catching-up.md](catching-up.md).
 
+## Found by a review of admission control
+
+**One warning could shut a client's window for up to ten seconds.** A window did not grow while the last reply had warned it. If slow calls filled it, no later reply came.
+A warning now lapses after 250 ms, in both clients: `TestCallsThatANodeIsHoldingShutNoWindow`.
+
+**A queued request could be started after its deadline.** After a stall, replies made room before the next tick, and a sure "no" became a "maybe": `TestAQueuedRequestIsNotStartedLateAfterAStall`.
+
+**One namespace's callers could shut the limit on a quiet one,** by saying that they had waited long to be read, or by uploading slowly over HTTP. A modest namespace whose own calls meet no queue
+is now not limited: `TestCallersWhoSayThatTheyWaitedHoldBackNobodyElse`.
+
+**A stall of a second was taken for lasting overload over HTTP.** Requests that arrive in a stall all count from its start, so their waits seemed to be rising: `TestTheBacklogOfAStallIsNoLastingOverload`.
+
+**A Save that was lost with a connection waited up to 3.2 s** after the host had connected again, once the wait between repeats had begun to double. Both hosts now repeat it at once: `TestASaveIsRepeatedAsSoonAsItsLeaderIsConnectedAgain`.
 **A full node erased its copy of a shard while another replica had lost its disk** (found by review), which left one copy. The empty replica weighed nothing, and so passed for a shard that had shrunk.
 A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVoterLacksTheData`.
 
@@ -592,3 +619,12 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **An alarm was a second or more late if its actor's reservation had to be withdrawn** (found by review). The ring is now repeated after 25 ms: `TestAnAlarmIsNotLateForAReservationThatIsWithdrawn`.
 
 **After a leader was lost during a wake, an inspection showed a lower generation than the caller had seen** (found by review): `TestAnInspectionShowsNoLowerGenerationThanHasRun`.
+**One token could make a node on a large machine hold 3.1 GiB** (found by the attack `half-bodies`), since the share for unfinished reads had come to grow with the budget. It is again at most 128 MiB: `TestUnfinishedReadsDoNotGrowWithALargeBudget`.
+
+**An empty line after a call's body closed the connection** (found by review), if that call was served directly and `net/http` had last seen something other than a `POST`: `FuzzWholeConnections`.
+
+**A WebSocket to `/v1/frames` needed two free places under `subject_connections`** (found by review), because its greeting asked for room while its upgrade already had a place: `TestATunnelHasOnlyItsTokensRights`.
+
+**On Node.js, a reply that took over 750 ms to arrive was never received** (found by review). The client heard only whole WebSocket messages, so it took each node in turn for silent.
+**A client whose one question about the other nodes failed never asked again,** and so could not fail over. The tests are in `test/framed.test.ts`.
+**Without WebAssembly, the first call ended the process** with an unhandled rejection. Such a client now uses HTTP: `TestTypeScriptFrames`.

@@ -81,7 +81,7 @@ func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
 	case m.Stream && (g.weigh(g.streams, own.streams) >= maxRelays || g.weigh(g.unread, own.unread) >= maxUnread):
 		return g.refusal(tooManyStreams, "too many streams are open at this node")
 	case m.Op == wire.Op_DECLARE_LOST:
-	case !g.skipsQueue(m, own) && g.queueFull(m, own):
+	case !g.skipsQueue(m, own) && g.turnsAway(m, own):
 		return g.behind()
 	case !g.creates.Admits(g.now, g.weigh(g.load, own.load)) && !g.routed(m):
 		return g.refusal(createsBehind, "the key's shard is behind with its creates")
@@ -132,10 +132,17 @@ func (g *Gateway) timeCommit(wait time.Duration) {
 	g.commit, g.commitAt = g.commit+(wait-g.commit)/8, g.now
 }
 
+func (g *Gateway) waitToBeRead(m *wire.Request) time.Duration {
+	if m.TimeoutFrom == 0 {
+		return 0
+	}
+	return g.now - time.Duration(m.TimeoutFrom)
+}
+
 // timeArrival notes how long a request took to be read. A sender can exaggerate only its own wait, and the least counts.
 func (g *Gateway) timeArrival(m *wire.Request) {
 	if m.TimeoutFrom != 0 {
-		g.readWait.Add(g.now, g.now-time.Duration(m.TimeoutFrom))
+		g.readWait.Add(g.now, g.waitToBeRead(m))
 	}
 	// While calls are being answered they supply the samples. One that left out their transit would hide that queue.
 	if g.now-g.transitAt >= transitLife {
@@ -253,7 +260,7 @@ func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
 		g.timeCommit(saving)
 	}
 	// A host can exaggerate only its own transit, and the least counts.
-	g.transitAt = g.now
+	g.transitAt, r.tenant.transit = g.now, transit
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving)

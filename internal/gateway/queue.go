@@ -22,6 +22,8 @@ const (
 	maxRunWait, maxReadWait = 500 * time.Millisecond, 250 * time.Millisecond
 	// Shedding ends once no request has had to wait or been refused for this long.
 	shedTime = 10 * time.Second
+	// See shortOfCores.
+	refusingTime, refusingRunWait = time.Second, 150 * time.Millisecond
 	// While shedding, a queue holds this many limits' worth. Clients are asked to send less well before that.
 	shedQueue = 4
 	// At least this part of a queue is under way. A quarter of a full burst stood long enough for hosts to repeat their Saves.
@@ -34,6 +36,8 @@ type admissionQueue struct {
 	cost      int        // of those that have not
 	served    int        // the cost of the requests that ended in about the last burstTime
 	shedUntil time.Duration
+	// refusingUntil is refusingTime after the last request that found the queue full, or the node short of cores.
+	refusingUntil time.Duration
 }
 
 // age is called every reviewEvery.
@@ -50,7 +54,23 @@ func (q *admissionQueue) oldest() *request {
 	return q.requests[0]
 }
 
-// queueFull reports whether a namespace's next request must be refused.
+// turnsAway reports whether a namespace's next request must be refused.
+func (g *Gateway) turnsAway(m *wire.Request, own *tenant) bool {
+	refused := g.queueFull(m, own) || g.shortOfCores(m, own)
+	if refused {
+		own.queue.refusingUntil = g.now + refusingTime
+	}
+	return refused
+}
+
+// shortOfCores keeps the processors free enough to refuse promptly. A caller with no window, as over HTTP, sends all of
+// its excess to the node, and each refusal waits for a processor. The limit alone cannot make room for those: it has
+// a floor at every shard, and comes to tolerate a wait that lasts.
+func (g *Gateway) shortOfCores(m *wire.Request, own *tenant) bool {
+	return !m.FailsOver && g.now < own.queue.refusingUntil && g.runWait() > refusingRunWait
+}
+
+// queueFull reports whether a namespace's queue has no room for its next request.
 func (g *Gateway) queueFull(m *wire.Request, own *tenant) bool {
 	q := &own.queue
 	if q.cost == 0 {
@@ -87,7 +107,13 @@ func (g *Gateway) congested(own *tenant) bool {
 // hasRoom lets a long queue drain in a few round trips, however low the limit has fallen since it formed.
 // Otherwise the requests at its end would be refused after seconds.
 func (g *Gateway) hasRoom(own *tenant) bool {
-	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips
+	return g.limit.Admits(g.now, g.weigh(g.load, own.load)) || own.load < own.queue.cost/drainTrips || g.unhindered(own)
+}
+
+// unhindered reports whether a modest namespace's own calls meet no queue. The limit then comes from waits that only
+// another's callers or hosts have had, or claim to have had, and is no reason to hold this one back.
+func (g *Gateway) unhindered(own *tenant) bool {
+	return own.modest && own.readWait+own.transit+max(g.leaderWait(), runWaitWeight*g.runWait()) < shardTarget
 }
 
 // skipsQueue lets an actor's call to another go first, up to twice the limit. Otherwise the calls that wait for it could
@@ -110,9 +136,12 @@ func (g *Gateway) enter(r *request) {
 	}
 	r.standing = unadmitted
 	q.requests, q.cost = append(q.requests, r), q.cost+r.cost
-	// With less than half of its time left it might time out at its actor, and that would turn a sure no into a maybe.
-	g.timers.Set(&r.timer, g.now+(r.deadline-g.now)/2)
+	g.timers.Set(&r.timer, r.admitBy())
 }
+
+// admitBy is when a queued request is refused. With less than half of its time left it might time out at its actor,
+// and that would turn a sure no into a maybe.
+func (r *request) admitBy() time.Duration { return r.arrived + (r.deadline-r.arrived)/2 }
 
 // release takes a request that has ended out of the load, or out of the admission queue.
 func (g *Gateway) release(r *request) {
@@ -134,6 +163,10 @@ func (g *Gateway) admitQueued() {
 	g.admitting = true
 	for own := g.nextToAdmit(); own != nil && g.hasRoom(own); own = g.nextToAdmit() {
 		r := own.queue.oldest()
+		if g.now >= r.admitBy() { // after a stall, replies make room before its timer can fire
+			g.finish(r, &wire.Reply{Error: g.behind()})
+			continue
+		}
 		r.standing, own.queue.cost = outside, own.queue.cost-r.cost
 		g.use(own, usage{load: r.cost})
 		g.try(r)

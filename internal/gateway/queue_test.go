@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -121,4 +122,83 @@ func TestAnActorsCallDoesNotWaitForTheCallsThatWaitForIt(t *testing.T) {
 	nested.Chain = []string{y}
 	c.submit(nested)
 	takeSent[*wire.Request](c.stage, host1)
+}
+
+func TestAQueuedRequestIsNotStartedLateAfterAStall(t *testing.T) {
+	c := newCrowd(t)
+	c.behindFor(time.Second)
+	for actor := 0; c.g.byNamespace["default"].queue.cost == 0; actor++ {
+		c.submit(callOf(actor))
+	}
+	underWay := c.take()
+	c.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key, TimeoutMs: 200})
+	c.now += 300 * ms // and replies are read before the next Tick
+	c.answer(underWay, new(wire.Reply))
+	for _, f := range c.take() {
+		if _, asked := f.Body.(*wire.Ask); asked {
+			t.Fatal("it was started after its deadline")
+		}
+	}
+	c.wait(0)
+	refused := slices.ContainsFunc(c.replies, func(r *wire.Reply) bool { return r.Error.GetCode() == wire.CodeOverloaded && !r.Error.Maybe })
+	if !refused {
+		t.Errorf("replied %v", c.replies)
+	}
+}
+
+// Over HTTP, all the requests that arrived during a stall count from its start. So each has waited longer than the last.
+func TestTheBacklogOfAStallIsNoLastingOverload(t *testing.T) {
+	c := newCrowd(t)
+	stalled := c.now + ms
+	c.now += time.Second
+	for actor := range 80 {
+		m := callOf(actor)
+		m.TimeoutFrom = int64(stalled)
+		c.submit(m)
+		c.wait(5 * ms)
+		if actor < 50 {
+			c.answer(c.take(), new(wire.Reply))
+		}
+	}
+	c.drain(new(wire.Reply))
+	for _, r := range c.replies {
+		if r.Error != nil || r.Congested {
+			t.Fatalf("replied %v", r)
+		}
+	}
+}
+
+func TestANodeThatIsRefusingKeepsItsProcessorsFreeToRefuse(t *testing.T) {
+	c := newCrowd(t)
+	var runWait time.Duration
+	c.g.RunWait = func(time.Duration) time.Duration { return runWait }
+	refuses := func(hasWindow bool) bool {
+		c.replies = nil
+		m := callOf(0)
+		m.FailsOver = hasWindow
+		c.submit(m)
+		c.drain(new(wire.Reply))
+		return c.replies[0].Error != nil
+	}
+	runWait = 200 * ms
+	if refuses(false) {
+		t.Error("refused before the queue had overflowed")
+	}
+	c.behindFor(time.Second)
+	for actor := 0; len(c.replies) == 0; actor++ {
+		c.submit(callOf(actor % crowdSize))
+	}
+	c.drain(new(wire.Reply))
+	if !refuses(false) || refuses(true) {
+		t.Error("with an empty queue and no free processor, only a caller with no window is to be refused")
+	}
+	runWait = 0
+	if refuses(false) {
+		t.Error("refused with a free processor")
+	}
+	c.wait(refusingTime)
+	runWait = 200 * ms
+	if refuses(false) {
+		t.Error("refused after the overload")
+	}
 }
