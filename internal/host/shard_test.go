@@ -109,6 +109,21 @@ func TestANewTermIsFollowedAndAnOldOneIgnored(t *testing.T) {
 	s.want("#1 A")
 }
 
+// A deposed leader may start a reservation at any time, even after its successor has ended it and the host has forgotten that.
+func TestADeposedLeadersStateRevivesNothing(t *testing.T) {
+	s := leasedStory(t)
+	late := s.state()
+	s.term, s.leader = 2, nodeB
+	s.order(wire.Order_STOP)
+	s.order(wire.Order_EVICT)
+	s.pass(2 * wire.MaxFrameAge)
+	s.renew()
+	s.skip()
+	s.hear(nodeA, late)
+	s.call("a")
+	s.want("load g5 to B")
+}
+
 func TestAHigherSessionDropsActorsAndTheOldLease(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")

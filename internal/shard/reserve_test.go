@@ -214,33 +214,105 @@ func TestAnAlarmIsNotLateForAReservationThatIsWithdrawn(t *testing.T) {
 	s.wantRung(t, 100*time.Millisecond, 1, 1)
 }
 
+// addHost starts another host in the first datacenter.
+func (s *stage) addHost() *host {
+	h := &host{addr: wire.HostAddr(uint64(len(s.hosts)))}
+	s.hosts[h.addr] = h
+	s.heartbeat(h)
+	return h
+}
+
+// createAsleep creates actors in the first datacenter, each of which gets a reservation.
+func (s *stage) createAsleep(actors int) {
+	for i := range actors {
+		create := &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, i), Create: true}
+		s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: create})
+	}
+	s.run(time.Second)
+}
+
+// wakeAtOnce wakes actors with no heartbeat in between, and returns the most that any host got.
+func (s *stage) wakeAtOnce(t *testing.T, actors int) (most int) {
+	got := map[wire.Addr]int{}
+	for i := range actors {
+		route, err := s.leaders[0].home.Wake(s.leaders[0].dir.Binding(fmt.Sprint(kind, i)), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got[route.Host]++
+		most = max(most, got[route.Host])
+	}
+	return most
+}
+
+func TestABurstOfWakesSpreadsToHostsThatWereAddedWhileTheActorsSlept(t *testing.T) {
+	const hosts, actors = 10, 1000
+	s := newStage(t, 3)
+	s.createAsleep(actors)
+	for range hosts - hostsPerDC {
+		s.addHost()
+	}
+	s.run(time.Second)
+	if most := s.wakeAtOnce(t, actors); most > 2*actors/hosts {
+		t.Fatalf("unbalanced: one of %d hosts got %d of %d actors", hosts, most, actors)
+	}
+}
+
+func TestReservationsDoNotPileUpOnAHostThatWasLessBusyAtTheTime(t *testing.T) {
+	const actors = 400
+	s := newStage(t, 3)
+	first, second := s.hosts[wire.HostAddr(0)], s.hosts[wire.HostAddr(1)]
+	first.load, second.load = 10_000, 11_000
+	s.run(time.Second)
+	s.createAsleep(actors)
+	second.load = first.load
+	s.run(time.Second)
+	if most := s.wakeAtOnce(t, actors); most > actors*6/10 {
+		t.Fatalf("unbalanced: one of two equally busy hosts got %d of %d actors", most, actors)
+	}
+}
+
+// The STOP waits for a commit and a State does not, so the actor would take a call and then be stopped in the middle of it.
+func TestAReservationThatIsBeingWithdrawnIsNotStarted(t *testing.T) {
+	s := newBackupStage(t)
+	s.sleep(s.call(0))
+	s.inherit(t)
+	_, reserved := s.reservation()
+	reserved.full, reserved.deaf = true, true
+	s.run(time.Second)
+	if _, err := s.leaders[0].home.Wake(s.latest(), 0); err == nil {
+		t.Fatal("the reservation on a full host was not withdrawn")
+	}
+	reserved.full = false
+	s.run(time.Second)
+	if route, err := s.leaders[0].home.Wake(s.latest(), 0); err == nil {
+		t.Fatalf("started after its STOP: generation %d on %v", route.Generation, route.Host)
+	}
+	reserved.deaf = false
+	s.askOnce() // which repeats the STOP
+	s.run(10 * tick)
+	if generation := s.call(0).woken.Generation; generation != 3 {
+		t.Fatalf("the actor wakes as generation %d", generation)
+	}
+}
+
 func TestANewHostGetsItsShareOfActorsThatWereReservedBeforeItCame(t *testing.T) {
 	const hosts, actors = 16, 480
 	for _, leader := range []string{"same leader", "later leader"} {
 		t.Run(leader, func(t *testing.T) {
 			s := newStage(t, 3)
-			addHost := func() *host {
-				h := &host{addr: wire.HostAddr(uint64(len(s.hosts)))}
-				s.hosts[h.addr] = h
-				s.heartbeat(h)
-				return h
-			}
 			for range hosts - hostsPerDC - 1 {
-				addHost()
+				s.addHost()
 			}
 			for _, h := range s.hosts {
 				h.load = 1000
 			}
 			s.run(time.Second)
-			for i := range actors {
-				create := &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, i), Create: true}
-				s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: create})
-			}
-			s.run(time.Second)
+			s.createAsleep(actors)
 			if leader == "later leader" {
 				s.inherit(t)
 			}
-			added, got := addHost(), 0
+			added, got := s.addHost(), 0
 			s.run(time.Second)
 			for i := range actors {
 				b := s.leaders[0].dir.Binding(fmt.Sprint(kind, i))

@@ -134,6 +134,15 @@ test("State of an earlier session, and a lease of an earlier term, count for not
   deepEqual(await s.lease(), ["reply 1: 0"]);
 });
 
+test("a deposed leader's State starts nothing", async () => {
+  const s = new Story(probe);
+  s.term = 2n;
+  await s.lease();
+  s.term = 1n;
+  await s.state();
+  deepEqual(await s.call("get"), ["load"]);
+});
+
 test("a Save is repeated when it is overdue, and at once to a new leader", async () => {
   const s = await begin();
   await s.call("add");
