@@ -58,8 +58,9 @@ type Home struct {
 
 	freeSessionsUntil time.Duration
 
-	// nextHosts says, by key, where an actor should go once a busy host has given up its reservation. It is only a hint.
-	nextHosts map[string]*session
+	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host
+	// that should get the actor instead, or nil. To forget one costs only time.
+	withdrawals map[string]*session
 
 	losses  *wire.Losses // replaced and never changed, since other threads read it
 	stopper stopper
@@ -77,18 +78,19 @@ type actor struct {
 	saved      uint64 // the last Save taken in this term
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
-	place      int32  // in session.actors
-	committing int32  // Saves that wait for a commit before they are acknowledged
+
+	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
+	placedEarly bool // its generation was durable before it was started
+
+	place      int32      // in session.actors
+	committing int32      // Saves that wait for a commit before they are acknowledged
+	gateways   gatewaySet // that may have its route
 	load       *load
 	size       wire.Size // as in its placement
 	tenant     *audited  // nil until its first Save
 	overrun    int64     // how much this generation has grown past the quota for one actor
 
 	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
-
-	gateways    gatewaySet // that may have its route
-	inherited   bool       // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
-	placedEarly bool       // its generation was durable before it was started
 }
 
 // gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.
@@ -112,7 +114,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
-		budgets: map[string]*budgets{}, nextHosts: map[string]*session{},
+		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 		tickets: tickets{byTicket: map[uint64]*ticketedSlot{}, bySlot: map[slotID]*ticketedSlot{}},
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
@@ -185,6 +187,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		}
 	}
 	if a == nil {
+		delete(h.withdrawals, b.Key) // its host died before it answered
 		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
@@ -320,7 +323,9 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	if a.session.draining {
 		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
 	}
-	reserved := h.reserve(a.binding, past{generation: a.generation, hostVersion: asleep.HostVersion, handedTo: asleep.HandedTo, size: a.size})
+	last := past{generation: a.generation, hostVersion: asleep.HostVersion, handedTo: asleep.HandedTo, size: a.size}
+	reserved := h.reserve(a.binding, last, h.withdrawals[m.Key])
+	delete(h.withdrawals, m.Key)
 	if !reserved {
 		h.putPlacement(m.Key, asleep, a.size)
 	}

@@ -34,20 +34,20 @@ func (h *Home) readPlacement(key string) (p *wire.Placement, reserved *session) 
 func (h *Home) Reserve(b *wire.Binding) {
 	a, last := h.placement(b)
 	if a == nil && last.reserved == nil {
-		h.reserve(b, last)
+		h.reserve(b, last, nil)
 	}
 }
 
-// reserve writes a reservation for a sleeping actor, and reports whether it could.
-func (h *Home) reserve(b *wire.Binding, last past) bool {
+// reserve writes a reservation for a sleeping actor, and reports whether it could. The host is s, unless that is nil or gone.
+func (h *Home) reserve(b *wire.Binding, last past, s *session) bool {
 	if h.changes[b.Key] != nil || !h.wakesPlainly(b) || last.handedTo > last.hostVersion || h.mayWake(b, last) != nil {
 		return false
 	}
-	s := h.nextHosts[b.Key]
-	delete(h.nextHosts, b.Key)
 	if s == nil || h.sessions[s.number] != s {
+		// The draw ignores load. A reservation adds none, so a host that is slightly less busy would collect
+		// reservations for as long as it stayed so, and get all those actors when they wake.
 		kind := wire.KindOf(b.Key)
-		s = h.choose(kind, h.byKind[kind].from(last.hostVersion), nil)
+		s = h.draw(kind, h.byKind[kind].from(last.hostVersion), nil, nil)
 	}
 	// A placement bars an actor from lower versions of host. If a reservation raised its version, a rollback would
 	// strand actors that the higher version has never run.
@@ -78,21 +78,16 @@ func (h *Home) reconsider(s *session, b *wire.Binding, avoid *session) *session 
 	}
 	other := h.draw(kind, h.byKind[kind].from(s.version), s, avoid)
 	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
-	if other == nil || s.load <= other.load+other.load/2+noise || h.slow(other, kind) {
-		return s
+	if other != nil && s.load > other.load+other.load/2+noise && !h.slow(other, kind) {
+		s = other
 	}
-	other.load += uint64(h.t.Cluster.Shards) // as in choose
-	return other
+	// Count the wake, as choose does. Otherwise a burst between two heartbeats would stay on the reserved hosts, however few.
+	s.load += uint64(h.t.Cluster.Shards)
+	return s
 }
 
-// maxNextHosts bounds Home.nextHosts, whose entries stay if a host never answers.
-const maxNextHosts = 1 << 10
-
-// errWithdrawing is the answer to a wake while a host is asked to give up an earlier leader's reservation.
-// That usually takes one round trip.
-func errWithdrawing() *wire.Error { return wire.Errorf(wire.CodeUnavailable, withdrawing) }
-
-const withdrawing = "the actor is between hosts"
+// maxWithdrawals bounds Home.withdrawals, whose entries stay if a host never answers.
+const maxWithdrawals = 8 << 10
 
 // wakeInherited starts an earlier leader's reservation. If its host no longer suits, it has that host give it up, and
 // the caller must try again.
@@ -100,22 +95,32 @@ func (h *Home) wakeInherited(a *actor, gateway wire.Addr) *wire.Error {
 	if err := h.needMemory(); err != nil {
 		return err
 	}
-	if next := h.reconsider(a.session, a.binding, nil); next != a.session {
-		h.t.Note("withdrew an earlier leader's reservation")
-		if len(h.nextHosts) == maxNextHosts {
-			clear(h.nextHosts)
-		}
-		if next != nil {
-			h.nextHosts[a.binding.Key] = next
-		}
-		h.order(wire.Order_STOP, a)
-		return errWithdrawing()
+	// The decision to withdraw is final. The gateway asks again at once, and a State would overtake the STOP, which waits for
+	// a commit. The actor would then be stopped just after it woke, which breaks a stream.
+	next, withdrawing := h.withdrawals[a.binding.Key]
+	if !withdrawing {
+		next = h.reconsider(a.session, a.binding, nil)
+	}
+	if next != a.session {
+		return h.withdraw(a, next)
 	}
 	h.t.Note("woke an actor")
 	h.t.Note("started an earlier leader's reservation")
 	h.start(a, true)
 	h.sendFirstPage(a, gateway, false)
 	return nil
+}
+
+// withdraw asks a host to give up an earlier leader's reservation, which usually takes one round trip.
+// The actor is then reserved on next, or on any host if that is nil.
+func (h *Home) withdraw(a *actor, next *session) *wire.Error {
+	h.t.Note("withdrew an earlier leader's reservation")
+	if len(h.withdrawals) == maxWithdrawals {
+		clear(h.withdrawals)
+	}
+	h.withdrawals[a.binding.Key] = next
+	h.order(wire.Order_STOP, a)
+	return wire.Errorf(wire.CodeUnavailable, "the actor is between hosts")
 }
 
 // start records that a generation is awake. If it was reserved, and that has committed, nothing need wait for this write.

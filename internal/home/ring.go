@@ -196,7 +196,8 @@ func (h *Home) ring(r *ring) {
 			h.NoteUnanswered(b, r.generation)
 		}
 		route, err := h.wake(b, nil, 0)
-		if err != nil && err.Detail == withdrawing { // the rear would not come back to it for a second or more
+		_, withdrawing := h.withdrawals[key]
+		if err != nil && withdrawing { // the rear would not come back to it for a second or more
 			h.tryAgain(r)
 			return
 		}
