@@ -622,6 +622,13 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **An alarm was a second or more late if its actor's reservation had to be withdrawn** (found by review). The ring is now repeated after 25 ms: `TestAnAlarmIsNotLateForAReservationThatIsWithdrawn`.
 
 **After a leader was lost during a wake, an inspection showed a lower generation than the caller had seen** (found by review): `TestAnInspectionShowsNoLowerGenerationThanHasRun`.
+
+**A burst of wakes ignored hosts that had been added while the actors slept** (found by review). A wake on the reserved host did not count toward its load until the next heartbeat, so two of ten hosts got all of 1,000 actors: `TestABurstOfWakesSpreadsToHostsThatWereAddedWhileTheActorsSlept`.
+
+**A host that was slightly less busy collected every reservation** (found by review), because reservations went by load and added none. They are now drawn at random: `TestReservationsDoNotPileUpOnAHostThatWasLessBusyAtTheTime`.
+
+**A reservation could be started after its host had been told to give it up** (found by review). The gateway asks again at once, a second draw could keep the host, and the `State` overtook the `STOP`. The actor was then stopped just after it woke, which would break a stream: `TestAReservationThatIsBeingWithdrawnIsNotStarted`.
+
 **One token could make a node on a large machine hold 3.1 GiB** (found by the attack `half-bodies`), since the share for unfinished reads had come to grow with the budget. It is again at most 128 MiB: `TestUnfinishedReadsDoNotGrowWithALargeBudget`.
 
 **An empty line after a call's body closed the connection** (found by review), if that call was served directly and `net/http` had last seen something other than a `POST`: `FuzzWholeConnections`.

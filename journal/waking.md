@@ -20,7 +20,7 @@ Only the last was built. The others were rejected on paper.
 
 ## The design
 
-A sleep already has a commit. It now also places the next generation on a host, which is told nothing. So does a get-or-create that creates. The record is an ordinary placement
+A sleep already has a commit. It now also places the next generation on a host drawn at random, which is told nothing. So does a get-or-create that creates. The record is an ordinary placement
 with one more field, `reserved_in`, the term that wrote it. We call it a *reservation* (`internal/home/reserve.go`).
 
 A wake sends the state and the route at once. It also rewrites the placement without `reserved_in`, but nothing waits for that write, so it usually shares another's commit.
@@ -40,7 +40,7 @@ a wake whose `State` is still on its way, which it always had to allow for. So t
 | A deposed leader does no harm | It can still start a reservation, but only on the host that its successor assumes is running it. If the successor has ended that generation, the host has either heard the higher term and ignores the old leader, or has lost its session and its lease. |
 | No read from a fenced generation | Reads are released under the host's lease, as before. A later leader ends the generation only by the host's `Stopped`, or once that lease has lapsed. |
 | No generation is reused or falls | The number is on disk before anyone hears it. Only the leader that knows it was never heard uses it for something else. A later one counts it as used, so a generation may be skipped. |
-| The same after a loss of data, a takeover or a vouch | Each ends every session, which voids every reservation, and starts a higher range of generations. A reservation is taken from the same range as a wake, with the same bound below 2^53. The rejoin that follows a vouch keeps its sessions but changes the term's number, so it takes the cautious rule. |
+| The same after a loss of data, a takeover or a vouch | Each ends every session, which voids every reservation, and starts a higher range of generations. A reservation is taken from the same range as a wake, with the same bound below 2^53. The rejoin that follows a vouch keeps its sessions and its term but starts a higher range, so the leader ignores its own reservations, and treats an earlier leader's as it does awake actors. |
 | The state has every earlier write | The reservation follows the last Save in the log. Until it is durable, the wake waits for its commit as before. An actor whose state may need marking or erasing after a loss, or that is a suspect, has no early wake. |
 | No handler runs before its claim has won | A reservation is made only for a decided binding, and in the same batch or a later one. |
 | A Save is never durable without its wake | It follows the rewritten placement in the log. A later leader rewrites it on first hearing from the host. |
@@ -48,7 +48,7 @@ a wake whose `State` is still on its way, which it always had to allow for. So t
 
 `TestWakes` in the simulator deposes a leader at one in four of its early wakes, within two network delays. A new invariant, in every seed, fails any placement that replaces a generation
 which was sent to a host and may still run. We added it because the obvious mutant, a leader that ignores its predecessor's reservations, broke a promise in only 2 of 100 seeds:
-the second copy shows only if a stale route reaches it. With it, 3,100 seeds of `TestWakes` pass, with 59,000 early wakes. Ten mutants with `reserv` in their names cover the rules above.
+the second copy shows only if a stale route reaches it. With it, 3,100 seeds of `TestWakes` pass, with 59,000 early wakes. The mutants with `reserv` in their names, and `host_takes_a_deposed_leaders_state`, cover the rules above.
 
 ## What it costs
 

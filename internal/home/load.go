@@ -118,6 +118,9 @@ func (h *Home) sendLoads() {
 
 // sendFirstPage sends the state of an actor that has just been started, once its generation is durable.
 func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
+	if a.placedEarly {
+		h.t.Note("waited for no commit")
+	}
 	h.OncePlaced(a.binding.Key, func() {
 		f := h.t.Frame(a.session.host, h.readState(a, nil, blank))
 		f.Lazy = gateway == h.t.Self // the call is about to follow on the same connection, and the two can share a packet

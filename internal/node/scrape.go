@@ -113,6 +113,7 @@ func (s scraper) events(p page) {
 	p.metric("berth_majority_reads_total", "Lookups that had to ask other datacenters.")(count("read from a majority"))
 	p.metric("berth_stale_route_retries_total", "Attempts that went where the actor no longer was.")(count("retried a stale route"))
 	p.metric("berth_wakes_total", "Actors that were given a host.")(count("woke an actor"))
+	p.metric("berth_reserved_wakes_total", "Wakes that waited for no commit, because their host had been reserved.")(count("waited for no commit"))
 	p.metric("berth_alarms_rung_total", "Times that an actor was rung for its alarms.")(count("rang an alarm"))
 	p.metric("berth_messages_shed_total", "Messages that a leader was too far behind to take. Their senders repeat them.")(count(shed))
 	p.metric("berth_data_losses_total", "Times that a shard found that its datacenter had lost its actors' state.")(count(dataLost))
