@@ -623,7 +623,7 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 
 **After a leader was lost during a wake, an inspection showed a lower generation than the caller had seen** (found by review): `TestAnInspectionShowsNoLowerGenerationThanHasRun`.
 
-**A burst of wakes ignored hosts that had been added while the actors slept** (found by review). A wake on the reserved host did not count toward its load until the next heartbeat, so two of ten hosts got all of 1,000 actors: `TestABurstOfWakesSpreadsToHostsThatWereAddedWhileTheActorsSlept`.
+**A burst of wakes ignored hosts that had been added while the actors slept** (found by review). A wake on the reserved host did not count toward its load until the next heartbeat, so two of ten hosts got 500 actors each, and the other eight got none: `TestABurstOfWakesSpreadsToHostsThatWereAddedWhileTheActorsSlept`.
 
 **A host that was slightly less busy collected every reservation** (found by review), because reservations went by load and added none. They are now drawn at random: `TestReservationsDoNotPileUpOnAHostThatWasLessBusyAtTheTime`.
 

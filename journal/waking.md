@@ -63,6 +63,33 @@ the second copy shows only if a stale route reaches it. With it, 3,100 seeds of 
 
 A later leader holds nothing in memory for the reservations that it inherits. It reads one when the actor is asked for, so drains, quotas and counts of awake actors do not see them.
 
+Leaders change whenever a node restarts, so in an old cluster most reservations are inherited. They wake just as fast, and the costs above are the usual ones.
+
+**Hosts are balanced less closely.** A reservation is drawn at random, since the load at a sleep says little about the load at the next wake. The wake overrides it only for a host with a third fewer actors, or less.
+The first version chose by load, and that was wrong: a reservation adds no load, so of two hosts the less busy one got every reservation.
+
+### With 40 million sleeping actors
+
+| | Cost |
+|---|---|
+| A leader's memory | None for a reservation. It remembers at most 8,192 that it is withdrawing. |
+| Disk, for an actor that has run | 5 to 13 more bytes in a placement that it already had. |
+| Disk, for one that was only created | A placement that it did not have: its key and about 15 bytes, on three replicas. Creating 300,000 took 72 s instead of 70, and the nodes' folders, logs included, held 7% more. |
+| A host's death, or its exit in a deploy | One write, as before. A placement names a session, so ending that voids all of the host's reservations. Nothing is scanned or rewritten. |
+
+### How many wakes gain
+
+Nothing renews a void reservation until its actor has woken and slept again. So a wake is fast only if its actor fell asleep after the last deploy, and on a host that has lived since.
+`berth_reserved_wakes_total` counts those. The benchmarks' hosts outlive their setup, so they show the best case. These shares are calculated, for wakes at random times:
+
+| Mean time that an actor sleeps | One deploy a day | Four | One an hour |
+|---|---|---|---|
+| 5 minutes | 100% | 99% | 92% |
+| 1 hour | 96% | 83% | 37% |
+| 9 hours, as when `peak.json`'s 1,200 cold calls a second fall evenly on 40 million | 65% | 27% | 5% |
+
+The other wakes cost what they did before. So the median wake gains, and the p99 of wakes usually does not, outside a benchmark.
+
 ## Less waste around a wake and a sleep
 
 | | Before | After |
@@ -92,3 +119,28 @@ machine that was heavily overloaded by other work, so compare each run's cold ca
 | Ratio of the medians | 1.2 | 1.2 | 1.2 |
 
 These runs say nothing about CPU. The nodes took 6 to 16% more for each operation after the change, but so did the proxy and the generator, which it does not touch.
+
+### With faults
+
+Old and new ran side by side on the same 16 cores, which other work overloaded too, at scale 0.005 with 4 shards. No run had a violation. Times are in ms over the floor.
+
+| `failover.json`, a tenth of its population | Before | After |
+|---|---|---|
+| Failed operations | 0 | 0 |
+| Median awake call; median call that wakes, during the faults | 12.8; 22.2 | 12.7; 16.8 |
+| Slowest call that wakes | 2,427 | 2,740 |
+| Slowest call for a killed host; a frozen one; another killed one | 3,047; 3,525; 3,074 | 3,207; 3,666; 3,484 |
+| Slowest call for a killed node; a frozen one; two killed ones | 209; 842; 432 | 307; 1,118; 901 |
+
+A second pair shared its cores with the simulator and the compiler, and both builds refused calls as `overloaded`: 1,007 operations before, and 3,208 after. Its slowest calls for the last two host faults were 4,272 and 3,938 before, and 4,305 and 3,748 after.
+
+That workload never kills a host in a datacenter whose leaders have changed. So a variant restarted every node of two datacenters, and then killed one of four hosts in the first and froze one in the second, with 3% of calls cold:
+
+| Two pairs of runs | Before | After |
+|---|---|---|
+| Median awake call; median call that wakes, after the restarts | 18; 29 and 49; 77 | 20; 23 and 56; 56 |
+| p99 of the 871 calls that wake, around the host faults | 225 and 444 | 1,567 and 1,345 |
+| The slowest of them | 3,117 and 2,892 | 3,289 and 3,297 |
+
+That is the wait for an inherited reservation's host. More calls that wake wait for it, and none waits longer than the host's awake actors do.
+In the second pair the new build also failed about 80 operations before any fault, while an awake call's median was over 120 ms in both builds.
