@@ -86,7 +86,7 @@ Nothing renews a void reservation until its actor has woken and slept again. So 
 |---|---|---|---|
 | 5 minutes | 100% | 99% | 92% |
 | 1 hour | 96% | 83% | 37% |
-| 9 hours, as when `peak.json`'s 1,200 cold calls a second fall evenly on 40 million | 65% | 27% | 5% |
+| 9 hours, as when `peak.json`'s 1,200 cold calls a second fall evenly on 40 million | 64% | 26% | 5% |
 
 The other wakes cost what they did before. So the median wake gains, and the p99 of wakes usually does not, outside a benchmark.
 
@@ -143,4 +143,4 @@ That workload never kills a host in a datacenter whose leaders have changed. So 
 | The slowest of them | 3,117 and 2,892 | 3,289 and 3,297 |
 
 That is the wait for an inherited reservation's host. More calls that wake wait for it, and none waits longer than the host's awake actors do.
-In the second pair the new build also failed about 80 operations before any fault, while an awake call's median was over 120 ms in both builds.
+In the second pair the new build also refused 90 operations as `overloaded` before any fault, while an awake call's median was over 120 ms in both builds.
