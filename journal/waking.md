@@ -124,15 +124,18 @@ These runs say nothing about CPU. The nodes took 6 to 16% more for each operatio
 
 Old and new ran side by side on the same 16 cores, which other work overloaded too, at scale 0.005 with 4 shards. No run had a violation. Times are in ms over the floor.
 
-| `failover.json`, a tenth of its population | Before | After |
+| `failover.json`, a tenth of its population; the first and third pairs | Before | After |
 |---|---|---|
-| Failed operations | 0 | 0 |
-| Median awake call; median call that wakes, during the faults | 12.8; 22.2 | 12.7; 16.8 |
-| Slowest call that wakes | 2,427 | 2,740 |
-| Slowest call for a killed host; a frozen one; another killed one | 3,047; 3,525; 3,074 | 3,207; 3,666; 3,484 |
-| Slowest call for a killed node; a frozen one; two killed ones | 209; 842; 432 | 307; 1,118; 901 |
+| Failed operations | 0, 0 | 0, 0 |
+| Median awake call, during the faults | 12.8, 7.2 | 12.7, 7.4 |
+| Median call that wakes | 22.2, 13.1 | 16.8, 10.0 |
+| Slowest call that wakes | 2,427, 2,378 | 2,740, 133 |
+| Slowest call for a killed host | 3,074, 3,041 | 3,484, 3,230 |
+| For a frozen host | 3,525, 3,914 | 3,666, 3,881 |
+| For a killed node | 432, 488 | 901, 309 |
+| For a frozen node | 842, 1,084 | 1,118, 1,010 |
 
-A second pair shared its cores with the simulator and the compiler, and both builds refused calls as `overloaded`: 1,007 operations before, and 3,208 after. Its slowest calls for the last two host faults were 4,272 and 3,938 before, and 4,305 and 3,748 after.
+The second pair shared its cores with the simulator and the compiler, and both builds refused calls as `overloaded`: 1,007 operations before, and 3,208 after.
 
 That workload never kills a host in a datacenter whose leaders have changed. So a variant restarted every node of two datacenters, and then killed one of four hosts in the first and froze one in the second, with 3% of calls cold:
 
@@ -144,3 +147,10 @@ That workload never kills a host in a datacenter whose leaders have changed. So 
 
 That is the wait for an inherited reservation's host. More calls that wake wait for it, and none waits longer than the host's awake actors do.
 In the second pair the new build also refused 90 operations as `overloaded` before any fault, while an awake call's median was over 120 ms in both builds.
+
+### Two seeds that fail
+
+`TestWakes` has no sockets and no real store. We ran 500 seeds of each combination once, as `go test ./internal/sim -run 'TestSeeds$' -first N -seeds 500`. One of each failed, and neither failure involves a reservation.
+
+- **4503600628170918:** a host is paused for 1.7 s as a close hook starts. The hook overruns, so its writes are dropped, and the checker reports that it never ran.
+- **4538784000259651:** a node queues a snapshot's 64 reads at the end of a disk stall, and they have not finished when the run ends. It appears that the simulator charges each the stalled time, even after the stall is over.
