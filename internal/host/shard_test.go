@@ -29,6 +29,19 @@ func TestOnlyStateLetsAnActorRun(t *testing.T) {
 	s.sees("x=1 y=")
 }
 
+func TestACallThatOvertakesItsStateWaitsForIt(t *testing.T) {
+	s := leasedStory(t)
+	m := s.request("a")
+	m.StateSent = true
+	s.hear(nodeA, m)
+	s.call("b")
+	s.want()
+	s.pass(TickEvery) // the State was lost after all
+	s.want("load g5")
+	s.hear(nodeA, s.state())
+	s.want("run a")
+}
+
 func TestNothingStartsOrLeavesWithoutALease(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")
@@ -94,6 +107,21 @@ func TestANewTermIsFollowedAndAnOldOneIgnored(t *testing.T) {
 	s.want() // the old leader's lease did not count
 	s.renew()
 	s.want("#1 A")
+}
+
+// A deposed leader may start a reservation at any time, even after its successor has ended it and the host has forgotten that.
+func TestADeposedLeadersStateRevivesNothing(t *testing.T) {
+	s := leasedStory(t)
+	late := s.state()
+	s.term, s.leader = 2, nodeB
+	s.order(wire.Order_STOP)
+	s.order(wire.Order_EVICT)
+	s.pass(2 * wire.MaxFrameAge)
+	s.renew()
+	s.skip()
+	s.hear(nodeA, late)
+	s.call("a")
+	s.want("load g5 to B")
 }
 
 func TestAHigherSessionDropsActorsAndTheOldLease(t *testing.T) {
