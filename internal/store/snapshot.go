@@ -176,13 +176,7 @@ func (r *replica) beginExport(p *peer) {
 // driveExport sends the chunks that the network has room for, and reads those that the receiver's memory has room for.
 func (r *replica) driveExport(p *peer) {
 	e := p.export
-	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))) && r.node.maySendChunk(); e.sent++ {
-		c := &e.chunks[e.sent-e.received]
-		c.sentAt = r.node.Now()
-		r.sendChunk(p.addr, *c)
-		r.node.snapshotPace.spend(uint64(len(c.data)))
-		r.node.snapshots.SentBytes += uint64(len(c.data))
-	}
+	r.sendChunks(p)
 	for ; !e.exhausted && e.requested < e.written+r.node.snapshotChunks; e.requested++ {
 		c := chunk{id: e.id, at: e.at, number: e.requested}
 		r.node.start(e.lane, task{
@@ -198,6 +192,21 @@ func (r *replica) driveExport(p *peer) {
 			},
 		})
 	}
+}
+
+// sendable reports whether the next chunk has been read, and the network has room for it.
+func (e *export) sendable() bool {
+	return e.sent-e.received < min(e.window.size, uint64(len(e.chunks)))
+}
+
+func (r *replica) sendNextChunk(p *peer) (bytes uint64) {
+	e := p.export
+	c := &e.chunks[e.sent-e.received]
+	c.sentAt = r.node.Now()
+	r.sendChunk(p.addr, *c)
+	e.sent++
+	r.node.snapshots.SentBytes += uint64(len(c.data))
+	return uint64(len(c.data))
 }
 
 func (e *export) acknowledge(got receipt, now time.Duration, mostChunks uint64) {
