@@ -7,6 +7,9 @@ import { asHost } from "./origin.js";
 /** The wait doubles with each repeat, up to this. At a fixed interval, copies would keep a leader that is behind from catching up. */
 const LONGEST_PATIENCE = 8 * RESEND_EVERY;
 
+/** How long to wait for a State that is known to have been sent, in milliseconds, before asking for it. */
+const STATE_PATIENCE = 50;
+
 /** Says when to send an actor's one open question to the leader: a Load, a Save or Stopped. */
 export class Question {
   readonly #actor: Actor;
@@ -47,6 +50,14 @@ export class Question {
     this.#askedIn = shard.term;
     this.#askedAfter = shard.reconnections;
     this.#againAt = shard.host.now() + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
+  }
+
+  /** Puts off the first Load, because the State is known to be on its way. */
+  expectState(): void {
+    if (this.#askedIn !== undefined) return;
+    const { shard } = this.#actor;
+    this.#askedIn = shard.term;
+    this.#againAt = shard.host.now() + STATE_PATIENCE;
   }
 
   answered(): void {
