@@ -74,7 +74,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)
 - [Calls and alarms that kill hosts](poison.md)
 - [Backing up a large actor](large-backups.md)
-- [What a large write costs](heavy-writes.md)
+- [What a large write costs](heavy-writes.md), and [heavy writes on separate machines](heavy-writes-on-machines.md)
 - [Catching up, and flow control between replicas](catching-up.md)
 - [What grows in a node and a host](memory-bounds.md)
 - [What grows in a node and a host](memory-bounds.md), and [one memory budget for each](memory-budget.md)

@@ -291,6 +291,9 @@ A wiped node that was cut off also hinted that it should be created anew, which 
 **`berth dev` found its own folder locked, just after it had stopped** (`TestResumeKeepsEverything`, once, at a load average of 60). We infer that another test in that process had forked a child at that instant,
 which holds a copy of every descriptor until its exec. The ports could be held in the same way. Both are now given up explicitly: `TestAFolderIsFreeOnceUnlocked` and `TestAPortIsFreeOnceClosed`.
 
+**A shard with one copy left was down for 86 s while its snapshot waited for those of healthy shards** (`catch-up.json` on separate machines, when a wipe came before the last catch-up had ended).
+A sender gave its paced rate to its shards in a fixed order. Snapshots now take turns, and one that a shard needs in order to commit is not paced: `TestSnapshotsTakeTurnsAtThePace` and `TestASnapshotThatAShardNeedsInOrderToCommitIsNotPaced`.
+
 ## Found by reviewing the security work
 
 Each was found by reading the code as an attacker would. The tests named were seen to fail before the fix, but for the host's profiles.

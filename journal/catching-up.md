@@ -2,7 +2,7 @@
 
 Under heavy writes on 35 machines, followers fell behind and were still receiving snapshots minutes later.
 
-**How far to trust the figures.** They are single runs of `BenchmarkCatchUp` in `internal/store`: three stores of 12 shards in one process, with TLS sockets, one disk and one loop.
+**How far to trust the figures.** Except for those [on separate machines](#on-separate-machines), they are single runs of `BenchmarkCatchUp` in `internal/store`: three stores of 12 shards in one process, with TLS sockets, one disk and one loop.
 The machine was shared, with a load average of 50 to 220 on 32 cores, so p99 varied threefold between identical runs. They show collapses. They cannot show whether callers' p99 at most doubles.
 
 ## The causes
@@ -40,8 +40,12 @@ Returning no entries until a cache was ready lost, since Raft then sends only on
 The factor of two is an estimate: replay and snapshots ran at about the same rate here, but replay also costs flushes and compactions.
 Having the receiver take live appends during a transfer lost: it needs a second log beside Raft's. With all peers current, a node keeps about 14 files, not 24, and deletes the surplus away from the log's writes.
 
-**Snapshots** (`snapshot.go`). The receiver asks for two at a time, and the shard is captured only then. Four at a time was no faster (5.8 s against 4.4).
+**Snapshots** (`snapshot.go`). The receiver asks each sender for one at a time, and for at most three in all. The shard is captured only then. Four at a time was no faster than two (5.8 s against 4.4).
 The transfer outlasts elections, and the present leader confirms it before it is installed.
+
+**Snapshots are paced** (`snapshotpace.go`), since their senders are already doing the missing node's work. A node has one rate for all that it sends, which its snapshots share chunk by chunk.
+Every 100 ms it falls by 30% if commits took over 1.4 times their usual latency plus 1 ms, and otherwise rises by 10% if a chunk had to wait. It never falls below 24 MiB/s.
+A snapshot that a shard needs in order to commit is not paced.
 
 **A leader slows down** to three quarters of a follower's rate only if that follower would never catch up, and manages at least half of the demand. It is a rate, so no commit waits for that follower.
 
@@ -60,6 +64,36 @@ The transfer outlasts elections, and the present leader confirms it before it is
 
 With a limited network, two senders beat one copy. **On loopback the catch-up is at about 30% of a plain copy,** and p99 rose three to fivefold, on a real disk too.
 There the limit is CPU: reading a shard through Pebble took 3.7 ms a MiB, most of it to put blocks in the cache, and writing it 1.4 ms. Sending Pebble's files as they are would avoid both, but blob files mix shards and cannot be ingested.
+
+## On separate machines
+
+These are single runs of `catch-up.json` on [virtual machines](heavy-writes-on-machines.md), with three nodes in `eu-west`. One is killed for 2 minutes, and another is wiped 2 minutes after the first returns.
+The last four rows ran at scale 0.75, for about 5 GB of state on each node, with the rates lowered:
+
+    jq '.phases[0] += {rates: {call: 27000, get_or_create: 1350, destroy: 68}, cold_share: {call: 0.0296}}' workloads/catch-up.json > catch-up-16k.json
+
+| Build | Load on `eu-west` | Ready after the kill, and after the wipe | Failed |
+|---|---|---|---|
+| No pacing | 22,000 a second, near saturation | 88 s, 102 s | 32,000 refusals |
+| A floor of 8 MiB/s | On slower machines | The wipe came before the first was ready | 305,000 |
+| `2e57355`: a floor of 24 MiB/s | 16,000 | 48 s, 57 s | none |
+| `c106862` | 16,000, on other machines of 4 cores | 204 s, over 147 s | 369,539, of which 94,772 were not refusals |
+| `2ceda6e`: snapshots take turns | The same, on the same machines | 97 s, 139 s | 372,197, all refusals |
+| `c106862` | 16,000, on 2 cores that carried 10,500 | over 270 s, over 147 s | 2.9 million |
+| `2ceda6e` | 16,000, on 2 cores that carried 14,600 | 75 s, over 148 s | 3.8 million |
+
+No run had a violation, though the last two left 12 and 4,268 reads of the sweep [unanswered](heavy-writes-on-machines.md#too-many-wakes-time-out-instead-of-being-refused). In the last five, no shard needed a second snapshot, and no node exceeded 3.0 GiB.
+
+**On `2e57355` the target was nearly met.** The node received about 100 MB/s, against 157 for a plain copy. The p99 of local calls was 59 ms before, 99 while the node was down, and 123 and 128 during the catch-ups: 2.1 to 2.2 times, where the target is 2.
+
+**On the later machines it was missed widely.** Three nodes were about 60% busy, at a p99 of 80 ms. Two carried the load with no failure, but at up to 75% busy and a p99 of 277 to 1,081 ms, so even snapshots at the floor caused refusals.
+We did not measure those machines' capacity, or run `2e57355` on them, so we cannot tell a slower machine from a slower build. The first catch-ups of the two builds differed twofold for a reason that the change does not explain, since each sender had only one snapshot then.
+
+**A slow catch-up became an outage.** When the wipe came first, a shard whose snapshot had not arrived had one copy, and could not commit. Its snapshot was still paced, and the sender served its shards in a fixed order,
+so snapshots of healthy shards took nearly the whole rate. One shard was down for 86 s, and on 2 cores four were down for 2 to 3 minutes. `2ceda6e` fixes both causes.
+Its two runs did not overlap the faults, so only the store's simulator has tested that case.
+
+A low floor lost because the load is too much only while a node is missing. The same may be true of any pacing near saturation: the run without it failed least of those that failed. That has not been compared on one set of machines.
 
 ## Wrong guesses
 

@@ -54,6 +54,6 @@ It chose its threads by the median payload, which is a third of the mean here. I
 On a machine with five runnable threads for each core it fell 10 s behind, which the report shows as its lateness.
 
 Judging a synthetic record of `agents-long.json` at scale 0.1 (20.5 million operations) took 2.2 GB, and 25 s of one core besides the parallel check.
-So scale 1 should need 22 GB and about five minutes. That run has not been made.
+So scale 1 should need 22 GB and about five minutes. That run has not been made, but [one at scale 0.6](heavy-writes-on-machines.md) has.
 
 The test actor was left as it is. It reads and rewrites only the chunks that a payload covers, and its checksums are what lets every answer be checked.

@@ -42,7 +42,16 @@ Marks wait for other datacenters' leaders, and not for followers. After a handov
 No operation failed. At scale 0.02 the two nodes led nothing 1.7 and 2.8 s after the fault began, and had their shards back 23 s after it ended. Each changed state twice, and none of the other 13 ever did.
 Two hosts with the same freezes were marked after 4 and 5 s. The one with 50 ms lost its mark for 5 s of the 25, probably while its only peer was starved too.
 
-A throttled disk has been tried only in the simulator, with the real store, and 40 ms, 0.7 s and 3 s added to each write.
+A throttled disk was also tried in the simulator, with the real store, and 40 ms, 0.7 s and 3 s added to each write.
+
+## On separate machines
+
+These are single runs on [20 nodes on virtual machines](heavy-writes-on-machines.md), whose report files were not kept.
+
+- With `slow-node.json` at scale 0.25, p99 overhead was 35.6 ms before the fault, 34.2 during it and 28.6 afterwards. No operation failed.
+- With one disk throttled to 50 operations a second, its node handed over its shards in about 3 s, and had them back about 20 s after the throttle ended. It did not flap.
+
+In 30 minutes of heavy writes with no fault, one node of the 20 judged itself slow once, when its syncs took 11 ms. It had its shards back after 22 s.
 
 ## What went wrong, and what is left
 
