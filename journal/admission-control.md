@@ -1,6 +1,6 @@
 # Admission control
 
-**All real runs here are single runs on 6 cores of a machine whose other cores were very busy** (load averages of 50 to 270). `docs/measure.sh surge`, `surge-http` and `surge-10` repeat them at full length.
+**Except for [those at full length](#at-full-length), all real runs here are single runs on 6 cores of a machine whose other cores were very busy** (load averages of 50 to 270). `docs/measure.sh surge`, `surge-http` and `surge-10` repeat them at full length.
 The three nodes of eu-west shared one core, and its hosts another. The other datacenters and the generator shared four. The surge lasted 14 to 35 s, with one node frozen for part of it in the runs by the Go client.
 Only eu-west's rate was raised, and populations were small. That core carried about 6,000 operations a second by the Go client, and 2,400 over HTTP.
 
@@ -110,6 +110,29 @@ at 1,900 a second, freezing a node, a host and then all three nodes for a second
 
 By the Go client, 12,200 a second with a frozen node then gave 4,700 answers a second, refusals in 9.7 ms at p99, and no timeout.
 A run at ten times showed nothing: its generator fell over 10 s behind, for a reason that we did not find.
+
+## At full length
+
+These are single runs of `35c5ee0e`, on a 32-core virtual machine that ran nothing else. The three nodes of eu-west shared one core, and one was frozen for 25 of the surge's 60 seconds. No run had a violation.
+
+| `docs/measure.sh` | `surge` | `surge-10` | `surge-http` |
+|---|---|---|---|
+| Offered to eu-west, a second | 12,200 | 60,900 | 7,000 |
+| Answered, on average | 8,500 | 6,900 | 4,200 |
+| Offered, as a multiple of that | 1.4 | 8.8 | 1.65 |
+| Answered in the worst second | 4,400, the first; then 5,400 | **1,800** | **1,600** |
+| Refusals at p50 and p99, ms | 0.2, 5.6 | 0.3, **97** | 23, **2,384** |
+| Timeouts | 0 | 0 | 6,827, all at one node |
+| The last failure, in which second after the surge | 1st | 5th | none after it |
+| Local calls' p99 in another datacenter: before and during, ms | 14.4, 10.6 | 6.9, 7.7 | 4.9, **10.2** |
+| Largest node, MiB | 872 | 1,278 | 1,092 |
+| The generator's lateness at p99, ms | 1.3 | 1.9 | 0.9 |
+| Steal, s | 971 | 7 | 2 |
+
+- **The surges were smaller than twice and ten times.** The scales suit a core that carries 6,000 operations a second, and this one carried more. So `surge` does not prove the target at twice; a scale of 0.04 would test it.
+- **Refusals miss 50 ms** at ten times, and over HTTP.
+- **Throughput falls after the frozen node thaws,** while it catches up on the same core. At ten times it fell from about 10,000 a second to between 1,800 and 5,600 for 17 s. Over HTTP it fell from about 6,000 to about 2,000 for as long. That is well under 80%.
+- At ten times, answered requests' p99 was still 150 ms in the fifth second after the surge, and under 60 ms from the seventh.
 
 ## What amplified load
 

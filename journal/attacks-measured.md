@@ -5,8 +5,10 @@ These figures were taken on a quiet 32-core machine. It is virtual, and its host
 
 There were two targets. Under each attack, the victim has no failure and a p99 of at most 25 ms, and the node stays under 1 GiB. And the main job costs at most 2% more CPU.
 
-- All of the security review's attacks meet the first. **Three of our own miss the 25 ms,** and under four, one new caller in 52 failed.
-- The defenses cost about 1% more CPU. **Together with the other changes since `282ff26`, the cost is 4 to 5%, which misses the second target.**
+- In [the latest runs](#the-latest-runs) no attack made anything fail, and the node stayed under 1 GiB. **One of five runs of `half-frames` missed the 25 ms,** and so did one with no attack.
+- The median cost over `282ff26` is now 1.8%, but **the runs vary too much to show that it is under 2%.**
+
+The next two sections are of earlier commits, when three attacks missed and the cost was 4 to 5%.
 
 ## The attacks
 
@@ -58,7 +60,7 @@ Those four attacks open 2,000 or more connections at once from its address, whic
 
 ### Why three attacks missed
 
-We took CPU profiles and execution traces on a busy machine (load 35 to 110), where latencies are only a guide. **The changes below have yet to be measured on a quiet one.**
+We took CPU profiles and execution traces on a busy machine (load 35 to 110), where latencies are only a guide. [The latest runs](#the-latest-runs) show the result on a quiet one.
 
 - **`host-entries`.** The budget paced the frames, but each was decoded in one piece on the loop, for about 60 ms, and no socket was read meanwhile. A frame that is costly to decode is now decoded on the goroutine that waits for its payment.
 - **`half-bodies` and `half-frames`.** Most slow writes came while 2,000 connections arrived, and some when they all closed. Handshakes, large reads, accepting and garbage collection each kept to their share, but together filled both cores.
@@ -125,3 +127,59 @@ So about 1% came after `c9a8cd1`, and by subtraction 3 to 4% came before it. Nea
 | Judging an actor's growth (`host/quota.go: chargeGrowth`) | 0.6% of a host | Yes |
 
 We would try the beat first: it writes the shard's whole progress record, where one number would do.
+
+## The latest runs
+
+These are of `c1068620`, with the same command. Those marked * are of `35c5ee0e`, which has the fix described below. No write, new caller or health check failed in any run.
+
+| Attack | Victim's p99, ms | Peak MiB | Attack | Victim's p99, ms | Peak MiB |
+|---|---|---|---|---|---|
+| `none` | **29.0**, 3.7\*, 3.9\* | 76 | `unknown-fields` | 5.7 | 585 |
+| `healthz` | 7.9 | 505 | `host-entries` | 19.1, 17.1 | 576 |
+| `bad-signatures` | 5.9 | 315 | `large-calls` | 6.6 | 621 |
+| `bad-calls` | 6.1 | 292 | `small-calls` | 13.0 | 552 |
+| `silent` | 12.3 | 382 | `empty-fragments` | 5.2 | 351 |
+| `greetings` | 18.7 | 507 | `pings` | 6.2 | 503 |
+| `handshakes` | 5.3 | 556 | `forbidden` | 9.1 | 564 |
+| `big-headers` | 7.3 | 560 | `forbidden-calls` | 12.3 | 509 |
+| `slow-headers` | 9.5 | 595 | `many-tokens` | 12.1 | 415 |
+| `half-messages` | 17.7 | 794 | `refreshes` | 9.0 | 226 |
+| `half-bodies` | 14.1, 13.7 | 791 | `creates` | 7.2 | 426 |
+| `half-frames` | **187.4**, 11.7, 18.9\*, 21.5\*, 19.8\* | 613 | `heartbeats` | 5.3 | 100 |
+| `unread-replies` | 9.6\* | 818 | `reconnects` | 11.3 | 334 |
+| `unread-responses` | 13.0\* | 776 | `heartbeat-flood` | 17.4 | 216 |
+| `unread-messages` | 21.3\* | 721 | `large-backup` | 13.8 | 734 |
+| `unread-streams` | 15.9\* | 857 | `writes` | 9.9 | 605 |
+| `empty-entries` | 7.7 | 576 | `steady-writes` | 7.0 | 556 |
+| `empty-strings` | 7.2 | 574 | `poison-call` | 4.4 | 78 |
+
+- **We do not know the cause of either miss.** The run with no attack came straight after the build, whose files may still have been going to the disk. No change between the runs of `half-frames` was aimed at it.
+- **New callers can be slow.** The slowest waited up to 4.1 s under `half-frames`, and about 1 s under the other attacks that open 2,000 connections or more.
+- **Memory is higher than in the earlier runs,** because a node with a large budget lets up to 512 MiB of garbage build up between collections.
+
+### Callers that never read
+
+The shares `sends` and `sockets` grew with the node's budget, to 2.9 GiB each on this machine, and an HTTP response that waited for its reader was charged to nothing. We added four attacks to test that.
+Both shares are now at most 128 MiB, like `reads`, and a large HTTP response is charged to `sends` while it is being written. The price is that a namespace whose slow clients have about 100 MiB waiting at one node loses connections, however large that node is.
+
+| Peak MiB in 30 s, on a busy machine | Before | `sends` at most 192 MiB | At most 128 MiB |
+|---|---|---|---|
+| `unread-replies` | 1,018 | 963 | 750, **1,216** |
+| `unread-responses` | **1,350** | 849 | |
+| `unread-messages` | **4,587** | 758 | |
+| `unread-streams` | | 959, with parts of 64 KiB | 886, 877 |
+
+The last column ran at load averages of 210 to 280. We have not explained the 1,216 MiB, but suspect that the garbage collector was starved of CPU time.
+
+### The cost
+
+`docs/measure.sh quarter` ran alternately at 81,881 operations a second, with no failure or violation.
+
+| Runs 1, 2, 3 | `282ff26` | `412d66d0` |
+|---|---|---|
+| CPU an operation, µs | 185, 168, 156 | 178, 171, 163 |
+| p99 over the floor, ms | 28.4, 20.0, 77.4 | 20.3, 18.8, 18.2 |
+| Largest node, MiB | 434, 435, 438 | 876, 880, 867 |
+| Steal, s | 180, 17, 3 | 49, 24, 51 |
+
+The medians differ by 1.8%, and the pairs by -3.8%, +1.8% and +4.5%. This compares all changes between the two commits, and not only the defenses.

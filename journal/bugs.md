@@ -644,3 +644,6 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 
 **A connection with a backlog of 100 MB copied 1.7 GB,** because its queue grew by a quarter at a time, and did so even for a frame that it then refused. It also encrypted the whole backlog in one step.
 Its loop stalled, so other connections timed out and sent everything again. The queue now doubles, and is encrypted in parts. Found by `TestNodesKeepToTheirMemoryBudget`.
+
+**One token could make a node on a large machine hold 4.5 GiB by never reading** (found by the attacks `unread-messages` and `unread-responses`). The shares `sends` and `sockets` grew with the budget, and HTTP responses were charged to nothing.
+The tests are `TestWhatIsNeverReadDoesNotGrowWithALargeBudget` and `TestUnreadResponsesAreBoundedForEachNamespace`.

@@ -62,3 +62,21 @@ With writes of 4, 32 and 128 KiB, a buffered write and `fdatasync` took 530 to 6
 [Batching](batching.md) had found no gain from them, in noisy runs. This time one node and one host in each datacenter had them, beside others that did not, in the same run.
 They used 12 to 15% less user time, in all five datacenters. Under a hypervisor each TLB miss walks two page tables, and the profile is mostly cache misses.
 So a process that manages its own memory asks for huge pages while it uses less than half of its budget.
+
+## The result on one machine
+
+    bin/berth bench workloads/agents.json --scale 0.25 --node-memory 4GiB
+
+Both runs are of `35c5ee0e`, at 28,170 operations a second, on a 32-core virtual machine that ran nothing else. **Its host was busy:** steal is how long its cores waited for physical ones.
+
+| | Target | The whole workload | Cut to 75 timed seconds |
+|---|---|---|---|
+| Failures and violations | none | none | none |
+| p99 over the floor, ms | 25 | **778** | **70** |
+| CPU an operation, µs | 300 | **530** | **671** |
+| Space amplification | 3 | 2.37 | 2.35 |
+| Largest node, MiB | 4,096 | not recorded | 1,028 |
+| Steal, s, and the length of the run | | 2,879 in 403 | 566 in 226 |
+
+**Latency and CPU miss their targets.** Steal inflates the latency, and we have no run without it. It is unlikely to explain the CPU time, which was higher in the run with less steal.
+In the shorter run, nodes took 82% of that time. Calls had a p99 of 35 ms to awake actors, 41 to sleeping ones and 70 to new ones.
