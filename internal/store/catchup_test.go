@@ -91,6 +91,7 @@ func TestSnapshotDoesNotWaitForItsSendersFlush(t *testing.T) {
 	s.until("c has caught up", func() bool { return s.ready(c) })
 }
 
+// Shard 0 prefers a, and is small. It must stay with its other leader for as long as a receives shard 1.
 func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
 	t.Parallel()
 	s := newSim(t, 1, 3, 2)
@@ -98,8 +99,11 @@ func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
 	s.ledgers[1].grow(400)
 	s.bandwidth[[2]int{b, a}] = 512
 	s.replaceDisk(a, nil)
-	s.start(a)
+	// A node takes one snapshot at a time from each sender. If shard 0 had no leader when a starts, its snapshot would
+	// wait behind the large one, and a could not lead it in any case.
 	s.until("another leads", func() bool { return s.ledgers[0].leader() > a })
+	s.start(a)
+	s.until("a has shard 0", func() bool { return s.machines[a].node.replicas[0].waitsFor() == "" })
 	ticks := s.until("a has caught up", func() bool { return s.ready(a) || s.ledgers[0].leader() == a })
 	if !s.ready(a) || ticks < 2*steadyTicks {
 		t.Fatalf("after %d ticks, a leads or is ready, and says %v", ticks, s.machines[a].node.readiness())
