@@ -548,8 +548,11 @@ Such a write may now count once after a loss that began within its 10 s, but onl
 
 **A shard stayed without a leader for good after one disk went back.** A replica took its floor from that node's last answer before the rollback, so the newest log left could not stand. Yet it counted as the leader that the others could elect, and no takeover began. Found by seed 35185372489700.
 
-**Not mended: a snapshot that never began,** in seed 52776558333911 at `b2350ac`. Each export queues 64 reads. The simulator draws their durations when they are queued, so a stalled disk's backlog outlasts the fault, and every later export is abandoned behind it.
-Reads that start few and double passed that seed, but failed `TestSnapshotThatIsBeingInstalledIsNotDenied`, and were not kept.
+**On a slow disk, one abandoned snapshot made every later one time out.** A transfer queued 64 reads at once, even for a shard of one chunk, and they still ran after it was abandoned. The next transfer waited behind them, was abandoned after 10 s, and left 64 more.
+With over 160 ms for each chunk that never ended. The receiver's writes had the same fault. Each side now queues four chunks at most. Found by seed 52776558333911 at `b2350ac`: `TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned`.
+An earlier fix was dropped because it failed `TestSnapshotThatIsBeingInstalledIsNotDenied`, as this one did. That test missed an install that began and ended within one step. It now holds the disk until it has seen the install begin.
+
+**A mutant survived because its test no longer reached the rule.** Once a node took one snapshot at a time from each sender, the small shard in `TestShardIsNotHandedToANodeThatIsCatchingUp` waited behind the large one, and could not have been handed over anyway. The test now requires that the node has the small shard first.
 
 **A replica that could not date its loss was ignored if another loss had just been reported.** After two losses, an actor that had left between them was never told. Such a replica is now covered only by a report that reaches back to the first takeover on record. Found by review: `TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss`.
 

@@ -91,6 +91,40 @@ func TestSnapshotDoesNotWaitForItsSendersFlush(t *testing.T) {
 	s.until("c has caught up", func() bool { return s.ready(c) })
 }
 
+// The disk takes 0.3 s for each chunk, and hangs once for long enough that the first transfer is abandoned.
+// The chunks that an abandoned transfer has queued must not make the next one time out, and so on for ever.
+func TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned(t *testing.T) {
+	for name, slow := range map[string]struct {
+		machine int
+		lane    lane
+	}{"sender": {a, exportLane}, "receiver": {c, importLane}} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			l.grow(80)
+			s.replaceDisk(c, nil)
+			clear(s.marks)
+			s.start(c)
+			for _, m := range s.machines {
+				m.node.snapshotChunks = defaultLimits.snapshotChunks
+			}
+			const hungTicks = abandonTicks + 40
+			m := s.machines[slow.machine]
+			m.stall[slow.lane] = s.now + hungTicks*stepsPerTick
+			s.run(hungTicks)
+			if sent := s.marks["sending a snapshot"]; sent != 2 {
+				t.Fatalf("%d snapshots were begun while the disk hung, not 2", sent)
+			}
+			s.afterStep = func() {
+				if s.now > m.stall[slow.lane] {
+					m.stall[slow.lane] = s.now + 3*stepsPerTick
+				}
+			}
+			s.until("c has caught up", func() bool { return s.ready(c) })
+			s.wantSnapshots(2)
+		})
+	}
+}
+
 // Shard 0 prefers a, and is small. It must stay with its other leader for as long as a receives shard 1.
 func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
 	t.Parallel()

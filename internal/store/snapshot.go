@@ -31,6 +31,11 @@ const (
 	// snapshotSlots is how many snapshots a node receives at once. With few, each is soon over, and needs little log and disk.
 	snapshotSlots = 3
 
+	// laneChunks is how many chunks a transfer may have queued for the disk, which is enough to keep the disk busy.
+	// That work is still done if the transfer is abandoned, and the next one waits behind it. With a whole window queued,
+	// a slow disk would make the next one time out too, and leave as much work again, so that none would ever finish.
+	laneChunks = 4
+
 	resendTicks  = 5   // without an arrival, before chunks are sent again
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
 	abandonTicks = 100 // without progress, before either side gives up
@@ -78,9 +83,9 @@ type export struct {
 	at     raftlog.Position
 
 	// Counts of chunks, each at most the one before.
-	requested, sent, received, written uint64
-	chunks                             []chunk // read, and not yet received
-	exhausted                          bool    // the last has been read
+	requested, read, sent, received, written uint64
+	chunks                                   []chunk // read, and not yet received
+	exhausted                                bool    // the last has been read
 
 	window *chunkWindow
 	resent uint64 // the chunks before this one may have been sent twice, so their receipts time nothing
@@ -90,10 +95,12 @@ type export struct {
 // incoming is a snapshot on its way here.
 type incoming struct {
 	receipt
-	from  wire.Addr
-	sink  *state.Import // nil while it waits for a slot
-	lane  lane
-	early map[uint64]chunk // that have overtaken another
+	from wire.Addr
+	sink *state.Import // nil while it waits for a slot
+	lane lane
+
+	waiting map[uint64]chunk // that have overtaken another, or wait for room on the lane
+	queued  uint64           // chunks that have been given to the lane
 
 	idle, unoffered int // ticks since it made progress, and since the last offer
 }
@@ -183,7 +190,7 @@ func (r *replica) driveExport(p *peer) {
 		r.node.snapshotPace.spend(uint64(len(c.data)))
 		r.node.snapshots.SentBytes += uint64(len(c.data))
 	}
-	for ; !e.exhausted && e.requested < e.written+r.node.snapshotChunks; e.requested++ {
+	for ; !e.exhausted && e.requested < min(e.written+r.node.snapshotChunks, e.read+laneChunks); e.requested++ {
 		c := chunk{id: e.id, at: e.at, number: e.requested}
 		r.node.start(e.lane, task{
 			run: func() (err error) {
@@ -193,6 +200,7 @@ func (r *replica) driveExport(p *peer) {
 			done: func() {
 				if p.export == e && !e.exhausted {
 					e.chunks, e.exhausted, e.idle = append(e.chunks, c), c.last, 0
+					e.read++
 					r.driveExport(p)
 				}
 			},
@@ -292,7 +300,7 @@ func (n *node) assignSlots() {
 			return
 		}
 		n.slots[slot], in.slot, in.lane = in, uint64(slot), importLane+lane(slot)
-		in.sink, in.early = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
+		in.sink, in.waiting = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
 		r.sendReceipt()
 	}
 }
@@ -317,14 +325,26 @@ func (r *replica) receiveChunk(from wire.Addr, c chunk) {
 	}
 	in.at = c.at
 	if c.number >= in.received && c.number < in.written+r.node.snapshotChunks {
-		in.early[c.number] = c
+		in.waiting[c.number] = c
 	}
-	for next, ok := in.early[in.received]; ok; next, ok = in.early[in.received] {
-		delete(in.early, in.received)
+	for in.has(in.received) {
 		in.received, in.idle = in.received+1, 0
-		r.writeChunk(in, next)
 	}
+	r.writeChunks(in)
 	r.sendReceipt()
+}
+
+func (in *incoming) has(number uint64) bool {
+	_, ok := in.waiting[number]
+	return ok
+}
+
+// writeChunks gives the lane the chunks that have arrived in order, as far as it has room.
+func (r *replica) writeChunks(in *incoming) {
+	for ; in.queued < min(in.received, in.written+laneChunks); in.queued++ {
+		r.writeChunk(in, in.waiting[in.queued])
+		delete(in.waiting, in.queued)
+	}
 }
 
 func (r *replica) writeChunk(in *incoming, c chunk) {
@@ -334,6 +354,7 @@ func (r *replica) writeChunk(in *incoming, c chunk) {
 		done: func() {
 			if r.incoming == in {
 				in.written, in.complete, in.idle = c.number+1, c.last, 0
+				r.writeChunks(in)
 				r.sendReceipt()
 			}
 		},

@@ -168,6 +168,7 @@ func TestSnapshotThatIsBeingInstalledIsNotDenied(t *testing.T) {
 	for m := s.machines[a]; m.node.log.Newest() < 3*tinyLimits.retainSegments; {
 		l.write(10)
 	}
+	s.machines[c].stall[bulkLane] = math.MaxInt // or else the install could begin and end within one step, unseen
 	s.start(c)
 	s.until("c installs a snapshot", func() bool { return s.machines[c].node.replicas[0].installing })
 	s.machines[c].stall[bulkLane] = s.now + 20*stepsPerTick
