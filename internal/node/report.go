@@ -37,7 +37,7 @@ func (n *node) report() *wire.Report {
 	r.Memory = n.reportMemory()
 	if err := n.Ready(); err != nil {
 		r.Waiting, r.StoreWaits, r.DiskFull = err.Error(), n.store.Ready() != nil && !n.stopping.Load(), errors.Is(err, store.ErrFull)
-		r.Slow = errors.Is(err, errSlow)
+		r.Slow, r.NoRoomForSnapshot = errors.Is(err, errSlow), errors.Is(err, store.ErrNoRoomForSnapshot)
 	}
 	for other := range n.links() {
 		if up, roundTrip := n.linked(other); up {

@@ -252,7 +252,7 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 		case report == nil:
 			a.reportMissing(node)
 			continue
-		case report.DiskFull:
+		case report.DiskFull || report.NoRoomForSnapshot:
 			a.report(Error, a.dcName(dc), notReady, "Make room on its disk, but delete none of its own files. It then carries on by itself.")
 		case report.Slow:
 			a.report(Warning, a.dcName(dc), notReady,

@@ -73,6 +73,7 @@ func (s *scene) apply(t *testing.T, line string) {
 			r.Links = slices.DeleteFunc(r.Links, func(l *wire.LinkReport) bool { return slices.Contains(s.named(rest), wire.Addr(l.Node)) })
 		case "store":
 			r.Waiting, r.StoreWaits, r.DiskFull = rest, true, strings.Contains(rest, "full")
+			r.NoRoomForSnapshot = strings.Contains(rest, "no room for a snapshot")
 		case "leader":
 			r.Leaders[0].Waiting = rest
 		case "lost":

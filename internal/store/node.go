@@ -337,6 +337,10 @@ func (n *node) readiness() error {
 	if n.cramped() {
 		return fmt.Errorf("the disk has spent %v on one flush", time.Duration(n.cramping)*tickInterval)
 	}
+	// This comes before other shards' reasons, since it will not pass by itself.
+	if shard := slices.IndexFunc(n.replicas, (*replica).lacksRoomForSnapshot); shard >= 0 {
+		return fmt.Errorf("%w of shard %d, which it needs to catch up", ErrNoRoomForSnapshot, shard)
+	}
 	var first error
 	others := 0
 	for _, r := range n.replicas {

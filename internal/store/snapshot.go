@@ -103,6 +103,7 @@ type incoming struct {
 	queued  uint64           // chunks that have been given to the lane
 
 	idle, unoffered int // ticks since it made progress, and since the last offer
+	cost            importCost
 }
 
 // transfers is a replica's part in snapshots.
@@ -110,6 +111,9 @@ type transfers struct {
 	imports    uint64 // how many it has begun
 	incoming   *incoming
 	installing bool // the replica hears nothing while its data is being replaced
+
+	backoff     snapshotBackoff
+	declinedFor int // ticks for which an offer that was declined for lack of room is taken to stand
 }
 
 func (r *replica) snapshotAt(at raftlog.Position) *pb.Snapshot {
@@ -260,10 +264,13 @@ func (r *replica) receiveOffer(p *peer, o offer) {
 	switch {
 	case o.usable && (holds || o.held.Index <= r.commit): // in the second case, the acknowledgement was lost
 		r.acceptSnapshot(p, o)
+	case in == nil && !r.hasRoomToImport():
+		r.declinedFor = lapseTicks
 	case !r.node.snapshotFits(0):
 	case in == nil, holds, in.superseded(o):
 		r.endImport()
 		r.imports++
+		r.declinedFor = 0
 		r.incoming = &incoming{receipt: receipt{id: transferID{o.term, r.imports}}, from: p.addr}
 		r.node.assignSlots()
 	default:
@@ -301,6 +308,7 @@ func (n *node) assignSlots() {
 		}
 		n.slots[slot], in.slot, in.lane = in, uint64(slot), importLane+lane(slot)
 		in.sink, in.waiting = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
+		in.cost.roomAtStart = n.space.writeRoom()
 		r.sendReceipt()
 	}
 }
@@ -316,7 +324,11 @@ func (r *replica) sendReceipt() {
 
 func (r *replica) receiveChunk(from wire.Addr, c chunk) {
 	in := r.incoming
-	if in == nil || in.sink == nil || in.id != c.id || in.from != from || in.complete || !r.node.snapshotFits(int64(len(c.data))) {
+	if in == nil || in.sink == nil || in.id != c.id || in.from != from || in.complete {
+		return
+	}
+	in.cost.outOfRoom = !r.node.snapshotFits(int64(len(c.data)))
+	if in.cost.outOfRoom {
 		return
 	}
 	// A sender that has restarted may answer a delayed request with another snapshot.
@@ -349,6 +361,7 @@ func (r *replica) writeChunks(in *incoming) {
 
 func (r *replica) writeChunk(in *incoming, c chunk) {
 	r.node.snapshots.ReceivedBytes += uint64(len(c.data))
+	in.cost.bytes += int64(len(c.data))
 	r.node.start(in.lane, task{
 		run: func() error { return in.sink.Write(c.data, c.last) },
 		done: func() {
@@ -396,6 +409,7 @@ func (r *replica) install(m *pb.Message) {
 				r.log.Reset(at)
 				r.persist(m)
 				r.endImport()
+				r.backoff = snapshotBackoff{}
 				r.node.snapshots.Installed++
 				r.node.Log.Info("installed a snapshot", "shard", r.shard, "entry", at.Index)
 			},
@@ -404,6 +418,8 @@ func (r *replica) install(m *pb.Message) {
 }
 
 func (r *replica) tickImport() {
+	r.backoff.tick()
+	r.declinedFor = max(0, r.declinedFor-1)
 	in := r.incoming
 	if in == nil {
 		return
@@ -411,6 +427,7 @@ func (r *replica) tickImport() {
 	in.unoffered++
 	if in.sink != nil {
 		in.idle++
+		in.cost.ticks++
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
 	switch {
@@ -418,6 +435,12 @@ func (r *replica) tickImport() {
 		r.endImport()
 	case in.idle >= abandonTicks:
 		r.node.firstToImport = int(r.shard) + 1 // or else shards that never fit would keep the slots among themselves
+		if in.cost.outOfRoom {
+			r.backoff.fail(in.cost)
+			r.declinedFor = lapseTicks
+			r.node.Log.Warn("a snapshot does not fit on the disk", "shard", r.shard, "received_bytes", in.cost.bytes,
+				"retry_in", time.Duration(r.backoff.ticksLeft)*tickInterval)
+		}
 		r.endImport()
 	case in.received > 0:
 		r.sendReceipt() // the last may have been lost

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -171,6 +172,72 @@ func TestEverySnapshotThatFitsIsInstalled(t *testing.T) {
 			s.until("they are installed", func() bool { return s.marks["installed a snapshot"] == test.fit })
 		})
 	}
+}
+
+// limitSnapshots gives c room for so many chunks, of which those that it has received take their share.
+func (s *sim) limitSnapshots(chunks uint64) {
+	n := s.machines[c].node
+	s.afterStep = func() {
+		left := chunks
+		for _, in := range n.slots {
+			if in != nil {
+				left -= in.received
+			}
+		}
+		s.setFree(c, uint64(baseReserve+minFree)/2+left*uint64(tinyLimits.chunkBytes))
+		n.checkSpace()
+	}
+}
+
+// needSnapshots returns a cluster in which c has just returned, and needs a snapshot of so many chunks for each shard.
+func needSnapshots(t *testing.T, shards, chunks int) *sim {
+	s := newSim(t, 1, 3, shards)
+	s.converge()
+	s.crash(c)
+	for _, l := range s.ledgers {
+		l.grow(chunks)
+	}
+	s.run(absentTicks)
+	clear(s.marks)
+	s.start(c)
+	return s
+}
+
+func TestSnapshotsThatDoNotFitAreTriedLessAndLessOften(t *testing.T) {
+	t.Parallel()
+	const shards, attempts = 2, 3 // without a pause each shard would make seven
+	s := needSnapshots(t, shards, 200)
+	s.limitSnapshots(100)
+	s.run(16 * abandonTicks)
+	s.wantSnapshots(shards * attempts)
+	if err := s.machines[c].node.readiness(); !errors.Is(err, ErrNoRoomForSnapshot) {
+		t.Fatalf("c says %v", err)
+	}
+
+	s.limitSnapshots(250)
+	if ticks := s.until("c has caught up", func() bool { return s.ready(c) }); ticks > abandonTicks {
+		t.Fatalf("c took %d ticks to use its new room", ticks)
+	}
+}
+
+func TestSnapshotIsTriedAgainInCaseTheShardHasShrunk(t *testing.T) {
+	t.Parallel()
+	s := needSnapshots(t, 1, 200)
+	s.limitSnapshots(100)
+	s.until("c gives up", func() bool { return s.marks["a snapshot does not fit on the disk"] > 0 })
+	for key := range 150 {
+		s.ledgers[0].commit(kv.Delete, fmt.Sprint("padding", key), nil)
+	}
+	s.until("c has caught up", func() bool { return s.ready(c) })
+	s.wantSnapshots(2)
+}
+
+func TestANodeWithNoRoomToBeginASnapshotSaysSo(t *testing.T) {
+	t.Parallel()
+	s := needSnapshots(t, 1, 200)
+	s.limitSnapshots(0)
+	s.until("c says why", func() bool { return errors.Is(s.machines[c].node.readiness(), ErrNoRoomForSnapshot) })
+	s.wantSnapshots(0)
 }
 
 // The log is freed only by a flush, so a flush that finds no room would never find any.

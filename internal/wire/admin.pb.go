@@ -534,6 +534,8 @@ type Report struct {
 	// The reason lies with its own replicas or disk, and not with a shard's leader.
 	StoreWaits bool `protobuf:"varint,5,opt,name=store_waits,json=storeWaits,proto3" json:"store_waits,omitempty"`
 	DiskFull   bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The reason is that one of its replicas needs a snapshot, and its disk has no room for that.
+	NoRoomForSnapshot bool `protobuf:"varint,14,opt,name=no_room_for_snapshot,json=noRoomForSnapshot,proto3" json:"no_room_for_snapshot,omitempty"`
 	// The reason is that it is much slower than the other nodes of its datacenter.
 	Slow          bool            `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
 	DiskBytes     uint64          `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
@@ -621,6 +623,13 @@ func (x *Report) GetStoreWaits() bool {
 func (x *Report) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Report) GetNoRoomForSnapshot() bool {
+	if x != nil {
+		return x.NoRoomForSnapshot
 	}
 	return false
 }
@@ -1446,7 +1455,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x04Poll\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
 	"\x05Vouch\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xa4\x05\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xd5\x05\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1454,7 +1463,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x1f\n" +
 	"\vstore_waits\x18\x05 \x01(\bR\n" +
 	"storeWaits\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x12\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12/\n" +
+	"\x14no_room_for_snapshot\x18\x0e \x01(\bR\x11noRoomForSnapshot\x12\x12\n" +
 	"\x04slow\x182 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12*\n" +

@@ -201,6 +201,7 @@ func (m *Report) CloneVT() *Report {
 	r.Waiting = m.Waiting
 	r.StoreWaits = m.StoreWaits
 	r.DiskFull = m.DiskFull
+	r.NoRoomForSnapshot = m.NoRoomForSnapshot
 	r.Slow = m.Slow
 	r.DiskBytes = m.DiskBytes
 	r.FastDecisions = m.FastDecisions
@@ -1018,6 +1019,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.NoRoomForSnapshot {
+		i--
+		if m.NoRoomForSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.SlowDecisions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowDecisions))
@@ -2000,6 +2011,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.SlowDecisions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowDecisions))
+	}
+	if m.NoRoomForSnapshot {
+		n += 2
 	}
 	if m.Slow {
 		n += 3
@@ -3794,6 +3808,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoRoomForSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoRoomForSnapshot = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
