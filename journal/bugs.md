@@ -554,6 +554,11 @@ An earlier fix was dropped because it failed `TestSnapshotThatIsBeingInstalledIs
 
 **A mutant survived because its test no longer reached the rule.** Once a node took one snapshot at a time from each sender, the small shard in `TestShardIsNotHandedToANodeThatIsCatchingUp` waited behind the large one, and could not have been handed over anyway. The test now requires that the node has the small shard first.
 
+**A snapshot that did not fit was sent again every ten seconds, for ever,** and the status said that this would pass by itself. The receiver now backs off, and the status asks for room: `TestSnapshotsThatDoNotFitAreTriedLessAndLessOften`.
+The pause is a multiple of the attempt's duration, because a fixed one is nothing beside a transfer of an hour. Offering the shard's size instead was rejected: a size on disk counts garbage, so a snapshot that fits could be refused for good.
+
+**`TestConformance/repeat/typescript` failed once under load.** The test's host printed "holding" before it listened for SIGUSR2, which the test sends on reading that line, and which otherwise ends the process. A pause of 200 ms between the two reproduced it. It now listens first, as the Go host does.
+
 **A replica that could not date its loss was ignored if another loss had just been reported.** After two losses, an actor that had left between them was never told. Such a replica is now covered only by a report that reaches back to the first takeover on record. Found by review: `TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss`.
 
 **Tokens for the whole cluster were held to 2,000 connections at a node,** with no record in which to raise that. The bench signs such a token, and opens up to 4,096 over HTTP. Found by review: `TestTheClustersAdminIsNotHeldToSubjectConnections`.

@@ -30,10 +30,11 @@ function add(c: C): number {
 
 async function hold(c: C, host: string | undefined): Promise<void> {
   if (host !== c.host) return;
-  console.log("holding");
   await new Promise((resolve) => {
     process.once("SIGUSR2", resolve);
     c.signal.addEventListener("abort", resolve);
+    // The test signals as soon as it reads this, and a SIGUSR2 that has no listener yet would end the process.
+    console.log("holding");
   });
   if (c.signal.aborted) console.log("aborted");
 }
