@@ -16,8 +16,7 @@ import (
 const workloads = "../workloads/"
 
 func TestEveryKindOfFaultUnderLoad(t *testing.T) {
-	t.Parallel()
-	bench(t, workloads+"chaos-short.json")
+	bench(t, runInParallel(t), workloads+"chaos-short.json")
 }
 
 func TestWorkloadsWithFaults(t *testing.T) {
@@ -26,7 +25,7 @@ func TestWorkloadsWithFaults(t *testing.T) {
 		{"chaos.json", "3"}, {"chaos.json", "1"}, {"failover.json", "3"}, {"cutoff.json", "3"},
 	} {
 		t.Run(run.file+" on "+run.nodesPerDC, func(t *testing.T) {
-			wantExcuses(t, bench(t, workloads+run.file, "--scale", "0.01", "--nodes-per-dc", run.nodesPerDC))
+			wantExcuses(t, bench(t, takePorts(t), workloads+run.file, "--scale", "0.01", "--nodes-per-dc", run.nodesPerDC))
 		})
 	}
 }
@@ -47,7 +46,7 @@ func TestAnHoursCut(t *testing.T) {
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	wantExcuses(t, bench(t, file, "--scale", "0.002"))
+	wantExcuses(t, bench(t, takePorts(t), file, "--scale", "0.002"))
 }
 
 func soak(t *testing.T) {
@@ -57,9 +56,7 @@ func soak(t *testing.T) {
 }
 
 // bench runs a workload on a fresh cluster. Every promise must hold, and in the end every key must answer.
-func bench(t *testing.T, file string, flags ...string) (r report.Report) {
-	port := <-ports
-	defer func() { ports <- port }()
+func bench(t *testing.T, port int, file string, flags ...string) (r report.Report) {
 	w := &world{T: t, options: dev.Options{Dir: t.TempDir()}}
 	defer w.checkLogs()
 

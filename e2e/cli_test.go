@@ -32,7 +32,6 @@ func (w *world) run(code int, line string) string {
 func (w *world) try(line string) (code int, out, notes string) {
 	w.Helper()
 	command := exec.CommandContext(w.ctx, binary, append(strings.Fields(line), "--dir", w.options.Dir)...)
-	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0") // or each command takes a second
 	var stdout, stderr strings.Builder
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); !errors.As(err, new(*exec.ExitError)) {

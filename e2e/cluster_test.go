@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,9 +33,6 @@ var (
 	everywhere = []string{usEast, usWest, euWest, euCentral, apNortheast}
 	buildFlags []string
 	binary     string
-	firstPort  = flag.Int("port", 14000, "the first of 500 ports for each cluster that runs at once")
-	// ports has the first port of each cluster that may run at once.
-	ports = make(chan int, max(1, runtime.NumCPU()/8))
 )
 
 func TestMain(m *testing.M) {
@@ -51,8 +47,12 @@ func TestMain(m *testing.M) {
 		panic(fmt.Sprintf("%v: %s", err, out))
 	}
 	flag.Parse()
-	for i := range cap(ports) {
-		ports <- *firstPort + 500*i
+	if err := preparePorts(); err != nil {
+		panic(err)
+	}
+	// Otherwise the race detector sleeps for a second at the end of every command, node and host.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
+		panic(err)
 	}
 	m.Run()
 }
@@ -71,8 +71,7 @@ func start(t *testing.T, nodesPerDC int, env ...string) *world {
 }
 
 func startWith(t *testing.T, options dev.Options) *world {
-	t.Parallel()
-	port := <-ports
+	port := runInParallel(t)
 	w := &world{T: t, ctx: t.Context()}
 	w.options = options
 	w.options.Dir, w.options.Port, w.options.Binary = t.TempDir(), port, binary
@@ -83,7 +82,6 @@ func startWith(t *testing.T, options dev.Options) *world {
 				t.Error(err)
 			}
 		}
-		ports <- port
 		w.checkLogs()
 	})
 	w.up()

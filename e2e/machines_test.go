@@ -24,9 +24,7 @@ func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux answers on every loopback address")
 	}
-	t.Parallel()
-	port := <-ports
-	defer func() { ports <- port }()
+	port := runInParallel(t)
 	w, dir := &world{T: t}, t.TempDir()
 	berth := func(args ...string) {
 		command := exec.CommandContext(t.Context(), binary, append([]string{"bench"}, args...)...)

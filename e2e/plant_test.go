@@ -29,9 +29,7 @@ type plant struct {
 }
 
 func newPlant(t *testing.T) *plant {
-	t.Parallel()
-	port := <-ports
-	t.Cleanup(func() { ports <- port })
+	port := runInParallel(t)
 	p := &plant{world: &world{T: t, ctx: t.Context()}, dir: t.TempDir()}
 	p.options.Dir = p.dir
 	t.Cleanup(p.checkLogs)

@@ -38,6 +38,7 @@ type planAttempt struct {
 // TestTypeScriptPlan gives random answers to the Go client's plan, and demands the same decisions of the TypeScript client's.
 // So a change to internal/attempt fails here until sdk/typescript/src/framed/plan.ts has followed it.
 func TestTypeScriptPlan(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	cases := make([]planCase, 20_000)
 	for i := range cases {
