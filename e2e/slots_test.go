@@ -21,7 +21,7 @@ var (
 	ports chan int
 
 	// longestTests get their ports first. If one started last, it would run alone for most of its time.
-	longestTests = []string{"TestEveryKindOfFaultUnderLoad"}
+	longestTests = []string{"TestEveryKindOfFaultUnderLoad", "TestGuides"}
 	longestWait  sync.WaitGroup
 )
 

@@ -220,6 +220,22 @@ func TestSnapshotsThatDoNotFitAreTriedLessAndLessOften(t *testing.T) {
 	}
 }
 
+// The first shard's pause is over before the last shard has had its turn.
+func TestEveryShardTriesItsSnapshotBeforeAnyTriesAgain(t *testing.T) {
+	t.Parallel()
+	const shards = 6
+	s := needSnapshots(t, shards, 100)
+	s.limitSnapshots(20)
+	for attempt := range shards {
+		s.until("an attempt fails", func() bool { return s.marks["a snapshot does not fit on the disk"] > attempt })
+	}
+	for _, r := range s.machines[c].node.replicas {
+		if r.backoff.failures != 1 {
+			t.Errorf("shard %d has had %d turns", r.shard, r.backoff.failures)
+		}
+	}
+}
+
 func TestSnapshotIsTriedAgainInCaseTheShardHasShrunk(t *testing.T) {
 	t.Parallel()
 	s := needSnapshots(t, 1, 200)
