@@ -556,6 +556,7 @@ An earlier fix was dropped because it failed `TestSnapshotThatIsBeingInstalledIs
 
 **A snapshot that did not fit was sent again every ten seconds, for ever,** and the status said that this would pass by itself. The receiver now backs off, and the status asks for room: `TestSnapshotsThatDoNotFitAreTriedLessAndLessOften`.
 The pause is a multiple of the attempt's duration, because a fixed one is nothing beside a transfer of an hour. Offering the shard's size instead was rejected: a size on disk counts garbage, so a snapshot that fits could be refused for good.
+Its test also showed that a shard lost its turn while another's snapshot filled the disk, since offers were then ignored: `TestEveryShardTriesItsSnapshotBeforeAnyTriesAgain`.
 
 **`TestConformance/repeat/typescript` failed once under load.** The test's host printed "holding" before it listened for SIGUSR2, which the test sends on reading that line, and which otherwise ends the process. A pause of 200 ms between the two reproduced it. It now listens first, as the Go host does.
 

@@ -264,20 +264,20 @@ func (r *replica) receiveOffer(p *peer, o offer) {
 	switch {
 	case o.usable && (holds || o.held.Index <= r.commit): // in the second case, the acknowledgement was lost
 		r.acceptSnapshot(p, o)
-	case in == nil && !r.hasRoomToImport():
+	case in != nil && !holds && !in.superseded(o):
+		// This holds even with no room, or a shard would lose its turn whenever another's snapshot had filled the disk.
+		in.unoffered = 0
+		if in.sink != nil && (in.received > 0 || in.from == p.addr) {
+			r.tell(p.packet, receiptItem).addReceipt(in.receipt)
+		}
+	case !r.hasRoomToImport():
 		r.declinedFor = lapseTicks
-	case !r.node.snapshotFits(0):
-	case in == nil, holds, in.superseded(o):
+	default:
 		r.endImport()
 		r.imports++
 		r.declinedFor = 0
 		r.incoming = &incoming{receipt: receipt{id: transferID{o.term, r.imports}}, from: p.addr}
 		r.node.assignSlots()
-	default:
-		in.unoffered = 0
-		if in.sink != nil && (in.received > 0 || in.from == p.addr) {
-			r.tell(p.packet, receiptItem).addReceipt(in.receipt)
-		}
 	}
 }
 
