@@ -21,8 +21,11 @@ var (
 	ports chan int
 
 	// longestTests get their ports first. If one started last, it would run alone for most of its time.
-	longestTests = []string{"TestEveryKindOfFaultUnderLoad", "TestGuides"}
-	longestWait  sync.WaitGroup
+	longestTests = []string{
+		"TestEveryKindOfFaultUnderLoad", "TestGuides",
+		"TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes", "TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom",
+	}
+	longestWait sync.WaitGroup
 )
 
 // preparePorts must be called after the flags are parsed.

@@ -42,6 +42,7 @@ Having the receiver take live appends during a transfer lost: it needs a second 
 
 **Snapshots** (`snapshot.go`). The receiver asks for two at a time, and the shard is captured only then. Four at a time was no faster (5.8 s against 4.4).
 The transfer outlasts elections, and the present leader confirms it before it is installed.
+Each side queues at most four chunks for its disk, and a receiver backs off from a snapshot that does not fit (`snapshotroom.go`). [bugs.md](bugs.md) says why.
 
 **A leader slows down** to three quarters of a follower's rate only if that follower would never catch up, and manages at least half of the demand. It is a rate, so no commit waits for that follower.
 
