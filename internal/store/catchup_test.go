@@ -91,6 +91,41 @@ func TestSnapshotDoesNotWaitForItsSendersFlush(t *testing.T) {
 	s.until("c has caught up", func() bool { return s.ready(c) })
 }
 
+// The disk takes 0.3 s for each chunk, and hangs once for long enough that the first transfer is abandoned.
+// The chunks that an abandoned transfer has queued must not make the next one time out, and so on for ever.
+func TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned(t *testing.T) {
+	for name, slow := range map[string]struct {
+		machine int
+		lane    lane
+	}{"sender": {a, exportLane}, "receiver": {c, importLane}} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			l.grow(80)
+			s.replaceDisk(c, nil)
+			clear(s.marks)
+			s.start(c)
+			for _, m := range s.machines {
+				m.node.snapshotChunks = defaultLimits.snapshotChunks
+			}
+			const hungTicks = abandonTicks + 40
+			m := s.machines[slow.machine]
+			m.stall[slow.lane] = s.now + hungTicks*stepsPerTick
+			s.run(hungTicks)
+			if sent := s.marks["sending a snapshot"]; sent != 2 {
+				t.Fatalf("%d snapshots were begun while the disk hung, not 2", sent)
+			}
+			s.afterStep = func() {
+				if s.now > m.stall[slow.lane] {
+					m.stall[slow.lane] = s.now + 3*stepsPerTick
+				}
+			}
+			s.until("c has caught up", func() bool { return s.ready(c) })
+			s.wantSnapshots(2)
+		})
+	}
+}
+
+// Shard 0 prefers a, and is small. It must stay with its other leader for as long as a receives shard 1.
 func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
 	t.Parallel()
 	s := newSim(t, 1, 3, 2)
@@ -98,8 +133,11 @@ func TestShardIsNotHandedToANodeThatIsCatchingUp(t *testing.T) {
 	s.ledgers[1].grow(400)
 	s.bandwidth[[2]int{b, a}] = 512
 	s.replaceDisk(a, nil)
-	s.start(a)
+	// A node takes one snapshot at a time from each sender. If shard 0 had no leader when a starts, its snapshot would
+	// wait behind the large one, and a could not lead it in any case.
 	s.until("another leads", func() bool { return s.ledgers[0].leader() > a })
+	s.start(a)
+	s.until("a has shard 0", func() bool { return s.machines[a].node.replicas[0].waitsFor() == "" })
 	ticks := s.until("a has caught up", func() bool { return s.ready(a) || s.ledgers[0].leader() == a })
 	if !s.ready(a) || ticks < 2*steadyTicks {
 		t.Fatalf("after %d ticks, a leads or is ready, and says %v", ticks, s.machines[a].node.readiness())
