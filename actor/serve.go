@@ -42,6 +42,9 @@ type Config struct {
 	Version uint64
 	// Grace bounds how long the host takes to hand over its actors. If 0 it is $BERTH_HOST_GRACE, such as "20s", or else 10 s.
 	Grace time.Duration
+	// Lease is the longest pause that costs the host no actor, and so also how long its actors' callers wait if it dies.
+	// It is from 1.2 to 3 s. If 0 it is $BERTH_HOST_LEASE, such as "2s", or else 1.2 s.
+	Lease time.Duration
 	// Memory is the budget of the whole process, in bytes. As it nears that, the host puts its least recently used actors to
 	// sleep, then takes no new actors, and then refuses calls. If 0 it is $BERTH_HOST_MEMORY, such as "4GiB", or else three
 	// quarters of the cgroup's limit or of the machine's memory.
@@ -57,6 +60,7 @@ type Config struct {
 
 const (
 	defaultGrace = 10 * time.Second
+	longestLease = 3 * time.Second
 	// slowStart is how long a host waits to be admitted before it says so. A wrong address looks like a node that is down.
 	slowStart = 10 * time.Second
 )
@@ -121,7 +125,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 		return nil, err
 	}
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
-	s.cfg.Version, s.grace = cfg.Version, cfg.Grace
+	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.tokens = bearer.Keep(cfg.Token)
@@ -169,6 +173,9 @@ func (c *Config) complete() (err error) {
 		}
 	}
 	c.Grace = cmp.Or(c.Grace, defaultGrace)
+	if err := c.completeLease(); err != nil {
+		return err
+	}
 	if err := c.completeMemory(); err != nil {
 		return err
 	}
@@ -188,9 +195,23 @@ func (c *Config) complete() (err error) {
 	return err
 }
 
+func (c *Config) completeLease() (err error) {
+	if text := os.Getenv("BERTH_HOST_LEASE"); c.Lease == 0 && text != "" {
+		c.Lease, err = time.ParseDuration(text)
+		if err != nil {
+			return fmt.Errorf("BERTH_HOST_LEASE is %q: want a time such as 2s", text)
+		}
+	}
+	c.Lease = cmp.Or(c.Lease, wire.ShortestLease)
+	if c.Lease < wire.ShortestLease || c.Lease > longestLease {
+		return fmt.Errorf("the lease is %v: want %v to %v", c.Lease, wire.ShortestLease, longestLease)
+	}
+	return nil
+}
+
 // run keeps time for the host until ctx ends or done says so.
 func (s *server) run(ctx context.Context, done func() bool) {
-	period, sinceBeat := host.TickEvery, time.Duration(0)
+	period, lastBeat := host.TickEvery, s.now()
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for !done() {
@@ -200,12 +221,14 @@ func (s *server) run(ctx context.Context, done func() bool) {
 		case <-s.beatNow:
 			s.heartbeat()
 		case <-ticker.C:
-			if sinceBeat += period; sinceBeat >= host.HeartbeatEvery {
+			// Ticks are dropped during a pause, so counting them would delay the heartbeat just when it is most needed.
+			if now := s.now(); now-lastBeat >= host.HeartbeatEvery-host.TickEvery/2 {
+				lastBeat = now
 				next := host.TickEvery
 				if s.routineHeartbeat() {
 					next = host.HeartbeatEvery // each tick wakes a thread
 				}
-				if sinceBeat = 0; next != period {
+				if next != period {
 					period = next
 					ticker.Reset(period)
 				}

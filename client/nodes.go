@@ -13,6 +13,8 @@ import (
 const (
 	// maxSilence is three missed pings, after which a node is taken to be frozen.
 	maxSilence = 750 * time.Millisecond
+	// A node whose shard has elected another leader is given up after one missed ping. Its peers have already judged it.
+	maxSilenceIfReplaced = 350 * time.Millisecond
 	// watchInterval is how late a silence or a deadline may be noticed. One
 	// sweep for all requests is cheaper than a timer for each.
 	watchInterval = 50 * time.Millisecond
@@ -178,7 +180,7 @@ func (c *Client) watch() {
 		silent := false
 		for _, n := range c.nodes() {
 			if l := n.link.Load(); l != nil {
-				l.silent.Store(l.conn.Silence() > maxSilence)
+				l.silent.Store(c.frozen(l))
 				silent = silent || l.silent.Load()
 			}
 			n.callRoll()
@@ -186,6 +188,29 @@ func (c *Client) watch() {
 		c.sweep(silent)
 		c.acknowledge()
 	}
+}
+
+// frozen reports whether a node has been silent for so long that its requests should go to another.
+func (c *Client) frozen(l *link) bool {
+	silence := l.conn.Silence()
+	return silence > maxSilence || silence > maxSilenceIfReplaced && c.replaced(l)
+}
+
+// replaced reports whether a node last said that it leads a shard which another now leads in a later term.
+func (c *Client) replaced(l *link) bool {
+	leads := l.leads.Load().GetLeads()
+	for _, n := range c.nodes() {
+		other := n.link.Load()
+		if other == nil {
+			continue
+		}
+		for shard, term := range other.leads.Load().GetLeads() {
+			if shard < len(leads) && leads[shard] != 0 && term > leads[shard] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c *Client) anyHealthy() bool {

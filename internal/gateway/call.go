@@ -47,7 +47,7 @@ func (g *Gateway) call(r *request, route *route) {
 	case route.host != 0:
 		m.Generation, r.host = route.generation, route.host
 		r.generation = route.generation
-		g.pass(r, route.host, m, patience)
+		g.pass(r, route.host, m, wire.HostPatience)
 	case g.reachable(r, route.home):
 		// The node that leads the shard there can find a route without leaving its process.
 		m.Version = route.version

@@ -113,6 +113,7 @@ type request struct {
 
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
+	unreachable  uint64 // the last generation whose host this node had no connection to
 
 	attempt
 	overdue *attempt // the first at a call that went unanswered
@@ -123,6 +124,7 @@ type attempt struct {
 	seq     uint64
 	to, via wire.Addr // zero during a backoff
 	blocked wire.Addr // the leader that there was no way to, if it is waiting for one
+	missing wire.Addr // the host that there was no connection to, during the backoff that follows
 	leader  wire.Addr // who was thought to lead, if it went to a leader
 	acts    bool      // it may take effect, as opposed to only finding things out
 	away    bool      // it waits for another datacenter

@@ -15,6 +15,7 @@ func (g *Gateway) resolve(r *request) {
 	ask := &wire.Ask{
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: r.pin, Home: r.home, Method: r.Method,
 		Create: r.creates(), Learned: r.learned, Deadline: int64(r.deadline), UnansweredBy: r.unansweredBy,
+		Unreachable: r.unreachable,
 	}
 	switch {
 	case r.Op == wire.Op_INQUEST:

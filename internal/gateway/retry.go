@@ -42,6 +42,9 @@ func (g *Gateway) send(r *request, to wire.Addr, m wire.Message, wait time.Durat
 		return
 	}
 	if r.via == 0 || !g.transmit(to, m) {
+		if r.via == 0 && to.IsHost() {
+			r.missing, r.unreachable = to, r.generation
+		}
 		g.routes.drop(r.Key)
 		g.backOff(r, wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", g.describe(to)))
 		return
@@ -110,7 +113,7 @@ func (g *Gateway) again(r *request) {
 	g.try(r)
 }
 
-// recall forgets the routes that a leader says are out of date, and repeats the calls that wait at a host which it has declared dead.
+// recall forgets the routes that a leader says are out of date, and repeats the calls that wait for a host which it has found silent or dead.
 func (g *Gateway) recall(m *wire.Answer) {
 	dead := wire.Addr(m.Host)
 	if dead == 0 {
@@ -121,18 +124,20 @@ func (g *Gateway) recall(m *wire.Answer) {
 	g.routes.dropHost(dead)
 	var stranded []uint64
 	for number, r := range g.pending {
-		if r.to == dead {
+		if r.waitsFor(dead) {
 			stranded = append(stranded, number)
 		}
 	}
 	slices.Sort(stranded)
 	for _, number := range stranded {
-		if r := g.pending[number]; r != nil && r.to == dead {
+		if r := g.pending[number]; r != nil && r.waitsFor(dead) {
 			g.Note("repeated a call to a dead host")
 			g.again(r)
 		}
 	}
 }
+
+func (r *request) waitsFor(host wire.Addr) bool { return r.to == host || r.missing == host }
 
 // mayHaveActed pins all later attempts to the actor that this one went to, and has any error say "maybe".
 func (r *request) mayHaveActed() {

@@ -139,6 +139,8 @@ func (h *Home) enter(c *change, s stage) {
 	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)
 }
 
+func (h *Home) timeInStage(c *change) time.Duration { return h.t.Now - (c.giveUp - stagePatience) }
+
 // nudge repeats what a stage is waiting for, or rolls the change back if the stage has taken too long.
 func (h *Home) nudge(c *change) {
 	if h.t.Now >= c.giveUp {
@@ -164,6 +166,7 @@ func (h *Home) stop(c *change) {
 	if c.stage != stopping {
 		h.enter(c, stopping)
 	}
+	h.revokeIfSilent(c.Binding)
 	a, last := h.placement(c.Binding)
 	switch {
 	case h.owesHook(c, last):
@@ -171,6 +174,7 @@ func (h *Home) stop(c *change) {
 	case a != nil:
 		c.ranOn = a.session
 		h.order(wire.Order_STOP, a)
+		h.NoteOverdue(c.Binding, a.generation, h.timeInStage(c))
 	case c.restore != nil:
 		h.startFilling(c)
 	case c.Op == wire.Op_MOVE && c.Target == h.t.DC():
@@ -213,6 +217,7 @@ func (h *Home) askForHook(c *change) {
 	if route, err := h.wake(c.Binding, nil); err == nil {
 		h.t.Note("asked for the hook of a destroy")
 		h.NoteUnanswered(c.Binding, route.Generation)
+		h.NoteOverdue(c.Binding, route.Generation, h.timeInStage(c))
 		h.t.Send(route.Host, &wire.Order{
 			Term: h.t.Number(), Kind: wire.Order_STOP, Destroying: true,
 			Key: c.Binding.Key, Id: c.Binding.Id, Generation: route.Generation,

@@ -37,7 +37,9 @@ func (all hosts) with(s *session) hosts {
 }
 
 // fit reports whether a host may be given more actors.
-func (h *Home) fit(s *session) bool { return !s.draining && h.t.Now-s.heardAt < doubtAfter }
+func (h *Home) fit(s *session) bool {
+	return !s.draining && !s.suspended() && h.t.Now-s.heardAt < doubtAfter
+}
 
 // slowLimits caches health.HostLimit by kind, since that sorts all of the kind's hosts.
 type slowLimits struct {

@@ -3,11 +3,12 @@
 // and lives for one leader's term. Only a destroy or a move makes it look abroad.
 //
 // It guarantees that an actor gets a new generation only after the last one's host
-// has said that it stopped, or has been declared dead, and never on a host of a lower version;
+// has said that it stopped, or its lease has run out, and never on a host of a lower version;
 // and that only the current generation's writes are kept. It holds nothing in memory for a sleeping actor,
 // unless that has an alarm that is due.
 //
-//   - session.go keeps hosts' leases, and choose.go picks a host for an actor that wakes. generation.go bounds its generations.
+//   - session.go keeps hosts' sessions, and lease.go their leases. revoke.go takes actors from a host that has fallen silent.
+//   - choose.go picks a host for an actor that wakes. generation.go bounds its generations.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves. receipt.go drops the replies that callers have received.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
@@ -56,6 +57,8 @@ type Home struct {
 	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
 	freeSessionsUntil time.Duration
+	horizon           horizon
+	silentHosts       int
 
 	losses  *wire.Losses // replaced and never changed, since other threads read it
 	stopper stopper
@@ -103,6 +106,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
+	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
 	if dir.ServingAsHome() {
 		h.loadSessions()
 	}
@@ -155,6 +159,7 @@ func (h *Home) Wake(b *wire.Binding) (Route, *wire.Error) {
 
 // wake is Wake, but chooses the host to avoid only if there is no other.
 func (h *Home) wake(b *wire.Binding, avoid *session) (Route, *wire.Error) {
+	h.revokeIfSilent(b)
 	a, last := h.placement(b)
 	asleep := a == nil
 	if asleep {
@@ -272,6 +277,10 @@ func (h *Home) order(kind wire.Order_Kind, a *actor) {
 }
 
 func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
+	revoked := h.confirmRevoked(host, m)
+	if revoked {
+		return
+	}
 	a := h.current(host, m.Key, m.Id, m.Generation)
 	if a == nil || a.session.number != m.Session {
 		return

@@ -131,18 +131,21 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 	h.t.SendNow(host, m)
 }
 
+// mayBlame reports whether evidence from the given time, or 0 for none, counts against an actor of a host that has fallen silent.
+func (s *session) mayBlame(evidenceAt time.Duration) bool {
+	since := s.heardAt - evidenceLife
+	dismissed := s.dismissedAt != 0 && s.dismissedAt >= since
+	return evidenceAt != 0 && evidenceAt >= since && !dismissed
+}
+
 // findSuspects is called when a host is declared dead, before its session ends.
 func (h *Home) findSuspects(s *session) {
-	since := s.heardAt - evidenceLife
-	if s.dismissedAt != 0 && s.dismissedAt >= since {
-		return
-	}
-	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.trial.heardAt >= since {
+	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.mayBlame(s.trial.heardAt) {
 		h.quarantine(a, s.trial)
 	}
 	var keys []string
 	for _, a := range s.actors {
-		if a.unansweredAt != 0 && a.unansweredAt >= since {
+		if s.mayBlame(a.unansweredAt) {
 			keys = append(keys, a.binding.Key)
 		}
 	}

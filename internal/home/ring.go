@@ -194,6 +194,7 @@ func (h *Home) ring(r *ring) {
 	default:
 		if r.generation != 0 {
 			h.NoteUnanswered(b, r.generation)
+			h.NoteOverdue(b, r.generation, firstRepeat<<r.tries-firstRepeat) // the sum of its waits
 		}
 		route, err := h.Wake(b)
 		if err != nil {

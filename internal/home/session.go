@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	leaseLength = lead.LongestLease
+	// A host that has sent no heartbeat for this long is declared dead. No lease is longer.
+	sessionLength = lead.LongestLease
 	// A host that has missed two heartbeats keeps its actors, but gets no more.
 	doubtAfter = 1200 * time.Millisecond
 )
@@ -38,6 +39,19 @@ type session struct {
 	trial     trial
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
+
+	// See lease.go.
+	lease      time.Duration
+	askedAt    int64         // of its last heartbeat
+	leaseEnd   time.Duration // by when all its leases will have run out, including those from earlier leaders
+	confirming bool          // a lease waits for a commit
+
+	// See revoke.go.
+	silent   bool
+	silence  timer.Timer
+	silentAt time.Duration         // when that fires, or 0
+	revoked  map[revocation]string // with their keys
+	record   *wire.Session         // while it is suspended
 }
 
 func (h *Home) loadSessions() {
@@ -46,6 +60,7 @@ func (h *Home) loadSessions() {
 		lead.Decode(value, &stored)
 		s := h.addSession(lead.ParseNumber(key), &stored)
 		s.used = true
+		s.leaseEnd = max(s.leaseEnd, h.t.Inherited(h.horizonOf(s)))
 		h.t.SendNow(s.host, &wire.Lease{Term: h.t.Number(), Session: s.number})
 		return true
 	})
@@ -55,6 +70,7 @@ func (h *Home) loadSessions() {
 // It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
 func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	s := &session{number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
+	s.lease = leaseLength(stored.Lease)
 	seen := map[string]bool{}
 	for _, method := range stored.Methods {
 		if kind := wire.KindOf(method); !seen[kind] && h.dir.Lists(kind) {
@@ -65,18 +81,8 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 			s.hooked = append(s.hooked, kind)
 		}
 	}
-	s.expiry.Fire = func() {
-		h.t.Note("declared a host dead")
-		h.findSuspects(s)
-		h.endSession(s)
-		if !s.used { // no call can be waiting for it, and each gateway would search all of its own
-			return
-		}
-		// A frozen host keeps its connections, so the gateways cannot tell that their calls wait in vain.
-		for _, node := range h.t.Roster.NodesOf(h.t.DC()) {
-			h.t.Send(node, &wire.Answer{Host: uint64(s.host)})
-		}
-	}
+	s.expiry.Fire = func() { h.declareDead(s) }
+	s.silence.Fire = func() { h.onSilence(s) }
 	h.sessions[number], h.byHost[s.host] = s, s
 	h.heard(s)
 	return s
@@ -84,7 +90,27 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 
 func (h *Home) heard(s *session) {
 	s.heardAt = h.t.Now
-	h.t.Timers.Set(&s.expiry, h.t.Now+clock.Outlast(leaseLength))
+	h.t.Timers.Set(&s.expiry, h.t.Now+clock.Outlast(sessionLength))
+	h.extendLease(s)
+	h.endSilence(s)
+}
+
+// declareDead ends the session of a host that can hold no lease.
+func (h *Home) declareDead(s *session) {
+	h.t.Note("declared a host dead")
+	h.findSuspects(s)
+	h.endSession(s)
+	if s.used { // or else no call can be waiting for it, and each gateway would search all of its own
+		h.recallCalls(s)
+	}
+}
+
+// recallCalls has the gateways repeat the calls that wait for a host. A frozen host keeps its connections, so they cannot
+// tell that those wait in vain.
+func (h *Home) recallCalls(s *session) {
+	for _, node := range h.t.Roster.NodesOf(h.t.DC()) {
+		h.t.Send(node, &wire.Answer{Host: uint64(s.host)})
+	}
 }
 
 // onHeartbeat renews a host's lease. A host that is new, or was declared dead, gets a new session first.
@@ -103,27 +129,24 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		}
 		h.t.Progress.Sessions++
 		h.t.SaveProgress()
-		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion}
+		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion, Lease: m.Lease}
 		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 		h.noteReturn(host)
 	}
-	if m.Draining && !s.draining {
-		h.noteDraining(s)
-	}
 	s.load = m.Load
 	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
+	s.askedAt = m.AskedAt
 	h.heard(s)
-	lease := &wire.Lease{Term: h.t.Number(), Session: s.number, AskedAt: m.AskedAt}
-	h.t.Once(lead.Sessions, lead.Number(s.number), func() {
-		// The session's expiry was set when the heartbeat came, and the host's clock started before that.
-		lease.Duration = int64(h.t.Lease(leaseLength))
-		lease.Quotas = h.quotas(s)
-		f := h.t.Frame(host, lease)
-		f.Lazy = m.Patient
-		h.t.Transmit(f)
-	})
+	if s.suspended() {
+		h.recallRevoked(s)
+		return
+	}
+	if m.Draining && !s.draining {
+		h.noteDraining(s)
+	}
+	h.renew(s, m.Patient)
 }
 
 // noteDraining saves that a host is draining. The next leader may hear that its actors have stopped before it hears a
@@ -138,6 +161,7 @@ func (h *Home) noteDraining(s *session) {
 func (h *Home) endSession(s *session) {
 	h.t.Delete(lead.Sessions, lead.Number(s.number))
 	h.t.Timers.Stop(&s.expiry)
+	h.endSilence(s)
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
 	for _, kind := range s.kinds {

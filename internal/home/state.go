@@ -46,7 +46,8 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		return
 	}
 	a := h.current(host, m.Key, m.Id, m.Generation)
-	if a == nil {
+	// A suspended session has no record, so on disk its actors are asleep. The host repeats the Save.
+	if a == nil || a.session.suspended() {
 		return
 	}
 	a.patient = m.Patient

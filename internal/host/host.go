@@ -48,8 +48,8 @@ const (
 	// That doubles with each repeat. At a fixed interval, a leader that had fallen one interval behind would be sent
 	// copies faster than it could read them, and would never catch up.
 	maxResendDoublings = 3
-	// A lease with this much left can wait for a lazy heartbeat and a lazy answer, and then still outlast an election.
-	ampleLease = 1800 * time.Millisecond
+	// A lease with this much left can wait for a lazy heartbeat and a lazy answer.
+	ampleLease = 2*wire.MaxLaziness + 100*time.Millisecond
 	// An actor that was called this recently will probably be called again before a lazy Saved arrives.
 	brisk = 100 * time.Millisecond
 
@@ -77,6 +77,8 @@ type Config struct {
 	Name    string
 	Version uint64
 	Kinds   []*Kind
+	// Lease is the length of lease to ask for. See wire.Heartbeat.
+	Lease time.Duration
 	// Wall reads the wall clock, which may be wrong or step. Only alarms look at it.
 	Wall func() time.Time
 	// Trials is optional. Without it, suspects run like any other actor, and so are never quarantined.
@@ -99,7 +101,7 @@ type Kind struct {
 
 // Introduce adds to a heartbeat what a node must hear once on each connection.
 func (c *Config) Introduce(beat *wire.Heartbeat) {
-	beat.Name, beat.HostVersion = c.Name, c.Version
+	beat.Name, beat.HostVersion, beat.Lease = c.Name, c.Version, int64(c.Lease)
 	for _, kind := range c.Kinds {
 		for _, method := range kind.Methods {
 			beat.Methods = append(beat.Methods, kind.Name+"/"+method)

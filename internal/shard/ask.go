@@ -82,6 +82,10 @@ func (a *ask) route(r directory.Result) {
 	case !a.l.home.Hold(a.Key, a.resolve):
 		if a.UnansweredBy != 0 {
 			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
+			a.l.home.NoteOverdue(r.Binding, a.UnansweredBy, wire.HostPatience)
+		}
+		if a.Unreachable != 0 {
+			a.l.home.NoteUnreachable(r.Binding, a.Unreachable)
 		}
 		var route home.Route
 		route, r.Err = a.l.home.Wake(r.Binding)

@@ -36,6 +36,8 @@ func (w *world) startHost(dc *datacenter, index int) {
 	h.receive, h.hangUp, h.restart = h.onFrame, h.closeLinks, func() { w.startHost(dc, index) }
 	h.config = hosting.Config{Addr: h.addr, Name: h.name, Version: w.drawHostVersion(), Wall: h.wall, Kinds: []*hosting.Kind{w.counterKind()}}
 	h.config.Trials = &hosting.TrialSlot{Freed: func() { h.after(wakeTime, func() { h.eachShard((*hosting.Shard).ResumeTrials) }) }}
+	// Most hosts have the default lease. Of the others, some ask for none, as an earlier release's do.
+	h.config.Lease = [...]time.Duration{wire.ShortestLease, wire.ShortestLease, 2 * time.Second, wire.ShortestLease, 0}[int(h.number)%5]
 	h.config.OutOfMemory = func() bool { return h.short }
 	if w.agents != nil {
 		h.config.Kinds = append(h.config.Kinds, w.agentKind())

@@ -14,8 +14,8 @@ import (
 // Raft's clock is ticked only on a leader, which sends a heartbeat each tick. Followers are timed
 // here, so that they stand in order of preference, only when they may, and the same way for one seed.
 const (
-	loyalTicks    = 5  // of silence, before a follower will vote for someone else
-	electionTicks = 7  // of silence, plus its rank, before it stands
+	loyalTicks    = 3  // of silence, before a follower will vote for someone else
+	electionTicks = 4  // of silence, plus its rank, before it stands
 	quorumTicks   = 10 // without a quorum, at least, before a leader steps down
 	handoverTicks = 5  // for a successor to take over
 	steadyTicks   = 30 // for which the preferred leader must keep up before it gets its shard back

@@ -743,7 +743,9 @@ type Ask struct {
 	// The deadline of the request that it serves, translated like Request.timeout_from. The leader starts nothing after it.
 	Deadline int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Of a call: the generation whose host left an earlier attempt unanswered, or 0.
-	UnansweredBy  uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
+	UnansweredBy uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
+	// Of a call: the generation to whose host the gateway last had no connection, or 0.
+	Unreachable   uint64 `protobuf:"varint,80,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *Ask) GetDeadline() int64 {
 func (x *Ask) GetUnansweredBy() uint64 {
 	if x != nil {
 		return x.UnansweredBy
+	}
+	return 0
+}
+
+func (x *Ask) GetUnreachable() uint64 {
+	if x != nil {
+		return x.Unreachable
 	}
 	return 0
 }
@@ -1074,7 +1083,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
 	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
-	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\x82\x03\n" +
+	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\xa4\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1091,7 +1100,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
 	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
-	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xcd\x02\n" +
+	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\x12 \n" +
+	"\vunreachable\x18P \x01(\x04R\vunreachable\"\xcd\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

@@ -184,6 +184,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.Deadline = m.Deadline
 	r.UnansweredBy = m.UnansweredBy
+	r.Unreachable = m.Unreachable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -830,6 +831,13 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Unreachable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unreachable))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Deadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deadline))
 		i--
@@ -1312,6 +1320,9 @@ func (m *Ask) SizeVT() (n int) {
 	}
 	if m.Deadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deadline))
+	}
+	if m.Unreachable != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreachable))
 	}
 	if m.UnansweredBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredBy))
@@ -3188,6 +3199,25 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Deadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)
+			}
+			m.Unreachable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unreachable |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -98,6 +98,9 @@ type Heartbeat struct {
 	Full bool `protobuf:"varint,60,opt,name=full,proto3" json:"full,omitempty"`
 	// Of the host's program, and only in a connection's first heartbeat. An actor is never placed on a lower one than it has been.
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// How long its leases should be, in nanoseconds, and only in a connection's first heartbeat. It is also the longest pause that
+	// costs the host no actor. The home keeps it between 1.2 and 3 s, and takes 0 for 3 s. It is fixed for a session.
+	Lease int64 `protobuf:"varint,80,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Set by the node for its leaders, whatever the host sent: how long the host has been taking to echo pings, in nanoseconds.
 	SustainedRoundTrip int64 `protobuf:"varint,50,opt,name=sustained_round_trip,json=sustainedRoundTrip,proto3" json:"sustained_round_trip,omitempty"`
 	PeakRoundTrip      int64 `protobuf:"varint,51,opt,name=peak_round_trip,json=peakRoundTrip,proto3" json:"peak_round_trip,omitempty"`
@@ -194,6 +197,13 @@ func (x *Heartbeat) GetFull() bool {
 func (x *Heartbeat) GetHostVersion() uint64 {
 	if x != nil {
 		return x.HostVersion
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLease() int64 {
+	if x != nil {
+		return x.Lease
 	}
 	return 0
 }
@@ -1558,7 +1568,7 @@ var File_berth_v1_host_proto protoreflect.FileDescriptor
 
 const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xc3\x02\n" +
+	"\x13berth/v1/host.proto\x12\bberth.v1\x1a\x15berth/v1/socket.proto\"\xd9\x02\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1568,7 +1578,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x18\n" +
 	"\apatient\x18\a \x01(\bR\apatient\x12\x12\n" +
 	"\x04full\x18< \x01(\bR\x04full\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersion\x120\n" +
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x14\n" +
+	"\x05lease\x18P \x01(\x03R\x05lease\x120\n" +
 	"\x14sustained_round_trip\x182 \x01(\x03R\x12sustainedRoundTrip\x12&\n" +
 	"\x0fpeak_round_trip\x183 \x01(\x03R\rpeakRoundTrip\"\x95\x01\n" +
 	"\x05Lease\x12\x12\n" +

@@ -178,12 +178,14 @@ func (x *Placement) GetReceiptBytes() int64 {
 
 // Session is one host's standing with one shard. Deleting it declares the host dead.
 type Session struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          uint64                 `protobuf:"fixed64,1,opt,name=host,proto3" json:"host,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Methods       []string               `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
-	HostVersion   uint64                 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	Draining      bool                   `protobuf:"varint,101,opt,name=draining,proto3" json:"draining,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Host        uint64                 `protobuf:"fixed64,1,opt,name=host,proto3" json:"host,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Methods     []string               `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
+	HostVersion uint64                 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Draining    bool                   `protobuf:"varint,101,opt,name=draining,proto3" json:"draining,omitempty"`
+	// As in Heartbeat.
+	Lease         int64 `protobuf:"varint,80,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *Session) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Session) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
 }
 
 // Suspect notes an actor whose host died while it owed that actor an answer. Times are the shard's age, in nanoseconds.
@@ -796,7 +805,9 @@ type Progress struct {
 	// The first rejoin in each of the store's last epochs, oldest first.
 	Rejoins []*Rejoin `protobuf:"bytes,48,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/directory/founding.go.
-	Founded       bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
+	Founded bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
+	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
+	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1006,13 @@ func (x *Progress) GetRejoins() []*Rejoin {
 func (x *Progress) GetFounded() bool {
 	if x != nil {
 		return x.Founded
+	}
+	return false
+}
+
+func (x *Progress) GetLongHorizon() bool {
+	if x != nil {
+		return x.LongHorizon
 	}
 	return false
 }
@@ -1295,13 +1313,14 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\tlast_loss\x18( \x01(\rR\blastLoss\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x8a\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xa0\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
-	"\bdraining\x18e \x01(\bR\bdraining\"\x97\x03\n" +
+	"\bdraining\x18e \x01(\bR\bdraining\x12\x14\n" +
+	"\x05lease\x18P \x01(\x03R\x05lease\"\x97\x03\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -1353,7 +1372,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xba\x06\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xdd\x06\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1379,7 +1398,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x15missing_earliest_life\x18. \x01(\rR\x13missingEarliestLife\x12.\n" +
 	"\x13missing_latest_life\x18/ \x01(\rR\x11missingLatestLife\x12*\n" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
-	"\afounded\x181 \x01(\bR\afounded\"Y\n" +
+	"\afounded\x181 \x01(\bR\afounded\x12!\n" +
+	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"Y\n" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12%\n" +

@@ -12,6 +12,8 @@ import { decodePlainReply, encodeRequest } from "./codec.js";
 const GREET_TIMEOUT = 2500;
 /** Three missed pings, after which a node is taken to be frozen. */
 const MAX_SILENCE = 750;
+/** A node whose shard has elected another leader is given up after one missed ping. Its peers have already judged it. */
+const MAX_SILENCE_IF_REPLACED = 350;
 const MAX_UNSENT = 3 * MAX_FRAME;
 
 export interface LinkListener {
@@ -90,13 +92,14 @@ export class Link {
   }
 
   /** Notices silence, and keeps a quiet connection alive. */
-  tick(time: number): void {
+  tick(time: number, others: readonly Link[]): void {
     // Over a slow link, one large message can take longer than MAX_SILENCE to arrive. Each retry would then be given up too.
     const bytesRead = this.#stream?.bytesRead ?? 0;
     if (this.node !== undefined && bytesRead !== this.#bytesRead) this.#heard = time;
     this.#bytesRead = bytesRead;
     const quiet = time - this.#heard;
-    this.silent = this.node !== undefined && quiet > MAX_SILENCE;
+    const frozen = quiet > MAX_SILENCE || (quiet > MAX_SILENCE_IF_REPLACED && this.#replacedBy(others));
+    this.silent = this.node !== undefined && frozen;
     if (this.node === undefined ? quiet > GREET_TIMEOUT : this.#pings.stale(time)) this.close();
     else if (this.node !== undefined) this.#flush();
   }
@@ -104,6 +107,12 @@ export class Link {
   close(): void {
     this.closed = true;
     this.#socket.terminate();
+  }
+
+  /** Whether the node last said that it leads a shard which another now leads in a later term. */
+  #replacedBy(others: readonly Link[]): boolean {
+    const leads = this.status?.leads ?? [];
+    return leads.some((term, shard) => term > 0n && others.some(({ status }) => (status?.leads[shard] ?? 0n) > term));
   }
 
   readonly #flush = (): void => {

@@ -85,8 +85,8 @@ export class Pool {
   }
 
   tick(time: number): void {
-    for (const link of this.#links) link.tick(time);
-    for (const dialer of this.#dialers) if (!this.#holds(dialer)) dialer.link?.tick(time);
+    for (const link of this.#links) link.tick(time, this.#links);
+    for (const dialer of this.#dialers) if (!this.#holds(dialer)) dialer.link?.tick(time, this.#links);
   }
 
   /**

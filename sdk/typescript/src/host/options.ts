@@ -39,6 +39,11 @@ export interface ServeOptions {
   /** Bounds how many milliseconds the host takes to hand over its actors. If left out, $BERTH_HOST_GRACE, such as "20s", or else 10 s. */
   readonly grace?: number;
   /**
+   * The longest pause that costs the host no actor, in milliseconds, and so also how long its actors' callers wait if it dies.
+   * A handler that blocks the event loop is such a pause. It is from 1200 to 3000. If left out, $BERTH_HOST_LEASE, such as "2s", or else 1200.
+   */
+  readonly lease?: number;
+  /**
    * The budget of the whole process, in bytes. As it nears that, or V8's heap limit, the host puts its least recently used
    * actors to sleep, then takes no new actors, and then refuses calls. If left out, $BERTH_HOST_MEMORY, such as "4GiB", or
    * else three quarters of the cgroup's limit or of the machine's memory.
@@ -59,12 +64,15 @@ export interface Settings {
   readonly tokens: Tokens | undefined;
   readonly version: bigint;
   readonly grace: number;
+  readonly lease: number;
   readonly memory: number;
   readonly ready: () => void;
   readonly log: Log;
 }
 
 const DEFAULT_GRACE = 10_000;
+const SHORTEST_LEASE = 1200;
+const LONGEST_LEASE = 3000;
 const UNITS: Record<string, number> = { ms: 1, s: 1000, m: 60_000 };
 
 function parseVersion(text: string): bigint {
@@ -72,16 +80,22 @@ function parseVersion(text: string): bigint {
   throw new Error(`the host's version is "${text}": want a whole number that rises with each deploy`);
 }
 
-function parseGrace(text: string): number {
+function parseTime(variable: string, text: string, example: string): number {
   const [, amount, unit = ""] = /^([\d.]+)(ms|s|m)$/.exec(text) ?? [];
-  const grace = Number(amount) * (UNITS[unit] ?? Number.NaN);
-  if (Number.isNaN(grace)) throw new Error(`BERTH_HOST_GRACE is "${text}": want a time such as 20s`);
-  return grace;
+  const time = Number(amount) * (UNITS[unit] ?? Number.NaN);
+  if (Number.isNaN(time)) throw new Error(`${variable} is "${text}": want a time such as ${example}`);
+  return time;
+}
+
+function chooseLease(option: number | undefined, text: string | undefined): number {
+  const lease = option || (text && parseTime("BERTH_HOST_LEASE", text, "2s")) || SHORTEST_LEASE;
+  if (lease >= SHORTEST_LEASE && lease <= LONGEST_LEASE) return lease;
+  throw new Error(`the lease is ${lease} ms: want ${SHORTEST_LEASE} to ${LONGEST_LEASE}`);
 }
 
 export function settle(options: ServeOptions): Settings {
   const { BERTH_HOST_NAME, BERTH_NODES, BERTH_CA, BERTH_TOKEN, BERTH_TOKEN_FILE } = process.env;
-  const { BERTH_HOST_VERSION, BERTH_HOST_GRACE, BERTH_HOST_MEMORY } = process.env;
+  const { BERTH_HOST_VERSION, BERTH_HOST_GRACE, BERTH_HOST_LEASE, BERTH_HOST_MEMORY } = process.env;
   const nodes = options.nodes ?? BERTH_NODES?.split(/[, ]+/).filter(Boolean) ?? [];
   if (nodes.length === 0) {
     throw new Error("no nodes: start this host with `berth dev run -- COMMAND`, or set BERTH_NODES and BERTH_CA");
@@ -96,7 +110,9 @@ export function settle(options: ServeOptions): Settings {
     tls: trusting(() => Buffer.from(options.ca ?? readFileSync(BERTH_CA as string))),
     tokens: token ? new Tokens(token, LONGEST_REST) : undefined,
     version: parseVersion(String(options.version || BERTH_HOST_VERSION || 0)),
-    grace: options.grace || (BERTH_HOST_GRACE && parseGrace(BERTH_HOST_GRACE)) || DEFAULT_GRACE,
+    grace:
+      options.grace || (BERTH_HOST_GRACE && parseTime("BERTH_HOST_GRACE", BERTH_HOST_GRACE, "20s")) || DEFAULT_GRACE,
+    lease: chooseLease(options.lease, BERTH_HOST_LEASE),
     memory: chooseBudget(options.memory, BERTH_HOST_MEMORY),
     ready: options.ready ?? (() => {}),
     log: options.log ?? console,

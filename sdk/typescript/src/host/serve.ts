@@ -18,8 +18,8 @@ import { type ServeOptions, type Settings, settle } from "./options.js";
 import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
-/** A lease with this much left can wait for a lazy answer, and then still outlast an election. */
-const AMPLE_LEASE = 1800;
+/** A lease with this much left can wait for a lazy answer. */
+const AMPLE_LEASE = 500;
 /** Receipts may take about half of the heap. */
 const HEAP_PER_RECEIPT = 2 * 256;
 
@@ -171,6 +171,7 @@ class Server implements Host {
     const methods = [...this.kinds.values()].flatMap(({ name, methods, hooks }) =>
       [...methods, ...(hooks.has("$destroy") ? ["$destroy"] : [])].map((method) => `${name}/${method}`),
     );
-    return { ...this.#beat(), name: this.name, methods, hostVersion: this.#settings.version };
+    const { version, lease } = this.#settings;
+    return { ...this.#beat(), name: this.name, methods, hostVersion: version, lease: toNanoseconds(lease) };
   }
 }
