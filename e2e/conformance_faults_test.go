@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"berth.dev/berth/internal/cli"
 )
@@ -37,6 +38,30 @@ func tellBlock(s *story) {
 	s.first.await("holding")
 	s.outlive(second, before)
 	s.expectFrom(second, s.expect(<-read, ""))
+}
+
+// A host that pauses for longer than its lease loses the actor that is called meanwhile, and keeps the other.
+func tellPause(s *story) {
+	neighbour := unique()
+	for s.shardOf(neighbour) != s.shardOf("k") {
+		neighbour = unique()
+	}
+	before := s.call("k", "add", "", "1")
+	kept := s.call(neighbour, "add", "", "1")
+	second := s.second()
+	began := time.Now()
+	s.first.freeze()
+	s.expectFrom(second, s.call("k", "add", "", "2"))
+	s.first.signal(syscall.SIGCONT)
+	after := s.call(neighbour, "add", "", "2")
+	// On a busy machine the pause may have outlasted the session too.
+	if time.Since(began) < 2*time.Second && after.generation() != kept.generation() {
+		s.Fatal("the host lost an actor that nobody called during its pause")
+	}
+	s.expectFrom(second, s.call("k", "add", "", "3"))
+	if runs := s.first.said(fmt.Sprint("add ", before.generation())); runs > 3 { // one of k, and two of its neighbour
+		s.Fatal("the revoked generation ran a handler")
+	}
 }
 
 // outlive has calls wait in a stuck host's sockets until its actor has gone on elsewhere. It must never run them.

@@ -24,7 +24,7 @@ import (
 // A story starts with its actor's only host in one language, and goes on with a host in the next.
 // So each language meets every fault, and must read all that the other saved.
 var stories = map[string]func(*story){
-	"kill": tellKill, "freeze": tellFreeze, "block": tellBlock, "drain": tellDrain, "deploy": tellDeploy, "reschedule": tellReschedule, "move": tellMove,
+	"kill": tellKill, "freeze": tellFreeze, "block": tellBlock, "pause": tellPause, "drain": tellDrain, "deploy": tellDeploy, "reschedule": tellReschedule, "move": tellMove,
 	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries,
 	"abandon": tellAbandon, "reuse": tellReuse,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
@@ -127,19 +127,20 @@ func (s *story) host(l language, dc string, env ...string) *probeHost {
 // Each shard hears of a kind by itself, and until then says that no host has ever run it.
 func (s *story) serves(h *probeHost, dc string, keys ...string) {
 	s.Helper()
-	shard := func(key string) wire.Shard {
-		return wire.ShardOf("default/"+s.kind+"/"+key, cluster.DefaultShards(s.options.NodesPerDC))
-	}
 	for _, key := range keys {
 		s.until(h.name+" serves the shard of "+key, func() bool {
 			other := unique()
-			for shard(other) != shard(key) {
+			for s.shardOf(other) != s.shardOf(key) {
 				other = unique()
 			}
 			a := s.try(other, "get?home="+dc, "")
 			return a.Status == http.StatusOK && a.host() == h.name
 		})
 	}
+}
+
+func (s *story) shardOf(key string) wire.Shard {
+	return wire.ShardOf("default/"+s.kind+"/"+key, cluster.DefaultShards(s.options.NodesPerDC))
 }
 
 // second starts a host in the next language, and waits until it is given actors.

@@ -65,6 +65,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Fewer round trips to a host](host-round-trips.md)
 - [What a create costs](create-cost.md), and [why it waits for three commits](three-commits.md)
 - [Losing a node quickly](failover.md)
+- [Taking actors from a silent host](silent-hosts.md)
 - [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
 - [A disk that fills](full-disk.md)

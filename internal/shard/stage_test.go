@@ -38,6 +38,9 @@ type stage struct {
 	onAnswer   func(wire.Message) // gets what is sent to a gateway
 	onRenew    func(*wire.Renew)
 	drops      func(wire.Frame) bool // sees each frame between datacenters that is not cut off
+
+	commitDelay time.Duration // added to each commit
+	lastCommit  [len(fiveNames)]time.Duration
 }
 
 // host does as it is told, at once.
@@ -47,6 +50,8 @@ type host struct {
 	frozen, draining bool
 	deaf             bool // it renews its lease, and ignores orders
 	version          uint64
+	lease            time.Duration // that it asks for
+	leasedUntil      time.Duration
 	roundTrip        time.Duration // as its node would report it
 	term, session    uint64
 	woken            *wire.State
@@ -86,7 +91,8 @@ func (s *stage) leadOn(t *testing.T, dc wire.DC, disk memory, suspect bool) {
 	l = Lead(lead.Config{
 		Cluster: s.cluster, Self: wire.NodeAddr(dc, min(leaderNode, len(s.cluster.Datacenters[dc].Nodes)-1)), Elected: 1, Reader: disk, Suspect: suspect,
 		Propose: func(b kv.Batch) {
-			s.after(tick, func() {
+			s.lastCommit[dc] = max(s.lastCommit[dc], s.now+tick+s.commitDelay)
+			s.after(s.lastCommit[dc]-s.now, func() {
 				if err := b.Each(disk.write); err != nil {
 					t.Error(err)
 				}
@@ -154,6 +160,7 @@ func (s *stage) heartbeat(h *host) {
 	if !h.frozen {
 		s.say(h, &wire.Heartbeat{
 			Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining, Full: h.full,
+			AskedAt: int64(s.now), Lease: int64(h.lease),
 			SustainedRoundTrip: int64(h.roundTrip), PeakRoundTrip: int64(h.roundTrip),
 		})
 	}
@@ -177,6 +184,7 @@ func (s *stage) obey(h *host, body wire.Message) {
 	switch m := body.(type) {
 	case *wire.Lease:
 		h.term, h.session = m.Term, m.Session
+		h.leasedUntil = max(h.leasedUntil, time.Duration(m.AskedAt+m.Duration))
 	case *wire.State:
 		h.woken = m
 	case *wire.Saved:
