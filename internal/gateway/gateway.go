@@ -32,6 +32,9 @@ const (
 	patienceAbroad = 2500 * time.Millisecond
 	minBackoff     = 5 * time.Millisecond
 	maxBackoff     = 200 * time.Millisecond
+	// A host had stopped by the time that its next heartbeat should have arrived, which is over this long before a home finds
+	// it silent. So a younger attempt cannot be what stopped it, and its actor is spared a trial.
+	blamelessAge = 500 * time.Millisecond
 	// Word of a new host's names and methods has reached every shard of every datacenter by then. Until then none is unknown for good.
 	catalogLag = time.Second
 	// Leaves time for the answer to get back before the caller's own deadline.

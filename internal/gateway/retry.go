@@ -94,12 +94,15 @@ func (g *Gateway) describe(to wire.Addr) string {
 
 // again makes the next attempt, or fails a request whose time is up. An attempt that is still unanswered may have taken
 // effect.
-func (g *Gateway) again(r *request) {
+func (g *Gateway) again(r *request) { g.repeat(r, true) }
+
+// repeat is again. If blame is set, the home is told of a host that has left the attempt unanswered.
+func (g *Gateway) repeat(r *request, blame bool) {
 	if r.to != 0 {
 		if r.acts {
 			r.mayHaveActed()
 		}
-		if r.to.IsHost() {
+		if r.to.IsHost() && blame {
 			r.unansweredBy = r.generation
 		}
 		r.lastErr = wire.Errorf(wire.CodeTimeout, "%s did not answer in time", g.describe(r.to))
@@ -132,7 +135,7 @@ func (g *Gateway) recall(m *wire.Answer) {
 	for _, number := range stranded {
 		if r := g.pending[number]; r != nil && r.waitsFor(dead) {
 			g.Note("repeated a call to a dead host")
-			g.again(r)
+			g.repeat(r, g.now-r.sent >= blamelessAge)
 		}
 	}
 }
