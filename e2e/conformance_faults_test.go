@@ -53,9 +53,11 @@ func tellPause(s *story) {
 	s.first.freeze()
 	s.expectFrom(second, s.call("k", "add", "", "2"))
 	s.first.signal(syscall.SIGCONT)
+	paused := time.Since(began)
+	s.serves(s.first, s.dc, "k") // until the home has heard from it, a call would rightly move the neighbour too
 	after := s.call(neighbour, "add", "", "2")
 	// On a busy machine the pause may have outlasted the session too.
-	if time.Since(began) < 2*time.Second && after.generation() != kept.generation() {
+	if paused < 2*time.Second && after.generation() != kept.generation() {
 		s.Fatal("the host lost an actor that nobody called during its pause")
 	}
 	s.expectFrom(second, s.call("k", "add", "", "3"))
