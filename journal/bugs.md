@@ -615,6 +615,20 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 
 **A follower that could almost keep up fell twice as far behind as it had to.** After each release the throttle waited again for a standing lag. Over twelve seeds the worst lag was 133 KiB, against the test's limit of 96, and is now 90.
 
+**A new host got a sixth of its share of wakes, among 16 hosts** (found by review). A reservation on a busy host was dropped only if a random draw found the new host, and a second draw then had to find it again. The actor now goes to the host that was drawn: `TestANewHostGetsItsShareOfActorsThatWereReservedBeforeItCame`.
+
+**An earlier leader's reservation skipped two checks of a wake** (found by review). It started after a loss had shown, with the actor untold, and a leader that was short of memory withdrew it instead of refusing: `TestAnEarlierLeadersReservationIsNotStartedOnceALossHasShown`, `TestALeaderThatIsShortOfMemoryLeavesAReservationAlone`.
+
+**An alarm was a second or more late if its actor's reservation had to be withdrawn** (found by review). The ring is now repeated after 25 ms: `TestAnAlarmIsNotLateForAReservationThatIsWithdrawn`.
+
+**After a leader was lost during a wake, an inspection showed a lower generation than the caller had seen** (found by review): `TestAnInspectionShowsNoLowerGenerationThanHasRun`.
+
+**A burst of wakes ignored hosts that had been added while the actors slept** (found by review). A wake on the reserved host did not count toward its load until the next heartbeat, so two of ten hosts got 500 actors each, and the other eight got none: `TestABurstOfWakesSpreadsToHostsThatWereAddedWhileTheActorsSlept`.
+
+**A host that was slightly less busy collected every reservation** (found by review), because reservations went by load and added none. They are now drawn at random: `TestReservationsDoNotPileUpOnAHostThatWasLessBusyAtTheTime`.
+
+**A reservation could be started after its host had been told to give it up** (found by review). The gateway asks again at once, a second draw could keep the host, and the `State` overtook the `STOP`. The actor was then stopped just after it woke, which would break a stream: `TestAReservationThatIsBeingWithdrawnIsNotStarted`.
+
 **One token could make a node on a large machine hold 3.1 GiB** (found by the attack `half-bodies`), since the share for unfinished reads had come to grow with the budget. It is again at most 128 MiB: `TestUnfinishedReadsDoNotGrowWithALargeBudget`.
 
 **An empty line after a call's body closed the connection** (found by review), if that call was served directly and `net/http` had last seen something other than a `POST`: `FuzzWholeConnections`.

@@ -107,7 +107,9 @@ func (h *Home) revokeIfSilent(b *wire.Binding) {
 	if s.mayBlame(a.unansweredAt) {
 		h.addSuspect(b.Key, a.generation, maxSuspects)
 	}
-	h.removeAwake(a)
+	if !a.inherited {
+		h.removeAwake(a)
+	}
 	h.putPlacement(b.Key, &wire.Placement{Generation: a.generation, HostVersion: s.version}, a.size)
 }
 

@@ -196,7 +196,12 @@ func (h *Home) ring(r *ring) {
 			h.NoteUnanswered(b, r.generation)
 			h.NoteOverdue(b, r.generation, firstRepeat<<r.tries-firstRepeat) // the sum of its waits
 		}
-		route, err := h.Wake(b)
+		route, err := h.wake(b, nil, 0)
+		_, withdrawing := h.withdrawals[key]
+		if err != nil && withdrawing { // the rear would not come back to it for a second or more
+			h.tryAgain(r)
+			return
+		}
 		if err != nil {
 			h.giveUp(r)
 			return
@@ -204,7 +209,7 @@ func (h *Home) ring(r *ring) {
 		h.t.Note("rang an alarm")
 		r.generation = route.Generation
 		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now}
-		h.t.Once(lead.Placements, key, func() { h.t.SendNow(route.Host, m) })
+		h.OncePlaced(key, func() { h.t.SendNow(route.Host, m) })
 		h.tryAgain(r)
 	}
 }

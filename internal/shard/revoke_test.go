@@ -170,3 +170,20 @@ func TestANewLeaderWaitsOnlyForTheShortHorizon(t *testing.T) {
 		t.Fatalf("the actor moved after %v", took)
 	}
 }
+
+func TestAnEarlierLeadersReservationIsRevokedToo(t *testing.T) {
+	s := newSilenceStage(t)
+	s.other.frozen = true
+	s.run(1300 * time.Millisecond) // so that only the first host is fit
+	const key = kind + "reserved"
+	s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: key, Create: true})
+	s.other.frozen = false
+	s.elect()
+	s.host.frozen = true
+	s.run(1300 * time.Millisecond)
+	if s.route(key, 0).Error == nil {
+		t.Fatal("the actor was not reserved on the frozen host")
+	}
+	s.run(wire.ShortestLease)
+	s.wantOn(key, s.other, 2)
+}

@@ -132,6 +132,9 @@ func (h *host) Send(f wire.Frame) {
 	if reply, ok := f.Body.(*wire.Reply); !h.inspectAgent(f.Body) && ok && reply.Error == nil && len(reply.Body) > 0 && (!h.w.plan.sockets || isResult(reply.Body)) {
 		h.released(reply)
 	}
+	if stopped, ok := f.Body.(*wire.Stopped); ok {
+		h.dc.groups[f.Shard].activations.stop(stopped)
+	}
 	if trial, ok := f.Body.(*wire.Trial); ok && !trial.Ended {
 		h.lastTried[f.Shard] = trial.Key
 	}

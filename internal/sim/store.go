@@ -32,6 +32,8 @@ type group struct {
 	leases   []hostLease
 	slow     int // faults that stall its disks
 
+	activations activations
+
 	history *history // nil unless the nodes run the real store
 }
 
