@@ -59,7 +59,10 @@ func (s *silenceStage) wantOn(key string, h *host, generation uint64) {
 	}
 }
 
-func (s *silenceStage) elect() { s.leadOn(s.T, 0, s.leaders[0].t.Reader.(memory), false) }
+func (s *silenceStage) elect() {
+	s.leadOn(s.T, 0, s.leaders[0].t.Reader.(memory), false)
+	s.leaders[0].t.Elected++
+}
 
 func TestASilentHostLosesOnlyTheActorsThatAreCalled(t *testing.T) {
 	s := newSilenceStage(t)
