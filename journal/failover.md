@@ -91,6 +91,8 @@ In the logs of the run above, a stopping node's shards had their new leaders wit
 
 ## What we did not fix
 
+A frozen node and a lost host [cost less now](silent-hosts.md).
+
 - **A frozen node's 2.5 s** did not appear at this scale, before or after: it was about 1 s. We suspect the backlog that fell on one cold successor, and have not shown it.
 - **The partial cut's 3.3 s** did not appear either: 0.7 to 0.9 s both ways. `TestAReplyRetracesItsRequest` has the race that adds up to it.
 - **The cut-off datacenter's 600 ms** was not at the start of the cut, as we had believed, but in the ten seconds after the heal: see the phases of `results/machines-cutoff-before-dbce2c6.json`.
