@@ -70,7 +70,7 @@ A kill just after all three nodes had restarted cost 0.88 to 1.23 s (2.86 to 5.4
 | A Node.js handler blocks for 1 s | | 0 of the host's 11 actors, three times |
 | It blocks for 2 s | | only its own actor, 1 of 11. The call ran again on the other host, and was answered after 1.3 s. |
 | A node, 0.3 s | no election | no election |
-| A node, 0.6 s | no election | up to four shards change their leader, and come back. No host loses an actor. |
+| A node, 0.6 s | no election | one or two of its four shards change their leader, and come back. No host loses an actor. |
 | A node, 1 s | four shards do | the same |
 
 No run had a violation. A host whose handlers often block for over a second should ask for a longer lease.
