@@ -32,6 +32,9 @@ const (
 	patienceAbroad = 2500 * time.Millisecond
 	minBackoff     = 5 * time.Millisecond
 	maxBackoff     = 200 * time.Millisecond
+	// A host had stopped by the time that its next heartbeat should have arrived, which is over this long before a home finds
+	// it silent. So a younger attempt cannot be what stopped it, and its actor is spared a trial.
+	blamelessAge = 500 * time.Millisecond
 	// Word of a new host's names and methods has reached every shard of every datacenter by then. Until then none is unknown for good.
 	catalogLag = time.Second
 	// Leaves time for the answer to get back before the caller's own deadline.
@@ -113,6 +116,7 @@ type request struct {
 
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
+	unreachable  uint64 // the last generation whose host this node had no connection to
 
 	attempt
 	overdue *attempt // the first at a call that went unanswered
@@ -123,6 +127,7 @@ type attempt struct {
 	seq     uint64
 	to, via wire.Addr // zero during a backoff
 	blocked wire.Addr // the leader that there was no way to, if it is waiting for one
+	missing wire.Addr // the host that there was no connection to, during the backoff that follows
 	leader  wire.Addr // who was thought to lead, if it went to a leader
 	acts    bool      // it may take effect, as opposed to only finding things out
 	away    bool      // it waits for another datacenter
