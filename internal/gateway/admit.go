@@ -263,7 +263,7 @@ func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
 	g.transitAt, r.tenant.transit = g.now, transit
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
-		g.timeLine(r, transit-a.way.Base(), m.Held()-saving)
+		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable())
 	}
 }
 

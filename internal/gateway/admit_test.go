@@ -181,8 +181,51 @@ func TestACallInAQueueIsNotRepeated(t *testing.T) {
 	takeSent[*wire.Ask](c.stage, leader)
 }
 
+// spendBurstPlaces empties the bucket of extra places for the rest of a test, as an actor that stays hot does.
+func (c crowd) spendBurstPlaces() { c.g.burst.fullAt = time.Hour }
+
+func TestABurstOfCallsGetsExtraPlacesOnlyAtAQuickActor(t *testing.T) {
+	const calls = 2500
+	for name, test := range map[string]struct {
+		first *wire.Reply
+		want  int
+	}{
+		"quick":                 {&wire.Reply{HeldUs: 20}, calls - minPlaces},
+		"quick, on a slow disk": {&wire.Reply{HeldUs: 50_020, SavingUs: 50_000}, calls - minPlaces},
+		"slow":                  {&wire.Reply{HeldUs: 5000}, 1},
+	} {
+		c := newCrowd(t)
+		for range calls {
+			c.submit(callOf(0))
+		}
+		c.answer(c.take()[:1], test.first)
+		if len(c.sent) != test.want {
+			t.Errorf("%s: the first reply let %d calls go, want %d", name, len(c.sent), test.want)
+		}
+	}
+}
+
+func TestAnActorThatStaysHotRunsOutOfExtraPlaces(t *testing.T) {
+	c := newCrowd(t)
+	for range maxPlaces {
+		c.submit(callOf(0))
+	}
+	for range 10 { // each caller calls again as soon as it is answered
+		calls := c.take()
+		c.wait(10 * ms)
+		for _, f := range calls {
+			c.answer([]wire.Frame{f}, new(wire.Reply))
+			c.submit(callOf(0))
+		}
+	}
+	if len(c.sent) > minPlaces*9/8 {
+		t.Errorf("%d calls are at the host", len(c.sent))
+	}
+}
+
 func TestAHotActorsCallersWaitInLine(t *testing.T) {
 	c := newCrowd(t)
+	c.spendBurstPlaces()
 	for i := range minPlaces + maxLine {
 		m := callOf(0)
 		if m.IdempotencyKey = strconv.Itoa(i); i == minPlaces {
@@ -279,6 +322,7 @@ func TestOnePauseIsNotTakenForASlowActor(t *testing.T) {
 
 func TestAHotActorGainsPlacesOnlyWhileItsCallsDoNotQueue(t *testing.T) {
 	c := newCrowd(t)
+	c.spendBurstPlaces()
 	for range maxLine {
 		c.submit(callOf(0))
 	}

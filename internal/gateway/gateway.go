@@ -76,6 +76,7 @@ type Gateway struct {
 	pending    map[uint64]*request
 	lastNumber uint64
 	lines      map[string]line // by key, for those with a call at a host
+	burst      burstBucket     // of extra places, which the lines share
 	tickets    []uint64        // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals

@@ -23,6 +23,13 @@ const (
 
 	// Replies come in bunches, one for each Save, so they are counted over at least this long.
 	paceSpan = 100 * time.Millisecond
+
+	// A crowd that comes once, as in a storm, would need two commits for every minPlaces calls. So each gateway has a
+	// token bucket of extra places. A key that stays hot soon empties it, and is then held to its usual places.
+	burstPlaces, burstPlacesPerSecond = 4096, 1024
+	// A key gets extra places only while its actor can run all the calls that it has been sent in this long.
+	// Calls that queued at a slow actor would be repeated after patience, and would be in doubt if they timed out there.
+	burstWork = patience / 4
 )
 
 // line is one key's calls.
@@ -30,6 +37,7 @@ type line struct {
 	places  int           // taken
 	calls   int           // that have taken them
 	each    time.Duration // how long the actor has lately taken over one
+	quick   int           // how many calls it can run in burstWork, going by its last reply; 0 until it has replied
 	pace    pace
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
@@ -52,7 +60,28 @@ func (p *pace) count(now time.Duration) time.Duration {
 
 func (l *line) hasRoom() bool { return l.places < minPlaces+int(l.gained) }
 
-func (l *line) seat(r *request, as standing) {
+// burstBucket is the token bucket of extra places. The zero value is full.
+type burstBucket struct {
+	fullAt time.Duration
+}
+
+const burstRefill = time.Second / burstPlacesPerSecond // for one place
+
+func (b *burstBucket) hasPlace(now time.Duration) bool { return b.fullAt-now < burstPlaces*burstRefill }
+
+func (b *burstBucket) take(now time.Duration, places int) {
+	b.fullAt = max(b.fullAt, now) + time.Duration(places)*burstRefill
+}
+
+// canSeat reports whether a line may send its host another call, in one of its own places or in an extra one.
+func (g *Gateway) canSeat(l *line) bool {
+	return l.hasRoom() || l.calls < l.quick && l.places < maxPlaces && g.burst.hasPlace(g.now)
+}
+
+func (g *Gateway) seat(l *line, r *request, as standing) {
+	if !l.hasRoom() {
+		g.burst.take(g.now, r.places())
+	}
 	l.places, l.calls = l.places+r.places(), l.calls+1
 	r.standing, r.position = as, l.calls
 }
@@ -89,8 +118,8 @@ func (g *Gateway) place(r *request) bool {
 	case l.hopeless(r.deadline - g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
 		return false
-	case l.hasRoom() && len(l.waiting) == 0:
-		l.seat(r, placed)
+	case len(l.waiting) == 0 && g.canSeat(&l):
+		g.seat(&l, r, placed)
 	default:
 		g.next(r)
 		r.standing, r.lastErr, l.waiting = waiting, errStillInLine, append(l.waiting, r)
@@ -104,9 +133,16 @@ func (g *Gateway) place(r *request) bool {
 var errStillInLine = wire.Errorf(wire.CodeTimeout, "the actor's earlier calls took too long")
 
 // timeLine takes how long a call queued among other actors' calls, and then how long its actor and those ahead of it took.
-func (g *Gateway) timeLine(r *request, queued, served time.Duration) {
+// A refusal shows nothing of how quick the actor is.
+func (g *Gateway) timeLine(r *request, queued, served time.Duration, refused bool) {
 	l := g.lines[r.Key]
-	switch l.each = min(served/time.Duration(r.position), l.pace.count(g.now)); {
+	each := served / time.Duration(r.position)
+	l.each = min(each, l.pace.count(g.now))
+	l.quick = 0
+	if !refused {
+		l.quick = int(min(burstWork/max(each, 1), maxPlaces))
+	}
+	switch {
 	case r.standing != calledUp:
 	case queued < harmless:
 		l.gained = min(l.gained+gain, maxPlaces-minPlaces)
@@ -132,9 +168,9 @@ func (g *Gateway) leaveLine(r *request) {
 	l := g.lines[r.Key]
 	l.places, l.calls = l.places-r.places(), l.calls-1
 	next := make([]*request, 0, 1)
-	for ; l.hasRoom() && len(l.waiting) > 0; l.waiting[0], l.waiting = nil, l.waiting[1:] {
+	for ; len(l.waiting) > 0 && g.canSeat(&l); l.waiting[0], l.waiting = nil, l.waiting[1:] {
 		if w := l.waiting[0]; w.standing == waiting {
-			l.seat(w, calledUp)
+			g.seat(&l, w, calledUp)
 			next = append(next, w)
 			g.use(w.tenant, usage{inLine: -1, load: w.cost})
 		}
