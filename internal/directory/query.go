@@ -38,6 +38,8 @@ type Query struct {
 	// may not be durable yet, so nothing about it may leave before its record has committed.
 	Done    func(Result)
 	Expires time.Duration
+	// Candidates is optional. It hears of claims while the query waits for the key's first version.
+	Candidates CandidateListener
 
 	verified bool   // a majority has been asked
 	atLeast  uint64 // and showed this version to be decided or in flight
@@ -66,6 +68,7 @@ func (d *Directory) advance(q *Query) {
 	switch {
 	case next != nil && d.mustAwait(q, b):
 		next.waiting = append(next.waiting, q)
+		q.hear(next.candidates...)
 	case b.GetVersion() < q.atLeast:
 		panic("directory: a read found a version in flight, and nobody is waiting for it")
 	case q.Create && b.GetDestroyed() && b.Version != q.Version:
@@ -103,6 +106,9 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 		return true
 	case !b.Live():
 		return false
+	case q.Need == Routable && q.Version == 1 && b.Version == 1:
+		// The query names a candidate that lost, and no fresher answer could change that.
+		return true
 	case d.Owns(b):
 		// Only the home proposes a successor, and a later leader of it first waits out this lease.
 		return d.t.Lease(leaseLength) > 0

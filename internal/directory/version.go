@@ -29,6 +29,8 @@ type version struct {
 	waiting  []*Query
 	hung     timer.Timer
 	attempts int
+
+	candidates []*wire.Binding // see noteCandidate
 }
 
 func (v *version) number() uint64 { return v.record.Binding.GetVersion() + 1 }
@@ -179,6 +181,9 @@ func (d *Directory) onConsensus(from *peer, m *wire.Consensus) {
 	out := v.instance.Step(from.dc, m)
 	if out.Save != nil && m.Kind != wire.Consensus_CLAIM {
 		d.watch(v) // a ballot is getting somewhere
+	}
+	if out.Decided == nil {
+		d.noteCandidate(v, m.Claim)
 	}
 	d.carryOut(v, out)
 }

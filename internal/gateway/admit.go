@@ -171,14 +171,7 @@ func (g *Gateway) full(c cause, why string) *wire.Error {
 
 // pass sends an attempt at a call, unless its way is full. One that may have acted, or has waited its turn, always passes.
 func (g *Gateway) pass(r *request, to wire.Addr, m *wire.Request, wait time.Duration) {
-	_, via := g.path(to)
-	w := g.ways[ends{to, via}]
-	if w == nil {
-		if w = (&way{Valve: valve.New(abroadTarget)}); to.IsHost() {
-			w.Valve = valve.New(hostTarget)
-		}
-		g.ways[ends{to, via}] = w
-	}
+	w := g.wayTo(to)
 	if !r.maybe && r.standing != calledUp && !w.Admits(g.now, g.weigh(w.load, r.tenant.cost-r.cost)) {
 		g.finish(r, &wire.Reply{Error: g.refusal(wayFull, "the way to "+g.describe(to)+" is full")})
 		return
@@ -186,6 +179,21 @@ func (g *Gateway) pass(r *request, to wire.Addr, m *wire.Request, wait time.Dura
 	r.way = w
 	w.load += r.cost
 	g.send(r, to, m, wait)
+}
+
+// wayTo returns the way that now leads to a host, or to a gateway abroad.
+func (g *Gateway) wayTo(to wire.Addr) *way {
+	_, via := g.path(to)
+	w := g.ways[ends{to, via}]
+	if w == nil {
+		target := abroadTarget
+		if to.IsHost() {
+			target = hostTarget
+		}
+		w = &way{Valve: valve.New(target)}
+		g.ways[ends{to, via}] = w
+	}
+	return w
 }
 
 // onTimer does not repeat an attempt that is known to be in a queue, which would only lengthen that.

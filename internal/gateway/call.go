@@ -36,12 +36,7 @@ func (g *Gateway) call(r *request, route *route) {
 	if route.host != 0 && !g.place(r) {
 		return
 	}
-	m := &wire.Request{
-		Seq: g.next(r), Op: wire.Op_CALL, Key: r.Key, Id: id, Method: r.Method, Body: r.Body,
-		IdempotencyKey: r.IdempotencyKey, KeepReceipt: r.KeepReceipt, Stream: r.Stream, Chain: r.Chain, Trace: r.Trace,
-		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())), TimeoutFrom: int64(g.now),
-		Repeat: r.Repeat || r.maybe,
-	}
+	m := g.callMessage(r, g.next(r), id)
 	r.acts, r.id = true, id
 	switch {
 	case route.host != 0:
@@ -59,6 +54,16 @@ func (g *Gateway) call(r *request, route *route) {
 	}
 }
 
+// callMessage makes the message for one attempt at a call, which may reach only the given actor.
+func (g *Gateway) callMessage(r *request, seq uint64, id string) *wire.Request {
+	return &wire.Request{
+		Seq: seq, Op: wire.Op_CALL, Key: r.Key, Id: id, Method: r.Method, Body: r.Body,
+		IdempotencyKey: r.IdempotencyKey, KeepReceipt: r.KeepReceipt, Stream: r.Stream, Chain: r.Chain, Trace: r.Trace,
+		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())), TimeoutFrom: int64(g.now),
+		Repeat: r.Repeat || r.maybe,
+	}
+}
+
 // mayAnswer keeps a host, which can guess the numbers of others' calls, from answering any but its own.
 // It answers by itself, or with a rider that this datacenter's leader sends under the ID of one of its actors.
 func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
@@ -70,6 +75,13 @@ func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
 
 // onReply takes the answer to an attempt at a call: from a host, from the home on its behalf, or from a gateway abroad.
 func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
+	// The reply to an early copy counts only once its candidate has won. A loser's refusal says nothing of the winner's copy.
+	if c := r.early.numbered(m.Seq); c != nil {
+		if from == c.to {
+			c.reply = m
+		}
+		return
+	}
 	g.timeCall(r, from, m)
 	switch {
 	case r.Op != wire.Op_CALL, m.Seq <= r.void:

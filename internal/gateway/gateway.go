@@ -7,6 +7,7 @@
 //
 // A request starts here, and retry.go makes each attempt at it. call.go sends a call by a route, resolve.go asks the shard,
 // and change.go asks a home for a destroy, move or reschedule. stream.go relays the parts of a streamed reply.
+// early.go sends a call on while its key is still being claimed.
 //
 // It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
 // namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go).
@@ -116,7 +117,9 @@ type request struct {
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
 
 	attempt
-	overdue *attempt // the first at a call that went unanswered
+	lastSeq uint64       // the highest number that any attempt has had
+	early   *earlyCopies // nil unless it has been sent to a candidate
+	overdue *attempt     // the first at a call that went unanswered
 }
 
 // attempt is the message that a request is waiting on, if any.
@@ -201,7 +204,7 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	r := &request{Request: m, done: done, number: g.lastNumber, arrived: now, started: now, deadline: deadline, home: home, pin: m.Id}
 	r.caller, r.span, r.tenant, r.cost = caller, span, own, costOf(m)
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
-	r.seq = r.number << attemptBits
+	r.lastSeq = r.number << attemptBits
 	r.timer.Fire = func() { g.onTimer(r) }
 	g.pending[r.number] = r
 	g.use(own, usage{requests: 1, pendingBytes: len(m.Body), cost: r.cost})

@@ -42,6 +42,7 @@ func (g *Gateway) onFinding(r *request, from wire.DC, m *wire.Answer) {
 
 // unpin makes a request as good as new, once it is known that no attempt so far has had any effect or ever will.
 func (g *Gateway) unpin(r *request) {
-	r.pin, r.maybe, r.doubted, r.void = "", false, 0, r.seq
+	r.pin, r.maybe, r.doubted, r.void = "", false, 0, r.lastSeq
+	r.early = nil
 	g.resolve(r)
 }

@@ -15,6 +15,7 @@ func (g *Gateway) resolve(r *request) {
 	ask := &wire.Ask{
 		Seq: g.next(r), Op: r.Op, Key: r.Key, Id: r.pin, Home: r.home, Method: r.Method,
 		Create: r.creates(), Learned: r.learned, Deadline: int64(r.deadline), UnansweredBy: r.unansweredBy,
+		WantsCandidates: r.wantsCandidates(),
 	}
 	switch {
 	case r.Op == wire.Op_INQUEST:
@@ -39,6 +40,10 @@ func (r *request) wantsToCreate() bool {
 // onAnswer takes what a shard's leader says of a key. For most operations that is the result. A call goes on by the route
 // that it gives, and a change to the home that it names.
 func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
+	if m.Candidate != nil {
+		g.sendEarly(r, m.Candidate)
+		return
+	}
 	if r.span != nil {
 		r.span.Answered(m)
 	}
@@ -56,6 +61,12 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 	}
 	if r.learned = nil; m.Created {
 		g.timeCreate(r)
+	}
+	if r.inDoubt() {
+		handled := g.settleEarly(r, m)
+		if handled {
+			return
+		}
 	}
 	switch b := m.Binding; {
 	case r.Op == wire.Op_DECLARE_LOST:
@@ -78,11 +89,7 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 	case !b.Live():
 		g.report(r, m)
 	case r.Op == wire.Op_CALL:
-		route := route{
-			home: b.Home, version: b.Version, host: wire.Addr(m.Host), generation: m.Generation,
-			settledAt: g.now - time.Duration(m.SettledMs)*time.Millisecond,
-		}
-		copy(route.id[:], b.Id)
+		route := g.routeOf(m)
 		g.routes.put(r.Key, route)
 		g.call(r, &route)
 	case r.Op == wire.Op_DESTROY, r.Op == wire.Op_MOVE, r.Op == wire.Op_RESCHEDULE:
@@ -90,6 +97,16 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 	default:
 		g.succeed(r, m)
 	}
+}
+
+// routeOf returns the route to the live actor that an answer names.
+func (g *Gateway) routeOf(m *wire.Answer) route {
+	route := route{
+		home: m.Binding.Home, version: m.Binding.Version, host: wire.Addr(m.Host), generation: m.Generation,
+		settledAt: g.now - time.Duration(m.SettledMs)*time.Millisecond,
+	}
+	copy(route.id[:], m.Binding.Id)
+	return route
 }
 
 // report tells which actor a key has, if any.

@@ -11,7 +11,7 @@ import (
 
 // try makes a request's next attempt.
 func (g *Gateway) try(r *request) {
-	if r.Op == wire.Op_CALL && r.learned == nil {
+	if r.Op == wire.Op_CALL && r.learned == nil && !r.inDoubt() {
 		if route, ok := g.routes.get(r.Key); ok && g.fits(r, &route) {
 			g.call(r, &route)
 			return
@@ -23,7 +23,8 @@ func (g *Gateway) try(r *request) {
 // next numbers a request's next attempt, and returns what to send it under.
 func (g *Gateway) next(r *request) uint64 {
 	g.leaveWay(r)
-	r.attempt = attempt{seq: r.seq + 1}
+	r.lastSeq++
+	r.attempt = attempt{seq: r.lastSeq}
 	return r.seq
 }
 
@@ -226,7 +227,7 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	if r.Stream {
 		stream.Unopened(reply)
 	}
-	if reply.Error != nil && r.maybe {
+	if reply.Error != nil && (r.maybe || r.inDoubt()) {
 		reply.Error.Maybe, reply.Id = true, r.pin
 	}
 	g.account(r.Request, r.span, reply)

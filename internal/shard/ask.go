@@ -61,11 +61,20 @@ func (a *ask) resolve() {
 }
 
 func (a *ask) query(need directory.Need, done func(directory.Result)) {
-	a.l.dir.Resolve(&directory.Query{
+	q := &directory.Query{
 		Key: a.Key, Need: need, ID: a.Id, Version: a.Version,
 		Create: a.Create, Home: a.Home, Method: a.Method,
 		Done: done, Expires: a.expires,
-	})
+	}
+	if a.WantsCandidates {
+		q.Candidates = a
+	}
+	a.l.dir.Resolve(q)
+}
+
+// OnCandidate implements directory.CandidateListener. A candidate promises nothing, so it waits for no commit.
+func (a *ask) OnCandidate(claim *wire.Binding) {
+	a.l.t.SendNow(a.from, &wire.Answer{Seq: a.Seq, Candidate: claim})
 }
 
 // ours reports whether the actor that was asked for is alive and homed here.

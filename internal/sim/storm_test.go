@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -81,13 +83,62 @@ func (w *world) runStorm(first int, asleep bool) (slowest time.Duration) {
 	return slowest
 }
 
+// With commits of 6 ms, the worst storm on a new key took over 400 ms before calls were sent to candidates and a burst
+// was given extra places. The time is simulated, so a busy machine does not change it.
+func TestAStormOfCallsOnANewKey(t *testing.T) {
+	t.Parallel()
+	const usWest = 1
+	slowest := newStormWorld(0, 6*time.Millisecond).runStorm(usWest, false)
+	if slowest > 320*time.Millisecond {
+		t.Errorf("the slowest request took %v", slowest)
+	}
+}
+
+// A key has only one first version, so an ordinary seed sends few calls to candidates. These seeds add a stream of new keys.
+func TestContestedNewKeys(t *testing.T) {
+	for seed := *first; seed < *first+cmp.Or(*count, 24); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed, nil)
+			defer w.closeStores()
+			w.every(400*time.Millisecond, w.contestNewKey)
+			err := w.play()
+			if errors.Is(err, errUnwitnessed) {
+				return
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			result := check.Check(w.history)
+			if !result.OK() {
+				t.Fatal(result.String())
+			}
+		})
+	}
+}
+
+// contestNewKey calls a new key from every datacenter at about the same time. It then tries to destroy or move the actor,
+// and calls again, before all of them can have heard of the decision.
+func (w *world) contestNewKey() {
+	if !w.turmoil {
+		return
+	}
+	k := w.newKey()
+	for _, dc := range w.datacenters {
+		w.after(w.spread(longestDelay), func() { w.offer(dc, k, wire.Op_CALL) })
+	}
+	for _, op := range []wire.Op{pick(w, wire.Op_DESTROY, wire.Op_DESTROY, wire.Op_MOVE), wire.Op_CALL} {
+		w.after(w.upTo(8*longestDelay), func() { w.offer(pick(w, w.datacenters...), k, op) })
+	}
+}
+
 // BenchmarkStorms prints the table in journal/storms.md. Its figures are simulated time, and so the same on any machine.
 //
 //	go test ./internal/sim -run - -bench Storms
 func BenchmarkStorms(b *testing.B) {
 	const seeds = 2
 	for _, key := range []string{"new", "sleeping"} {
-		for _, commit := range []time.Duration{time.Millisecond, 6 * time.Millisecond, 12 * time.Millisecond} {
+		for _, commit := range []time.Duration{time.Millisecond, 6 * time.Millisecond, 12 * time.Millisecond, 24 * time.Millisecond} {
 			var slowest [5][seeds]time.Duration
 			var storms sync.WaitGroup
 			for first := range slowest {

@@ -743,9 +743,11 @@ type Ask struct {
 	// The deadline of the request that it serves, translated like Request.timeout_from. The leader starts nothing after it.
 	Deadline int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Of a call: the generation whose host left an earlier attempt unanswered, or 0.
-	UnansweredBy  uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnansweredBy uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
+	// Of a call that creates: the gateway wants to hear of candidates while it waits. See Answer.candidate.
+	WantsCandidates bool `protobuf:"varint,90,opt,name=wants_candidates,json=wantsCandidates,proto3" json:"wants_candidates,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
@@ -876,6 +878,13 @@ func (x *Ask) GetUnansweredBy() uint64 {
 	return 0
 }
 
+func (x *Ask) GetWantsCandidates() bool {
+	if x != nil {
+		return x.WantsCandidates
+	}
+	return false
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if nobody is waiting for it. Then routes are out of date: those to the host, which has been declared dead, or else that to the binding's key.
@@ -894,7 +903,10 @@ type Answer struct {
 	// With no seq: how long the leader's work has been waiting, in its inbox or for a commit. Nothing else is set.
 	BacklogUs uint32 `protobuf:"varint,55,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	// The actor had no host until this was asked. Only for traces.
-	Woke          bool `protobuf:"varint,120,opt,name=woke,proto3" json:"woke,omitempty"`
+	Woke bool `protobuf:"varint,120,opt,name=woke,proto3" json:"woke,omitempty"`
+	// A claim on the key's first version, for a home in another datacenter. It is not decided, and may lose.
+	// Only seq is set besides, and the real answer follows.
+	Candidate     *Binding `protobuf:"bytes,90,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1018,13 @@ func (x *Answer) GetWoke() bool {
 	return false
 }
 
+func (x *Answer) GetCandidate() *Binding {
+	if x != nil {
+		return x.Candidate
+	}
+	return nil
+}
+
 var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
@@ -1074,7 +1093,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
 	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
-	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\x82\x03\n" +
+	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\xad\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1091,7 +1110,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"keep_token\x18\v \x01(\bR\tkeepToken\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
 	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
-	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\"\xcd\x02\n" +
+	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\x12)\n" +
+	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\"\xfe\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1107,7 +1127,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\areceipt\x18\t \x01(\v2\x0f.berth.v1.ReplyR\areceipt\x12\x1d\n" +
 	"\n" +
 	"backlog_us\x187 \x01(\rR\tbacklogUs\x12\x12\n" +
-	"\x04woke\x18x \x01(\bR\x04woke*\xab\x01\n" +
+	"\x04woke\x18x \x01(\bR\x04woke\x12/\n" +
+	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate*\xab\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +
@@ -1149,20 +1170,21 @@ var file_berth_v1_call_proto_goTypes = []any{
 	(*Binding)(nil),     // 8: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
-	0, // 0: berth.v1.Request.op:type_name -> berth.v1.Op
-	2, // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	5, // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
-	8, // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
-	0, // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
-	8, // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	5, // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
-	8, // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
-	3, // 8: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
+	2,  // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
+	5,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
+	8,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	0,  // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
+	8,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	5,  // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
+	8,  // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	3,  // 8: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
+	8,  // 9: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	yonder wire.DC = 2
+	z              = "zzzzzzzzzzzzzzzzzzzz" // an actor that was never a candidate
+)
+
+var nodeThere, nodeYonder = wire.NodeAddr(there, 0), wire.NodeAddr(yonder, 0)
+
+// A contest is a call to a new key that has been sent early to two candidates: x there, and y yonder.
+type contest struct {
+	*stage
+	ask      *wire.Ask
+	toX, toY *wire.Request
+}
+
+func claimOf(id string, home wire.DC) *wire.Binding {
+	return &wire.Binding{Key: key, Version: 1, Id: id, Home: home}
+}
+
+func newContest(t *testing.T) contest {
+	c := contest{stage: newStage(t)}
+	c.hearAbroad()
+	c.submit(call())
+	c.ask = takeSent[*wire.Ask](c.stage, leader)
+	c.tell(&wire.Answer{Candidate: claimOf(x, there)})
+	c.toX = takeSent[*wire.Request](c.stage, nodeThere)
+	c.tell(&wire.Answer{Candidate: claimOf(y, yonder)})
+	c.toY = takeSent[*wire.Request](c.stage, nodeYonder)
+	if c.toX.Id != x || c.toY.Id != y || c.toX.Version != 1 {
+		t.Fatalf("the copies are not pinned to their candidates: %v, %v", c.toX, c.toY)
+	}
+	return c
+}
+
+// hearAbroad has each other datacenter's node say that it hears this one, and leads the shard.
+func (s *stage) hearAbroad() {
+	for _, node := range []wire.Addr{nodeThere, nodeYonder} {
+		other := mesh.New(s.g.Cluster, node, s.now)
+		other.Lead(0, 1)
+		other.Heard(s.now, self, new(wire.Status))
+		_, status := other.Settle(s.now)
+		s.mesh.Heard(s.now, node, status)
+	}
+	s.wait(0)
+}
+
+func (c contest) tell(m *wire.Answer) {
+	m.Seq = c.ask.Seq
+	c.g.Receive(c.now, wire.Frame{From: self, Body: m})
+}
+
+func (c contest) reply(from wire.Addr, to *wire.Request, err *wire.Error) {
+	c.g.Receive(c.now, wire.Frame{From: from, Body: &wire.Reply{Seq: to.Seq, Id: to.Id, Error: err}})
+}
+
+func (c contest) expectSilence() {
+	c.Helper()
+	if len(c.sent) > 0 || len(c.replies) > 0 {
+		c.Fatalf("replied %v and sent %v, want nothing", c.replies, c.sent)
+	}
+}
+
+func TestOnlyTheWinningCandidatesReplyCounts(t *testing.T) {
+	for _, replyFirst := range []bool{false, true} {
+		c := newContest(t)
+		c.tell(&wire.Answer{Candidate: claimOf(x, there)}) // a repeat
+		c.reply(nodeYonder, c.toY, wire.Errorf(wire.CodeUnknownMethod, "from the loser"))
+		steps := []func(){
+			func() { c.tell(&wire.Answer{Binding: claimOf(x, there)}) },
+			func() { c.reply(nodeThere, c.toX, nil) },
+		}
+		if replyFirst {
+			slices.Reverse(steps)
+		}
+		steps[0]()
+		c.reply(nodeYonder, c.toY, wire.Errorf(wire.CodeStaleRoute, "from the loser"))
+		c.expectSilence()
+		steps[1]()
+		c.callerGets(outcome{id: x})
+		if g := c.g; g.load != 0 || g.wayTo(nodeThere).load != 0 || g.wayTo(nodeYonder).load != 0 {
+			t.Errorf("left a load of %d, and %d on the winner's way", g.load, g.wayTo(nodeThere).load)
+		}
+	}
+}
+
+func TestACallWhoseCandidatesAllLostGoesToTheWinner(t *testing.T) {
+	c := newContest(t)
+	c.tell(runs(z, host1, 1))
+	c.hostReplies(host1, nil)
+	c.callerGets(outcome{id: z})
+}
+
+func TestACallThatFailsBeforeTheDecisionSaysMaybe(t *testing.T) {
+	c := newContest(t)
+	c.tell(&wire.Answer{Error: &wire.Error{Code: wire.CodeNoMajority}})
+	c.callerGets(outcome{code: wire.CodeNoMajority, maybe: true})
+}
+
+func TestAnUnansweredEarlyCopyIsRepeatedUnderAPin(t *testing.T) {
+	c := newContest(t)
+	c.tell(&wire.Answer{Binding: claimOf(x, there)})
+	c.wait(patienceAbroad)
+	if ask := takeSent[*wire.Ask](c.stage, leader); ask.Id != x || ask.Create {
+		t.Errorf("asked %v", ask)
+	}
+}
+
+// A candidate won, ran the call and was destroyed, all before this datacenter heard of the decision.
+func TestAnEarlyCopyKeepsACallFromTheKeysNextActor(t *testing.T) {
+	next := func() *wire.Answer {
+		m := runs(z, host1, 1)
+		m.Binding.Version, m.SettledMs = 3, 0
+		return m
+	}
+	c := newContest(t)
+
+	// Another call caches the route to the next actor, and then this one's Ask is repeated.
+	c.submit(call())
+	c.leaderAnswers(next())
+	c.hostReplies(host1, nil)
+	c.callerGets(outcome{id: z})
+	c.wait(AskPatience)
+	c.leaderAnswers(next())
+
+	c.inquestFinds(&wire.Answer{Receipt: &wire.Reply{Id: x}})
+	c.callerGets(outcome{id: x})
+}
