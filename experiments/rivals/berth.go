@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,15 +37,6 @@ func (c cluster) nodes(dc string) []provision.Process {
 	})
 }
 
-func (c cluster) datacenters() (names []string) {
-	for _, p := range c.Processes {
-		if !slices.Contains(names, p.DC) {
-			names = append(names, p.DC)
-		}
-	}
-	return names
-}
-
 func (c cluster) pids(datacenters ...string) pids {
 	roles, all := map[string]string{provision.RoleNode: roleNodes, provision.RoleHost: roleHosts}, pids{}
 	for _, p := range c.Processes {
@@ -55,13 +45,6 @@ func (c cluster) pids(datacenters ...string) pids {
 		}
 	}
 	return all
-}
-
-// createFloor is the round trip to the second-nearest datacenter, in ms.
-func (c cluster) createFloor(dc string) float64 {
-	others := maps.Clone(c.RoundTripsMS[dc])
-	delete(others, dc)
-	return slices.Sorted(maps.Values(others))[1]
 }
 
 func (c cluster) dial(ctx context.Context, dc string) (*client.Client, error) {
@@ -95,4 +78,33 @@ func (c *callsCmd) startBerth(ctx context.Context, children *family, _ []*subjec
 		return system{}, err
 	}
 	return berth.connect(ctx)
+}
+
+// startBerth runs one node and one idle host in each datacenter.
+func (c *createsCmd) startBerth(ctx context.Context, children *family) (registry, error) {
+	berth, err := c.Setup.startCluster(children, shape{Nodes: 1, Hosts: 1})
+	if err != nil {
+		return registry{}, err
+	}
+	var clients []*client.Client
+	reg := registry{processes: berth.pids(datacenters...)}
+	reg.processes[roleProxy] = []int{berth.PID}
+	reg.hangUp = func() {
+		for _, near := range clients {
+			_ = near.Close()
+		}
+	}
+	for _, dc := range datacenters {
+		near, err := berth.dial(ctx, dc)
+		if err != nil {
+			reg.hangUp()
+			return registry{}, err
+		}
+		clients = append(clients, near)
+	}
+	reg.getOrCreate = func(ctx context.Context, origin int, key string) (entry, error) {
+		result, err := clients[origin].Actor(testactor.Namespace, testactor.Name, key).GetOrCreate(ctx)
+		return entry{id: result.ID, home: result.Home, created: result.Created}, err
+	}
+	return reg, nil
 }

@@ -39,11 +39,12 @@ func main() {
 	var commands struct {
 		Calls   callsCmd   `cmd:"" help:"Read-only calls at saturation: a bare chain, Proto.Actor and Berth."`
 		Hot     hotCmd     `cmd:"" help:"One hot actor, every call a durable write, and its neighbours."`
-		Creates createsCmd `cmd:"" help:"New keys from all datacenters, with one node in each."`
+		Creates createsCmd `cmd:"" help:"New keys from all datacenters, with one node in each: Berth and etcd."`
 
-		Relay      relayCmd      `cmd:"" hidden:""`
-		Worker     workerCmd     `cmd:"" hidden:""`
-		ProtoActor protoActorCmd `cmd:"" hidden:""`
+		Relay       relayCmd       `cmd:"" hidden:""`
+		Worker      workerCmd      `cmd:"" hidden:""`
+		ProtoActor  protoActorCmd  `cmd:"" hidden:""`
+		EtcdCluster etcdClusterCmd `cmd:"" hidden:""`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

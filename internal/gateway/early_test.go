@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -44,11 +43,7 @@ func newContest(t *testing.T) contest {
 // hearAbroad has each other datacenter's node say that it hears this one, and leads the shard.
 func (s *stage) hearAbroad() {
 	for _, node := range []wire.Addr{nodeThere, nodeYonder} {
-		other := mesh.New(s.g.Cluster, node, s.now)
-		other.Lead(0, 1)
-		other.Heard(s.now, self, new(wire.Status))
-		_, status := other.Settle(s.now)
-		s.mesh.Heard(s.now, node, status)
+		s.mesh.Heard(s.now, node, &wire.Status{Leads: []uint64{1}, Hears: []uint32{uint32(self)}})
 	}
 	s.wait(0)
 }
