@@ -117,6 +117,10 @@ func (c *etcdClusterCmd) proxy(ctx context.Context, listener net.Listener, to in
 			return
 		}
 		from, err := dialler(conn, members)
+		if ctx.Err() != nil {
+			_ = conn.Close()
+			return
+		}
 		if err != nil { // most likely it has hung up already; if not, it will dial again
 			slog.Warn("dropped a connection between etcd members", "error", err)
 			_ = conn.Close()
