@@ -18,13 +18,15 @@ set -euo pipefail
 name=$1 scale=${2:-0.25} berth=${BERTH:-bin/berth}
 file=$name concurrency=2048 cores= flags=()
 
-# Most runs are cut to a tenth of the actors, or to less time. None has fewer awake but `load`.
+# Most runs are cut to a tenth of the actors, or to less time. None has fewer awake but `load` and `bursts-few`.
 tenth='.population = 4000000'
 case $name in
 peak) edit=. concurrency=4096 ;;
 quarter) file=peak edit="$tenth | .phases[1].duration_s = 45" ;;
 load) file=peak edit='.population = 1000000 | .awake = 400000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 15' ;;
 flat | steep | one-region | abroad) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s = 20" ;;
+storm-calls) edit="$tenth | .phases[0].duration_s = 10 | .phases[1].duration_s = 26 | .storms[].at_s |= 12 + (. - 25) * 0.3" ;;
+bursts-few) file=bursts edit='.population = 1000000 | .awake = 400000' ;;
 big-payloads) edit='.population = 400000 | .awake = 40000 | .phases[].duration_s = 10' ;;
 big-states) edit='.population = 20000 | .phases[0].duration_s = 5 | .phases[1].duration_s = 25' concurrency=32 ;;
 overload) edit=. scale=${2:-0.15} concurrency=1024 cores=4 ;;
@@ -82,7 +84,7 @@ def each(f): [.timeline[] | f];
 + if .storms then {storms: [.storms[] | {at_s, name: .keys, max_ms: (.wait_ms.max | ms)}]} else {} end
 + if .turns then {turns: [.turns[] | {at_s: (.at_s | round), name: .what, failed: .calls.failed,
     max_ms: (.calls.over_floor_ms.max | ms), last_failure_s: (.last_failure_s | ms)}]} else {} end
-+ if $name == "storm" or $name == "failover" then {p99_each_second_ms: each(.over_floor_ms.p99 | round)} else {} end
++ if ($name | startswith("storm")) or $name == "failover" then {p99_each_second_ms: each(.over_floor_ms.p99 | round)} else {} end
 + if $name == "failover" then {max_each_second_ms: each(.over_floor_ms.max | round)} else {} end
 + if ($name | startswith("surge")) then {timed_out: .timed.timed_out,
     others_local_p99_ms: [.phases[1:][].origins[0].local_calls.over_floor_ms.p99 | ms]} else {} end

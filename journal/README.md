@@ -72,6 +72,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Admission control: one limit, a queue for bursts, and a window in the client](admission-control.md)
 - [What a cut costs those who are not cut off](cut.md)
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)
+- [Storms of calls on one key](storms.md), and [why bursts that create looked slower](bursts.md)
 - [Calls and alarms that kill hosts](poison.md)
 - [Backing up a large actor](large-backups.md)
 - [What a large write costs](heavy-writes.md)
