@@ -136,7 +136,7 @@ func dialler(conn net.Conn, processes []int) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	sockets, err := proc.NetTCP()
+	sockets, err := proc.NetTCP() //nolint:staticcheck // it is slower than netlink, but members seldom connect
 	if err != nil {
 		return 0, err
 	}

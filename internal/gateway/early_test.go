@@ -118,12 +118,12 @@ func TestAnEarlyCopyKeepsACallFromTheKeysNextActor(t *testing.T) {
 	}
 	c := newContest(t)
 
-	// Another call caches the route to the next actor, and then this one's Ask is repeated.
+	// Another call caches the route to the next actor, and then this one's Ask is refused, and repeated.
 	c.submit(call())
 	c.leaderAnswers(next())
 	c.hostReplies(host1, nil)
 	c.callerGets(outcome{id: z})
-	c.wait(AskPatience)
+	c.tell(&wire.Answer{Error: &wire.Error{Code: wire.CodeUnavailable}})
 	c.leaderAnswers(next())
 
 	c.inquestFinds(&wire.Answer{Receipt: &wire.Reply{Id: x}})
