@@ -43,6 +43,7 @@ type world struct {
 
 	shortOfMemory   bool // the seed has memorySeeds
 	nodesShort      bool // the seed has nodeMemorySeeds
+	deposesAtWakes  bool // it has wakeSeeds
 	diskWillWitness bool // a drill has kept a disk that will show a loss
 
 	history    *check.History
@@ -82,6 +83,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		latest: map[string]*wire.Binding{},
 	}
 	w.plan, w.alarms.on = w.drawPlan(), seed&alarmSeeds != 0
+	if seed&wakeSeeds != 0 {
+		w.planWakes()
+	}
 	if seed&agentSeeds != 0 {
 		w.hireAgents()
 	}
@@ -102,7 +106,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed&storeSeeds != 0 {
 		w.planStores()
 	}
-	if w.plan.sockets = seed&^(surgeSeeds|spaceSeeds|memorySeeds|nodeMemorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
+	if w.plan.sockets = seed&^(wakeSeeds|surgeSeeds|spaceSeeds|memorySeeds|nodeMemorySeeds|storeSeeds|alarmSeeds|agentSeeds|deploySeeds|restoreSeeds) >= SocketSeeds; w.plan.sockets {
 		w.plan.postBytes = pick(w, 0, 0, 0, 0, 0, 0, 30<<10, 30<<10, 30<<10, 900<<10)
 	}
 	w.logf("%v", w.plan)
