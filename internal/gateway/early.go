@@ -51,7 +51,7 @@ func (g *Gateway) sendEarly(r *request, candidate *wire.Binding) {
 		return
 	}
 	w := g.wayTo(node)
-	if w.Shut(g.now) {
+	if w.Shut(g.now) || g.limit.Shut(g.now) || g.creates.Shut(g.now) { // copies would add to an overload
 		return
 	}
 	r.lastSeq++
@@ -64,7 +64,7 @@ func (g *Gateway) sendEarly(r *request, candidate *wire.Binding) {
 	if r.early == nil {
 		r.early = new(earlyCopies)
 	}
-	sent := attempt{seq: m.Seq, to: node, via: view.Via(node), acts: true, id: candidate.Id, way: w, sent: g.now}
+	sent := attempt{seq: m.Seq, to: node, via: view.Via(node), acts: true, wasEarly: true, id: candidate.Id, way: w, sent: g.now}
 	r.early.copies = append(r.early.copies, earlyCopy{attempt: sent, view: view})
 }
 

@@ -100,6 +100,14 @@ func TestACallThatFailsBeforeTheDecisionSaysMaybe(t *testing.T) {
 	c.callerGets(outcome{code: wire.CodeNoMajority, maybe: true})
 }
 
+func TestARefusedEarlyCopyIsFollowedByOneOrdinaryAttempt(t *testing.T) {
+	c := newContest(t)
+	c.reply(nodeThere, c.toX, &wire.Error{Code: wire.CodeOverloaded})
+	c.tell(&wire.Answer{Binding: claimOf(x, there)})
+	c.reply(nodeThere, takeSent[*wire.Request](c.stage, nodeThere), &wire.Error{Code: wire.CodeOverloaded})
+	c.callerGets(outcome{code: wire.CodeOverloaded})
+}
+
 func TestAnUnansweredEarlyCopyIsRepeatedUnderAPin(t *testing.T) {
 	c := newContest(t)
 	c.tell(&wire.Answer{Binding: claimOf(x, there)})

@@ -124,17 +124,18 @@ type request struct {
 
 // attempt is the message that a request is waiting on, if any.
 type attempt struct {
-	seq     uint64
-	to, via wire.Addr // zero during a backoff
-	blocked wire.Addr // the leader that there was no way to, if it is waiting for one
-	leader  wire.Addr // who was thought to lead, if it went to a leader
-	acts    bool      // it may take effect, as opposed to only finding things out
-	away    bool      // it waits for another datacenter
-	id      string    // the actor that it acts on
-	version uint64    // and that actor's binding
-	unheard uint      // of an inquest: a bit for each datacenter that has yet to answer
-	way     *way      // that a call went by
-	sent    time.Duration
+	seq      uint64
+	to, via  wire.Addr // zero during a backoff
+	blocked  wire.Addr // the leader that there was no way to, if it is waiting for one
+	leader   wire.Addr // who was thought to lead, if it went to a leader
+	acts     bool      // it may take effect, as opposed to only finding things out
+	wasEarly bool      // it was sent before its actor was decided
+	away     bool      // it waits for another datacenter
+	id       string    // the actor that it acts on
+	version  uint64    // and that actor's binding
+	unheard  uint      // of an inquest: a bit for each datacenter that has yet to answer
+	way      *way      // that a call went by
+	sent     time.Duration
 }
 
 // New returns a Gateway with no routes.

@@ -179,6 +179,14 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 		g.backOff(r, wire.Errorf(wire.CodeUnavailable, "the actor is between hosts"))
 	case wire.CodeUnavailable, wire.CodeNoHost, wire.CodeTimeout:
 		g.backOff(r, err)
+	case wire.CodeOverloaded:
+		// A home that is behind with its creates refuses calls for which it has no route, as it has none for a candidate.
+		// The call would not have met that refusal had it waited, so it gets its ordinary attempt.
+		if r.wasEarly {
+			g.backOff(r, err)
+			return
+		}
+		g.fail(r, err)
 	case wire.CodeUnknownName, wire.CodeUnknownMethod:
 		if g.now-r.arrived >= catalogLag {
 			g.fail(r, err)
