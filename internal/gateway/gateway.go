@@ -7,6 +7,7 @@
 //
 // A request starts here, and retry.go makes each attempt at it. call.go sends a call by a route, resolve.go asks the shard,
 // and change.go asks a home for a destroy, move or reschedule. stream.go relays the parts of a streamed reply.
+// early.go sends a call on while its key is still being claimed.
 //
 // It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
 // namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go).
@@ -79,6 +80,7 @@ type Gateway struct {
 	pending    map[uint64]*request
 	lastNumber uint64
 	lines      map[string]line // by key, for those with a call at a host
+	burst      burstBucket     // of extra places, which the lines share
 	tickets    []uint64        // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
@@ -119,23 +121,26 @@ type request struct {
 	unreachable  uint64 // the last generation whose host this node had no connection to
 
 	attempt
-	overdue *attempt // the first at a call that went unanswered
+	lastSeq uint64       // the highest number that any attempt has had
+	early   *earlyCopies // nil unless it has been sent to a candidate
+	overdue *attempt     // the first at a call that went unanswered
 }
 
 // attempt is the message that a request is waiting on, if any.
 type attempt struct {
-	seq     uint64
-	to, via wire.Addr // zero during a backoff
-	blocked wire.Addr // the leader that there was no way to, if it is waiting for one
-	missing wire.Addr // the host that there was no connection to, during the backoff that follows
-	leader  wire.Addr // who was thought to lead, if it went to a leader
-	acts    bool      // it may take effect, as opposed to only finding things out
-	away    bool      // it waits for another datacenter
-	id      string    // the actor that it acts on
-	version uint64    // and that actor's binding
-	unheard uint      // of an inquest: a bit for each datacenter that has yet to answer
-	way     *way      // that a call went by
-	sent    time.Duration
+	seq      uint64
+	to, via  wire.Addr // zero during a backoff
+	blocked  wire.Addr // the leader that there was no way to, if it is waiting for one
+	missing  wire.Addr // the host that there was no connection to, during the backoff that follows
+	leader   wire.Addr // who was thought to lead, if it went to a leader
+	acts     bool      // it may take effect, as opposed to only finding things out
+	wasEarly bool      // it was sent before its actor was decided
+	away     bool      // it waits for another datacenter
+	id       string    // the actor that it acts on
+	version  uint64    // and that actor's binding
+	unheard  uint      // of an inquest: a bit for each datacenter that has yet to answer
+	way      *way      // that a call went by
+	sent     time.Duration
 }
 
 // New returns a Gateway with no routes.
@@ -205,7 +210,7 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	r := &request{Request: m, done: done, number: g.lastNumber, arrived: now, started: now, deadline: deadline, home: home, pin: m.Id}
 	r.caller, r.span, r.tenant, r.cost = caller, span, own, costOf(m)
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
-	r.seq = r.number << attemptBits
+	r.lastSeq = r.number << attemptBits
 	r.timer.Fire = func() { g.onTimer(r) }
 	g.pending[r.number] = r
 	g.use(own, usage{requests: 1, pendingBytes: len(m.Body), cost: r.cost})

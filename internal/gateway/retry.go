@@ -11,7 +11,7 @@ import (
 
 // try makes a request's next attempt.
 func (g *Gateway) try(r *request) {
-	if r.Op == wire.Op_CALL && r.learned == nil {
+	if r.Op == wire.Op_CALL && r.learned == nil && !r.inDoubt() {
 		if route, ok := g.routes.get(r.Key); ok && g.fits(r, &route) {
 			g.call(r, &route)
 			return
@@ -23,7 +23,8 @@ func (g *Gateway) try(r *request) {
 // next numbers a request's next attempt, and returns what to send it under.
 func (g *Gateway) next(r *request) uint64 {
 	g.leaveWay(r)
-	r.attempt = attempt{seq: r.seq + 1}
+	r.lastSeq++
+	r.attempt = attempt{seq: r.lastSeq}
 	return r.seq
 }
 
@@ -186,6 +187,14 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 		g.backOff(r, wire.Errorf(wire.CodeUnavailable, "the actor is between hosts"))
 	case wire.CodeUnavailable, wire.CodeNoHost, wire.CodeTimeout:
 		g.backOff(r, err)
+	case wire.CodeOverloaded:
+		// A home that is behind with its creates refuses calls for which it has no route, as it has none for a candidate.
+		// The call would not have met that refusal had it waited, so it gets its ordinary attempt.
+		if r.wasEarly {
+			g.backOff(r, err)
+			return
+		}
+		g.fail(r, err)
 	case wire.CodeUnknownName, wire.CodeUnknownMethod:
 		if g.now-r.arrived >= catalogLag {
 			g.fail(r, err)
@@ -234,7 +243,7 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	if r.Stream {
 		stream.Unopened(reply)
 	}
-	if reply.Error != nil && r.maybe {
+	if reply.Error != nil && (r.maybe || r.inDoubt()) {
 		reply.Error.Maybe, reply.Id = true, r.pin
 	}
 	g.account(r.Request, r.span, reply)
