@@ -64,10 +64,12 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	if b.Destroyed || b.Id != old.GetId() && !firstAfterVacancy {
 		stored.VacatedAt = uint64(d.t.Age().Milliseconds())
 	}
-	d.t.Put(lead.Bindings, b.Key, stored)
+	value := wire.Marshal(stored)
+	d.t.PutValue(lead.Bindings, b.Key, value)
 	d.countBinding(old, b)
 	d.logChange(b)
-	d.cache.drop(b.Key)
+	d.cache.drop(b.Key)       // put ignores a record that is too long, and the old one must not outlive it
+	d.cache.put(b.Key, value) // a key that has just been created or moved is likely to be used soon
 	if old == nil {
 		d.filter.add(wire.HashKey(b.Key))
 	}

@@ -10,7 +10,7 @@ import (
 // cacheBytes is the default size of a shelf, which holds about 100,000 keys and records.
 const cacheBytes = 8 << 20
 
-// cache holds the records that were read of late, since a read of the store costs as much as a whole call.
+// cache holds the records that were recently read or written, since a read of the store costs as much as a whole call.
 // It keeps them encoded, with no pointer for the garbage collector to follow.
 type cache struct {
 	fresh, old shelf
