@@ -2,42 +2,53 @@
 // timers fire, in a repeatable order, when their owner says what time it is.
 package timer
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // Timer calls Fire once for each time that it is set and falls due. It must not be copied while set.
 type Timer struct {
 	Fire  func()
-	due   time.Duration
 	place int // in the heap, from 1; 0 when not set
 }
 
 // Queue holds the timers that are set. The zero Queue is empty.
-type Queue struct{ timers byDue }
+type Queue struct {
+	timers []entry // a binary heap, earliest first
+}
+
+// entry keeps a timer's due time in the heap. Reading it from the timer would be a cache miss for each comparison.
+type entry struct {
+	due   time.Duration
+	timer *Timer
+}
 
 // Set makes t fall due at the given time, instead of any other.
 func (q *Queue) Set(t *Timer, due time.Duration) {
-	t.due = due
 	if t.place == 0 {
-		heap.Push(&q.timers, t)
-	} else {
-		heap.Fix(&q.timers, t.place-1)
+		q.timers = append(q.timers, entry{})
+		t.place = len(q.timers)
 	}
+	q.settle(t.place-1, entry{due, t})
 }
 
 // Stop keeps t from firing. It need not be set.
 func (q *Queue) Stop(t *Timer) {
-	if t.place != 0 {
-		heap.Remove(&q.timers, t.place-1)
+	if t.place == 0 {
+		return
+	}
+	hole, end := t.place-1, len(q.timers)-1
+	last := q.timers[end]
+	q.timers[end], q.timers, t.place = entry{}, q.timers[:end], 0
+	if hole < end {
+		q.settle(hole, last)
 	}
 }
 
 // Run fires every timer that is due, earliest first.
 func (q *Queue) Run(now time.Duration) {
 	for len(q.timers) > 0 && q.timers[0].due <= now {
-		heap.Pop(&q.timers).(*Timer).Fire()
+		t := q.timers[0].timer
+		q.Stop(t)
+		t.Fire()
 	}
 }
 
@@ -49,26 +60,23 @@ func (q *Queue) Next() (due time.Duration, ok bool) {
 	return q.timers[0].due, true
 }
 
-type byDue []*Timer
-
-func (h byDue) Len() int           { return len(h) }
-func (h byDue) Less(i, j int) bool { return h[i].due < h[j].due }
-
-func (h byDue) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i+1, j+1
+// settle fills a hole in the heap with e, after moving the hole down or up to where e belongs.
+func (q *Queue) settle(hole int, e entry) {
+	for child := 2*hole + 1; child < len(q.timers); child = 2*hole + 1 {
+		if child+1 < len(q.timers) && q.timers[child+1].due < q.timers[child].due {
+			child++
+		}
+		if q.timers[child].due >= e.due {
+			break
+		}
+		q.put(hole, q.timers[child])
+		hole = child
+	}
+	for parent := (hole - 1) / 2; hole > 0 && e.due < q.timers[parent].due; parent = (hole - 1) / 2 {
+		q.put(hole, q.timers[parent])
+		hole = parent
+	}
+	q.put(hole, e)
 }
 
-func (h *byDue) Push(x any) {
-	t := x.(*Timer)
-	*h = append(*h, t)
-	t.place = len(*h)
-}
-
-func (h *byDue) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	t.place = 0
-	return t
-}
+func (q *Queue) put(i int, e entry) { q.timers[i], e.timer.place = e, i+1 }
