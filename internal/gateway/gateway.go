@@ -75,8 +75,9 @@ type Gateway struct {
 	routes     routes
 	pending    map[uint64]*request
 	lastNumber uint64
-	lines      map[string]line // by key, for those with a call at a host
-	tickets    []uint64        // to be returned at the next Tick
+	lines      map[string]*line // by key, for those with a call at a host
+	spareLines []*line
+	tickets    []uint64 // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
 	valves
@@ -109,7 +110,8 @@ type request struct {
 	lastErr  *wire.Error
 	refused  int
 	standing standing
-	position int // among its key's calls at the host, when it joined them
+	line     *line // that it has places in
+	position int   // among its key's calls at the host, when it joined them
 
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
@@ -137,7 +139,7 @@ type attempt struct {
 func New(cfg Config) *Gateway {
 	// Replies meant for this node's previous life must match nothing.
 	g := &Gateway{
-		Config: cfg, valves: newValves(), pending: map[uint64]*request{}, lines: map[string]line{},
+		Config: cfg, valves: newValves(), pending: map[uint64]*request{}, lines: map[string]*line{},
 		lastNumber: cfg.Random() >> (attemptBits + 1),
 		tenants:    tenants{byNamespace: map[string]*tenant{}, counts: map[string]*Counts{}},
 		relays:     relays{bySource: map[uint64]*relay{}, byCaller: map[hop]*relay{}},

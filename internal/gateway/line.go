@@ -16,6 +16,8 @@ const (
 	placeBytes = 4 << 10
 	maxLine    = 8 << 10
 
+	maxSpareLines = 256
+
 	// A slow disk needs more places for the same rate. A key gains them while four in five of its calls
 	// queue on the way for less than this, which is then about all that its neighbours lose.
 	harmless     = 2 * time.Millisecond
@@ -54,7 +56,7 @@ func (l *line) hasRoom() bool { return l.places < minPlaces+int(l.gained) }
 
 func (l *line) seat(r *request, as standing) {
 	l.places, l.calls = l.places+r.places(), l.calls+1
-	r.standing, r.position = as, l.calls
+	r.standing, r.line, r.position = as, l, l.calls
 }
 
 // hopeless reports whether a call would spend most of its time behind the others. If all were let
@@ -81,10 +83,7 @@ func (g *Gateway) place(r *request) bool {
 	if r.standing >= placed {
 		return true
 	}
-	l, known := g.lines[r.Key]
-	if !known {
-		l.pace.since = g.now
-	}
+	l := g.lineOf(r.Key)
 	switch {
 	case l.hopeless(r.deadline - g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
@@ -97,23 +96,45 @@ func (g *Gateway) place(r *request) bool {
 		g.use(r.tenant, usage{inLine: 1, load: -r.cost})
 		g.timers.Set(&r.timer, r.deadline)
 	}
-	g.lines[r.Key] = l
 	return r.standing == placed
+}
+
+// lineOf returns a key's line, and opens one if it has none. Most last for a single call, so they are reused.
+func (g *Gateway) lineOf(key string) *line {
+	l := g.lines[key]
+	if l != nil {
+		return l
+	}
+	if last := len(g.spareLines) - 1; last >= 0 {
+		l, g.spareLines = g.spareLines[last], g.spareLines[:last]
+	} else {
+		l = new(line)
+	}
+	l.pace.since, g.lines[key] = g.now, l
+	return l
+}
+
+func (g *Gateway) closeLine(key string, l *line) {
+	delete(g.lines, key)
+	*l = line{}
+	if len(g.spareLines) < maxSpareLines {
+		g.spareLines = append(g.spareLines, l)
+	}
 }
 
 var errStillInLine = wire.Errorf(wire.CodeTimeout, "the actor's earlier calls took too long")
 
 // timeLine takes how long a call queued among other actors' calls, and then how long its actor and those ahead of it took.
 func (g *Gateway) timeLine(r *request, queued, served time.Duration) {
-	l := g.lines[r.Key]
-	switch l.each = min(served/time.Duration(r.position), l.pace.count(g.now)); {
+	l := r.line
+	l.each = min(served/time.Duration(r.position), l.pace.count(g.now))
+	switch {
 	case r.standing != calledUp:
 	case queued < harmless:
 		l.gained = min(l.gained+gain, maxPlaces-minPlaces)
 	default:
 		l.gained = max(l.gained-damage, 0)
 	}
-	g.lines[r.Key] = l
 }
 
 // leaveLine gives a finished call's places to those that have waited longest.
@@ -129,7 +150,8 @@ func (g *Gateway) leaveLine(r *request) {
 	if was < placed {
 		return
 	}
-	l := g.lines[r.Key]
+	l := r.line
+	r.line = nil
 	l.places, l.calls = l.places-r.places(), l.calls-1
 	next := make([]*request, 0, 1)
 	for ; l.hasRoom() && len(l.waiting) > 0; l.waiting[0], l.waiting = nil, l.waiting[1:] {
@@ -139,8 +161,8 @@ func (g *Gateway) leaveLine(r *request) {
 			g.use(w.tenant, usage{inLine: -1, load: w.cost})
 		}
 	}
-	if g.lines[r.Key] = l; l.places == 0 {
-		delete(g.lines, r.Key)
+	if l.places == 0 {
+		g.closeLine(r.Key, l)
 	}
 	for _, w := range next {
 		g.again(w)
