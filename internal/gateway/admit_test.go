@@ -213,8 +213,8 @@ func TestAHotActorsCallersWaitInLine(t *testing.T) {
 	for c.answer(placed[1:], new(wire.Reply)); len(c.sent) > 0; {
 		c.answer(c.take(), new(wire.Reply))
 	}
-	if g := c.g; len(g.pending) > 0 || len(g.lines) > 0 || g.inLine != 0 || g.ways[ends{host1, host1}].load != 0 {
-		t.Errorf("left %d requests, %d lines and %d in line", len(g.pending), len(g.lines), g.inLine)
+	if g := c.g; g.pending.count() > 0 || len(g.lines) > 0 || g.inLine != 0 || g.ways[ends{host1, host1}].load != 0 {
+		t.Errorf("left %d requests, %d lines and %d in line", g.pending.count(), len(g.lines), g.inLine)
 	}
 }
 

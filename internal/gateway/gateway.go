@@ -14,8 +14,6 @@ package gateway
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/cluster"
@@ -73,7 +71,7 @@ type Gateway struct {
 	now        time.Duration
 	timers     timer.Queue
 	routes     routes
-	pending    map[uint64]*request
+	pending    pending
 	lastNumber uint64
 	lines      map[string]*line // by key, for those with a call at a host
 	spareLines []*line
@@ -139,7 +137,7 @@ type attempt struct {
 func New(cfg Config) *Gateway {
 	// Replies meant for this node's previous life must match nothing.
 	g := &Gateway{
-		Config: cfg, valves: newValves(), pending: map[uint64]*request{}, lines: map[string]*line{},
+		Config: cfg, valves: newValves(), pending: pending{older: map[uint64]*request{}}, lines: map[string]*line{},
 		lastNumber: cfg.Random() >> (attemptBits + 1),
 		tenants:    tenants{byNamespace: map[string]*tenant{}, counts: map[string]*Counts{}},
 		relays:     relays{bySource: map[uint64]*relay{}, byCaller: map[hop]*relay{}},
@@ -204,7 +202,7 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
 	r.seq = r.number << attemptBits
 	r.timer.Fire = func() { g.onTimer(r) }
-	g.pending[r.number] = r
+	g.pending.add(r)
 	g.use(own, usage{requests: 1, pendingBytes: len(m.Body), cost: r.cost})
 	g.enter(r)
 }
@@ -232,7 +230,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 		if f.From.IsHost() {
 			m.Binding = nil // only a node's word makes a decision
 		}
-		if r := g.pending[m.Seq>>attemptBits]; r != nil && g.mayAnswer(r, f.From, m) {
+		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
 			g.onReply(r, f.From, m)
 		} else if m.Opened {
 			g.cancel(hop{f.From, m.Seq})
@@ -248,7 +246,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.backlog, g.backlogAt = time.Duration(m.BacklogUs)*time.Microsecond, now
 		} else if m.Seq == 0 {
 			g.recall(m)
-		} else if r := g.pending[m.Seq>>attemptBits]; r != nil && r.awaits(m.Seq) {
+		} else if r := g.pending.get(m.Seq >> attemptBits); r != nil && r.awaits(m.Seq) {
 			g.onAnswer(r, f.From.DC(), m)
 		}
 	}
@@ -274,8 +272,8 @@ func (g *Gateway) Reconsider(now time.Duration) {
 	g.forgetWays()
 	g.breakStranded()
 	g.sockets.Reconsider()
-	for _, number := range slices.Sorted(maps.Keys(g.pending)) {
-		r := g.pending[number]
+	for _, number := range g.pending.numbers() {
+		r := g.pending.get(number)
 		if r == nil { // it was in line behind one that has just ended
 			continue
 		}
@@ -294,7 +292,7 @@ func (g *Gateway) Reconsider(now time.Duration) {
 }
 
 // Pending returns how many requests and streams are under way.
-func (g *Gateway) Pending() int { return len(g.pending) + len(g.bySource) }
+func (g *Gateway) Pending() int { return g.pending.count() + len(g.bySource) }
 
 // Bytes returns the size of the bodies of the requests under way, and about how much memory those and the streams take in all.
 func (g *Gateway) Bytes() (bodies, all int) {

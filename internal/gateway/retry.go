@@ -120,14 +120,14 @@ func (g *Gateway) recall(m *wire.Answer) {
 	}
 	g.routes.dropHost(dead)
 	var stranded []uint64
-	for number, r := range g.pending {
+	for number, r := range g.pending.all() {
 		if r.to == dead {
 			stranded = append(stranded, number)
 		}
 	}
 	slices.Sort(stranded)
 	for _, number := range stranded {
-		if r := g.pending[number]; r != nil && r.to == dead {
+		if r := g.pending.get(number); r != nil && r.to == dead {
 			g.Note("repeated a call to a dead host")
 			g.again(r)
 		}
@@ -216,7 +216,7 @@ func (g *Gateway) fail(r *request, err *wire.Error) {
 
 // finish is the one way in which a request that was admitted ends.
 func (g *Gateway) finish(r *request, reply *wire.Reply) {
-	delete(g.pending, r.number)
+	g.pending.remove(r)
 	g.use(r.tenant, usage{requests: -1, pendingBytes: -len(r.Body), cost: -r.cost})
 	g.release(r)
 	g.timers.Stop(&r.timer)
