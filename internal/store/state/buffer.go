@@ -19,6 +19,10 @@ const (
 	tombstone = -1 // the value length of an entry that deletes
 
 	chainBits = 12
+
+	// maxUnindexed is how many keys are added to a buffer's map together. The map is seldom in the processor's cache,
+	// and keys that are added together wait for memory side by side.
+	maxUnindexed = 64
 )
 
 // seed keeps whoever picks the keys from picking their hashes. Nothing that can be seen depends on it.
@@ -33,9 +37,15 @@ type buffer struct {
 	bytes     int
 	free      int // at the end of the last page
 
-	latest  map[uint64]int // by its hash, the last entry of each key that is not bulk
-	hasBulk bool
-	chains  [1 << chainBits]link // by a hash of their head, the last of the runs that are bulk
+	latest    map[uint64]int // by its hash, the last entry of each key that is not bulk
+	unindexed []hashed       // later entries, which are yet to be added to latest
+	hasBulk   bool
+	chains    [1 << chainBits]link // by a hash of their head, the last of the runs that are bulk
+}
+
+type hashed struct {
+	hash  uint64
+	entry int
 }
 
 // writes only ever grows, apart from erased, so a copy of it can be read without a lock.
@@ -111,13 +121,24 @@ func (b *buffer) write(op kv.Op, key, value []byte) {
 	if bulk(key) {
 		b.hasBulk = true
 	} else {
-		b.latest[maphash.Bytes(seed, key)] = len(b.entries)
+		b.unindexed = append(b.unindexed, hashed{maphash.Bytes(seed, key), len(b.entries)})
+	}
+	if len(b.unindexed) == maxUnindexed {
+		b.index()
 	}
 	e := b.store(key, value)
 	if op == kv.Delete {
 		e.valueLen = tombstone
 	}
-	b.entries, b.bytes = append(b.entries, e), b.bytes+entryBytes
+	b.entries, b.bytes = appendDoubling(b.entries, e), b.bytes+entryBytes
+}
+
+// index brings latest up to date.
+func (b *buffer) index() {
+	for _, h := range b.unindexed {
+		b.latest[h.hash] = h.entry
+	}
+	b.unindexed = b.unindexed[:0]
 }
 
 func (b *buffer) beginRun(head uint64) {
@@ -126,7 +147,15 @@ func (b *buffer) beginRun(head uint64) {
 		last := &b.chains[chainOf(head)]
 		r.earlier, *last = *last, link(len(b.runs)+1)
 	}
-	b.runs = append(b.runs, r)
+	b.runs = appendDoubling(b.runs, r)
+}
+
+// appendDoubling is append, which would grow a long list by only a quarter, and so copy it five times over.
+func appendDoubling[T any](list []T, item T) []T {
+	if len(list) == cap(list) {
+		list = slices.Grow(list, len(list))
+	}
+	return append(list, item)
 }
 
 func (b *buffer) store(key, value []byte) entry {
@@ -160,6 +189,7 @@ func (b *buffer) get(key []byte) (value []byte, ok, known bool) {
 // last returns a key's last entry, or -1.
 func (b *buffer) last(key []byte) int {
 	if !bulk(key) {
+		b.index()
 		if i, ok := b.latest[maphash.Bytes(seed, key)]; !ok {
 			return -1
 		} else if bytes.Equal(b.key(i), key) { // or else another key has the same hash

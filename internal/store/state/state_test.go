@@ -151,6 +151,7 @@ func TestKeysThatShareAHash(t *testing.T) {
 	b := &buffer{latest: map[uint64]int{}}
 	b.write(kv.Put, []byte("x"), []byte("first"))
 	b.write(kv.Put, []byte("y"), []byte("second"))
+	b.index()
 	b.latest[maphash.Bytes(seed, []byte("x"))], b.latest[maphash.Bytes(seed, []byte("z"))] = 1, 1
 	if x, z := b.last([]byte("x")), b.last([]byte("z")); x != 0 || z != -1 {
 		t.Fatalf("found entries %d and %d", x, z)
