@@ -63,7 +63,8 @@ type work struct {
 	held      calls
 	heldBytes int
 	admitted  usage
-	outcalls  *outcalls // of the running handler
+	pending   callsByKey // those that are admitted, have an idempotency key, and are not yet released
+	outcalls  *outcalls  // of the running handler
 
 	load    *load
 	backlog backlog    // for the next Save
@@ -100,6 +101,9 @@ func (s *Shard) meet(key, id string, generation uint64) *actor {
 		s.evict(old)
 		s.timers.Stop(&old.timer)
 	}
+	// Every call compares both strings, so keep them in one allocation, where they cost one cache miss.
+	both := id + key
+	id, key = both[:len(id)], both[len(id):]
 	a := &actor{key: key, id: id, generation: generation, kind: s.cfg.kindOf(key), due: never}
 	a.timer.Fire = func() { s.onTimer(a) }
 	s.actors[id] = a

@@ -147,3 +147,38 @@ func (q *calls) filter(keep func(*Call) bool) {
 	}
 	*q = kept
 }
+
+// callsByKey finds an actor's calls by their idempotency keys, whatever their fingerprints.
+// Most busy actors have a single call, and need no map.
+type callsByKey struct {
+	one    *Call
+	others map[string]*Call
+}
+
+func (p *callsByKey) get(idempotencyKey string) *Call {
+	key := wire.WithoutFingerprint(idempotencyKey)
+	if p.one != nil && wire.WithoutFingerprint(p.one.Request.IdempotencyKey) == key {
+		return p.one
+	}
+	return p.others[key]
+}
+
+// add takes a call whose key no other has.
+func (p *callsByKey) add(c *Call) {
+	if p.one == nil {
+		p.one = c
+		return
+	}
+	if p.others == nil {
+		p.others = map[string]*Call{}
+	}
+	p.others[wire.WithoutFingerprint(c.Request.IdempotencyKey)] = c
+}
+
+func (p *callsByKey) remove(c *Call) {
+	if p.one == c {
+		p.one = nil
+		return
+	}
+	delete(p.others, wire.WithoutFingerprint(c.Request.IdempotencyKey))
+}

@@ -42,8 +42,10 @@ func (s *Shard) admit(a *actor, at attempt, m *wire.Request) *wire.Error {
 	if err := cycle(m); err != nil {
 		return err
 	}
-	key := callKey{a, wire.WithoutFingerprint(m.IdempotencyKey)}
-	earlier := s.pending[key]
+	var earlier *Call
+	if a.work != nil {
+		earlier = a.work.pending.get(m.IdempotencyKey)
+	}
 	switch {
 	case earlier != nil && earlier.Request.IdempotencyKey != m.IdempotencyKey:
 		// Only a receipt can say which of the two calls owns the key, so the gateway must try again once the other has ended.
@@ -67,7 +69,7 @@ func (s *Shard) admit(a *actor, at attempt, m *wire.Request) *wire.Error {
 		c.stream = &outflow{to: at}
 	}
 	if m.IdempotencyKey != "" {
-		s.pending[key] = c
+		a.work.pending.add(c)
 	}
 	return nil
 }
@@ -319,7 +321,7 @@ func (s *Shard) fail(c *Call, err *wire.Error) {
 
 func (s *Shard) forget(c *Call) {
 	a := c.actor
-	delete(s.pending, callKey{a, wire.WithoutFingerprint(c.Request.IdempotencyKey)})
+	a.work.pending.remove(c)
 	s.admitted.add(-1, -len(c.Request.Body))
 	a.work.admitted.add(-1, -len(c.Request.Body))
 	a.work.heldBytes -= len(c.reply)

@@ -32,7 +32,6 @@ type Shard struct {
 	busy   []*actor          // those with work; a tick visits no others
 	timers timer.Queue
 
-	pending  map[callKey]*Call // admitted and not yet released
 	admitted usage
 	bulk     bulk
 	receipts int // that its actors have in memory
@@ -53,19 +52,13 @@ type Shard struct {
 	trials trials
 }
 
-type callKey struct {
-	actor          *actor
-	idempotencyKey string // without its fingerprint
-}
-
 // NewShard returns a shard with no lease and no actors.
 func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 	return &Shard{
-		cfg:     cfg,
-		index:   index,
-		driver:  driver,
-		actors:  make(map[string]*actor),
-		pending: make(map[callKey]*Call),
+		cfg:    cfg,
+		index:  index,
+		driver: driver,
+		actors: make(map[string]*actor),
 
 		streams:  make(map[streamKey]*Call),
 		outcalls: make(map[uint64]*outcall),
