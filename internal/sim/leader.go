@@ -27,6 +27,15 @@ type leader struct {
 	alarm  timer.Timer
 }
 
+// cacheBytes gives every other shard room for only a few bindings. The default would hold all of a run's, so a leader would
+// never read back one that it had written.
+func cacheBytes(s wire.Shard) int {
+	if s%2 == 0 {
+		return 300
+	}
+	return 0
+}
+
 func newLeader(n *node, s wire.Shard) *leader {
 	l := &leader{node: n, shard: s}
 	run := l.run
@@ -93,6 +102,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 			Aside:       func(work func()) { n.after(n.w.spread(50*time.Millisecond), work) },
 			Secret:      []byte(lead.Number(uint64(now))),
 			Elsewhere:   noQuotas,
+			CacheBytes:  cacheBytes(l.shard),
 			OutOfMemory: func() bool { return n.pressure >= memory.Tight },
 			Space:       func() *wire.Space { return n.dc.space },
 			Transmit: func(f wire.Frame) {
