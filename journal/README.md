@@ -81,6 +81,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Waking without a commit](waking.md)
 - [The TypeScript client on Node.js](typescript-frames.md)
 - [What a call over HTTP costs](http-calls.md)
+- [The work in user space for each call](cpu-per-call.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)
 - [Tidewell's whole peak](full-size.md), and [ten times that](ten-times.md)
