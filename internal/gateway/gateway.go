@@ -15,8 +15,6 @@ package gateway
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/cluster"
@@ -77,11 +75,12 @@ type Gateway struct {
 	now        time.Duration
 	timers     timer.Queue
 	routes     routes
-	pending    map[uint64]*request
+	pending    pending
 	lastNumber uint64
-	lines      map[string]line // by key, for those with a call at a host
-	burst      burstBucket     // of extra places, which the lines share
-	tickets    []uint64        // to be returned at the next Tick
+	lines      map[string]*line // by key, for those with a call at a host
+	spareLines []*line
+	burst      burstBucket // of extra places, which the lines share
+	tickets    []uint64    // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
 	valves
@@ -114,7 +113,8 @@ type request struct {
 	lastErr  *wire.Error
 	refused  int
 	standing standing
-	position int // among its key's calls at the host, when it joined them
+	line     *line // that it has places in
+	position int   // among its key's calls at the host, when it joined them
 
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
@@ -147,7 +147,7 @@ type attempt struct {
 func New(cfg Config) *Gateway {
 	// Replies meant for this node's previous life must match nothing.
 	g := &Gateway{
-		Config: cfg, valves: newValves(), pending: map[uint64]*request{}, lines: map[string]line{},
+		Config: cfg, valves: newValves(), pending: pending{older: map[uint64]*request{}}, lines: map[string]*line{},
 		lastNumber: cfg.Random() >> (attemptBits + 1),
 		tenants:    tenants{byNamespace: map[string]*tenant{}, counts: map[string]*Counts{}},
 		relays:     relays{bySource: map[uint64]*relay{}, byCaller: map[hop]*relay{}},
@@ -212,7 +212,7 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
 	r.lastSeq = r.number << attemptBits
 	r.timer.Fire = func() { g.onTimer(r) }
-	g.pending[r.number] = r
+	g.pending.add(r)
 	g.use(own, usage{requests: 1, pendingBytes: len(m.Body), cost: r.cost})
 	g.enter(r)
 }
@@ -240,7 +240,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 		if f.From.IsHost() {
 			m.Binding = nil // only a node's word makes a decision
 		}
-		if r := g.pending[m.Seq>>attemptBits]; r != nil && g.mayAnswer(r, f.From, m) {
+		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
 			g.onReply(r, f.From, m)
 		} else if m.Opened {
 			g.cancel(hop{f.From, m.Seq})
@@ -256,7 +256,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.backlog, g.backlogAt = time.Duration(m.BacklogUs)*time.Microsecond, now
 		} else if m.Seq == 0 {
 			g.recall(m)
-		} else if r := g.pending[m.Seq>>attemptBits]; r != nil && r.awaits(m.Seq) {
+		} else if r := g.pending.get(m.Seq >> attemptBits); r != nil && r.awaits(m.Seq) {
 			g.onAnswer(r, f.From.DC(), m)
 		}
 	}
@@ -282,8 +282,8 @@ func (g *Gateway) Reconsider(now time.Duration) {
 	g.forgetWays()
 	g.breakStranded()
 	g.sockets.Reconsider()
-	for _, number := range slices.Sorted(maps.Keys(g.pending)) {
-		r := g.pending[number]
+	for _, number := range g.pending.numbers() {
+		r := g.pending.get(number)
 		if r == nil { // it was in line behind one that has just ended
 			continue
 		}
@@ -302,7 +302,7 @@ func (g *Gateway) Reconsider(now time.Duration) {
 }
 
 // Pending returns how many requests and streams are under way.
-func (g *Gateway) Pending() int { return len(g.pending) + len(g.bySource) }
+func (g *Gateway) Pending() int { return g.pending.count() + len(g.bySource) }
 
 // Bytes returns the size of the bodies of the requests under way, and about how much memory those and the streams take in all.
 func (g *Gateway) Bytes() (bodies, all int) {

@@ -16,6 +16,8 @@ const (
 	placeBytes = 4 << 10
 	maxLine    = 8 << 10
 
+	maxSpareLines = 256
+
 	// A slow disk needs more places for the same rate. A key gains them while four in five of its calls
 	// queue on the way for less than this, which is then about all that its neighbours lose.
 	harmless     = 2 * time.Millisecond
@@ -83,7 +85,7 @@ func (g *Gateway) seat(l *line, r *request, as standing) {
 		g.burst.take(g.now, r.places())
 	}
 	l.places, l.calls = l.places+r.places(), l.calls+1
-	r.standing, r.position = as, l.calls
+	r.standing, r.line, r.position = as, l, l.calls
 }
 
 // hopeless reports whether a call would spend most of its time behind the others. If all were let
@@ -110,24 +112,43 @@ func (g *Gateway) place(r *request) bool {
 	if r.standing >= placed {
 		return true
 	}
-	l, known := g.lines[r.Key]
-	if !known {
-		l.pace.since = g.now
-	}
+	l := g.lineOf(r.Key)
 	switch {
 	case l.hopeless(r.deadline - g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
 		return false
-	case len(l.waiting) == 0 && g.canSeat(&l):
-		g.seat(&l, r, placed)
+	case len(l.waiting) == 0 && g.canSeat(l):
+		g.seat(l, r, placed)
 	default:
 		g.next(r)
 		r.standing, r.lastErr, l.waiting = waiting, errStillInLine, append(l.waiting, r)
 		g.use(r.tenant, usage{inLine: 1, load: -r.cost})
 		g.timers.Set(&r.timer, r.deadline)
 	}
-	g.lines[r.Key] = l
 	return r.standing == placed
+}
+
+// lineOf returns a key's line, and opens one if it has none. Most last for a single call, so they are reused.
+func (g *Gateway) lineOf(key string) *line {
+	l := g.lines[key]
+	if l != nil {
+		return l
+	}
+	if last := len(g.spareLines) - 1; last >= 0 {
+		l, g.spareLines = g.spareLines[last], g.spareLines[:last]
+	} else {
+		l = new(line)
+	}
+	l.pace.since, g.lines[key] = g.now, l
+	return l
+}
+
+func (g *Gateway) closeLine(key string, l *line) {
+	delete(g.lines, key)
+	*l = line{}
+	if len(g.spareLines) < maxSpareLines {
+		g.spareLines = append(g.spareLines, l)
+	}
 }
 
 var errStillInLine = wire.Errorf(wire.CodeTimeout, "the actor's earlier calls took too long")
@@ -135,7 +156,7 @@ var errStillInLine = wire.Errorf(wire.CodeTimeout, "the actor's earlier calls to
 // timeLine takes how long a call queued among other actors' calls, and then how long its actor and those ahead of it took.
 // A refusal shows nothing of how quick the actor is.
 func (g *Gateway) timeLine(r *request, queued, served time.Duration, refused bool) {
-	l := g.lines[r.Key]
+	l := r.line
 	each := served / time.Duration(r.position)
 	l.each = min(each, l.pace.count(g.now))
 	l.quick = 0
@@ -149,7 +170,6 @@ func (g *Gateway) timeLine(r *request, queued, served time.Duration, refused boo
 	default:
 		l.gained = max(l.gained-damage, 0)
 	}
-	g.lines[r.Key] = l
 }
 
 // leaveLine gives a finished call's places to those that have waited longest.
@@ -165,18 +185,19 @@ func (g *Gateway) leaveLine(r *request) {
 	if was < placed {
 		return
 	}
-	l := g.lines[r.Key]
+	l := r.line
+	r.line = nil
 	l.places, l.calls = l.places-r.places(), l.calls-1
 	next := make([]*request, 0, 1)
-	for ; len(l.waiting) > 0 && g.canSeat(&l); l.waiting[0], l.waiting = nil, l.waiting[1:] {
+	for ; len(l.waiting) > 0 && g.canSeat(l); l.waiting[0], l.waiting = nil, l.waiting[1:] {
 		if w := l.waiting[0]; w.standing == waiting {
-			g.seat(&l, w, calledUp)
+			g.seat(l, w, calledUp)
 			next = append(next, w)
 			g.use(w.tenant, usage{inLine: -1, load: w.cost})
 		}
 	}
-	if g.lines[r.Key] = l; l.places == 0 {
-		delete(g.lines, r.Key)
+	if l.places == 0 {
+		g.closeLine(r.Key, l)
 	}
 	for _, w := range next {
 		g.again(w)
