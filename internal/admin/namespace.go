@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (a *Admin) FollowNamespaces(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(censusEvery):
+		case <-wakeup.After(censusEvery):
 		}
 	}
 }

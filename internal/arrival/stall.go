@@ -11,12 +11,14 @@
 package arrival
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/wakeup"
 )
 
 const (
@@ -109,13 +111,11 @@ var process = sync.OnceValue(func() *detector {
 			time.Sleep(min(maxCheckPause, checkPause*(clock.Now()-start)))
 		}
 	}()
-	go func() {
-		for range time.Tick(tickEvery) {
-			stalled := d.tick(clock.Now())
-			if stalled && len(thawed) == 0 {
-				thawed <- struct{}{}
-			}
+	wakeup.Every(context.Background(), tickEvery, func() {
+		stalled := d.tick(clock.Now())
+		if stalled && len(thawed) == 0 {
+			thawed <- struct{}{}
 		}
-	}()
+	})
 	return d
 })

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -69,13 +70,11 @@ func (w *Watch) expel(why *wire.Error) {
 // Run follows the file of keys, and ends what has outlived its token, until ctx ends.
 // A file that cannot be used changes nothing, or one slip would lock everybody out.
 func (g *Gate) Run(ctx context.Context, log *slog.Logger) {
-	ticker := time.NewTicker(sweepEvery)
-	defer ticker.Stop()
 	for failing := false; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-wakeup.After(sweepEvery):
 		}
 		changed, err := g.reload()
 		if changed {

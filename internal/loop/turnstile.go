@@ -73,9 +73,14 @@ func (t *turnstile) rotate(turns int) {
 	}
 }
 
-// MeasureRunWait yields, and times that for RunWait. One goroutine calls it regularly.
-func MeasureRunWait() {
+// MeasureRunWait yields, and times that for RunWait. It is called regularly, by one goroutine at a time.
+// A process that is not busy has no queue to time, and a yield would only wake another thread.
+func MeasureRunWait(busy bool) {
 	t, start := &outside, clock.Now()
+	if !busy {
+		t.measured.Store(0)
+		return
+	}
 	t.yieldedAt.Store(int64(start))
 	runtime.Gosched()
 	t.measured.Store((t.measured.Load() + int64(clock.Now()-start)) / 2)

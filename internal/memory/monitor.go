@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"berth.dev/berth/internal/wakeup"
 )
 
 // Pressure says how near a process is to its budget. It goes by the memory that was live at the last collection.
@@ -156,14 +158,15 @@ func (m *Monitor) run(ctx context.Context) {
 	if m.setsPace {
 		defer debug.SetGCPercent(debug.SetGCPercent(100))
 	}
-	pause := time.NewTimer(0)
-	defer pause.Stop()
 	for {
+		pause, after := m.step(), time.After
+		if pause == maxPause {
+			after = wakeup.After
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-pause.C:
-			pause.Reset(m.step())
+		case <-after(pause):
 		}
 	}
 }

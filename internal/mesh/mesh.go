@@ -153,9 +153,18 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 		}
 	}
 	if due || !sameStatus(m.status, status) {
-		m.status, m.nextStatus, announce = status, now+statusEvery, status
+		m.status, m.nextStatus, announce = status, m.nextStatusTime(now), status
 	}
 	return changed, announce
+}
+
+// nextStatusTime is a multiple of statusEvery, so that a status shares its wake-up and its packets with other periodic work.
+// The nodes of a large cluster keep their own phases: those on one machine would all send thousands of packets at the same moment.
+func (m *Mesh) nextStatusTime(now time.Duration) time.Duration {
+	if len(m.nodes) > largeCluster {
+		return now + statusEvery
+	}
+	return now.Truncate(statusEvery) + statusEvery
 }
 
 func sameStatus(a, b *wire.Status) bool {

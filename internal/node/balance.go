@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/balance"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -27,12 +28,7 @@ type balancer struct {
 
 func (n *node) balance(ctx context.Context, quit func(error)) {
 	b := balancer{node: n, silence: map[wire.Addr]time.Duration{}}
-	for tick := time.Tick(balanceEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	wakeup.Repeat(ctx, balanceEvery, func() {
 		now, members := clock.Now(), n.store.Members()
 		if !slices.Equal(members, b.members) {
 			b.members, b.changedAt = members, now
@@ -45,7 +41,7 @@ func (n *node) balance(ctx context.Context, quit func(error)) {
 		if rested && n.store.Ready() == nil { // or else its members may be old
 			b.seeOut(quit)
 		}
-	}
+	})
 }
 
 // survey says what each of this datacenter's nodes is good for.

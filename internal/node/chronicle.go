@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -44,7 +45,7 @@ type chronicler struct {
 // chronicle runs until either context ends. What follows from stopping is no news.
 func (n *node) chronicle(stop, failed context.Context) {
 	c := chronicler{node: n, waiting: "starting", cutOff: map[wire.DC]bool{}}
-	look, sumUp := time.Tick(chronicleEvery), time.Tick(sumUpEvery)
+	look, sumUp := wakeup.Tick(failed, chronicleEvery), wakeup.Tick(failed, sumUpEvery)
 	for {
 		select {
 		case <-stop.Done():

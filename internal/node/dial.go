@@ -38,6 +38,10 @@ func (n *node) relink(c *cluster.Cluster) {
 		}
 	}
 	n.linkTable.Store(&links)
+	select {
+	case n.relinked <- struct{}{}:
+	default:
+	}
 }
 
 // dialAll keeps every link connected, as they come and go.
@@ -45,7 +49,7 @@ func (n *node) dialAll(ctx context.Context) {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
 	dialled := map[wire.Addr]bool{}
-	for tick := time.Tick(balanceEvery); ; {
+	for {
 		for other, l := range n.links() {
 			if dialled[other] {
 				continue
@@ -71,7 +75,7 @@ func (n *node) dialAll(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-n.relinked:
 		}
 	}
 }
@@ -91,7 +95,7 @@ func (n *node) dial(ctx context.Context, other wire.Addr, bulk bool) {
 // greet swaps rosters with a node for as long as there is no link to it. The link may be missing only for want of news: the
 // other has never heard of this node, or has seen it removed.
 func (n *node) greet(ctx context.Context, other wire.Addr, l *link) {
-	for tick := time.Tick(greetEvery); ; {
+	for tick := l.tickWhileDown(ctx, greetEvery); ; {
 		select {
 		case <-ctx.Done():
 			return

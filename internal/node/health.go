@@ -11,6 +11,7 @@ import (
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -30,18 +31,13 @@ func (n *node) noteSync(took time.Duration) {
 
 // watchHealth has the mesh judge this node, and tells the store which of the datacenter's nodes are slow.
 func (n *node) watchHealth(ctx context.Context) {
-	for tick := time.Tick(healthEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	wakeup.Repeat(ctx, healthEvery, func() {
 		// A node that is catching up writes far more than its peers, so it is not compared with them until it has had its shards back.
 		if n.store.Settled() {
 			n.measureHealth()
 		}
 		n.store.SetSlow(n.view.Load().SlowNeighbours())
-	}
+	})
 }
 
 func (n *node) measureHealth() {

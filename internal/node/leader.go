@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/store"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -81,7 +82,7 @@ type leader struct {
 	reportedLost uint32
 
 	task   loop.Task
-	alarm  *time.Timer // wakes the task when the core next has something to do
+	alarm  *wakeup.Timer // wakes the task when the core next has something to do
 	due    time.Duration
 	broken bool
 	// turn is held while the task runs, and for good once the node has stopped.
@@ -98,7 +99,7 @@ type leader struct {
 
 func newLeader(n *node, s wire.Shard) *leader {
 	l := &leader{node: n, shard: s, inbox: inbox{shard: s}, uncommitted: n.memory.commits.NewShare()}
-	l.task.Do, l.alarm = l.takeTurn, time.AfterFunc(time.Hour, l.task.Wake)
+	l.task.Do, l.alarm = l.takeTurn, wakeup.NewTimer(l.task.Wake)
 	return l
 }
 
@@ -170,10 +171,10 @@ func (l *leader) takeTurn() {
 				l.core.Receive(now, m.Frame)
 			}
 		}
-		// An alarm that comes too early does no harm, and moving one wakes a thread.
+		// An alarm that comes too early does no harm, and moving one may take a system call.
 		if next := l.core.Settle(now); next < l.due || l.due <= now {
 			l.due = next
-			l.alarm.Reset(next - now)
+			l.alarm.Set(next)
 		}
 	}
 	l.publishWaiting()

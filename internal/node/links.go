@@ -4,10 +4,12 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -32,6 +34,17 @@ func newLink() *link {
 }
 
 func (l *link) isFit() bool { return l != nil && l.status.Load().GetFit() }
+
+// tickWhileDown ticks at each multiple of the period at which the link has no main connection, until ctx ends.
+func (l *link) tickWhileDown(ctx context.Context, period time.Duration) <-chan struct{} {
+	tick := make(chan struct{}, 1)
+	wakeup.Every(ctx, period, func() {
+		if l.main.Load() == nil && len(tick) == 0 {
+			tick <- struct{}{}
+		}
+	})
+	return tick
+}
 
 func (l *link) slot(bulk bool) *atomic.Pointer[transport.Conn] {
 	if bulk {

@@ -72,6 +72,7 @@ type node struct {
 	leaders   []*leader
 	senders   *senders
 	linkTable atomic.Pointer[map[wire.Addr]*link]
+	relinked  chan struct{}          // tells dialAll that linkTable has changed
 	held      atomic.Pointer[[]byte] // the shards that it holds, as its last Status said
 	hosts     sync.Map               // wire.Addr → *transport.Conn
 	hostLeft  atomic.Bool            // since the last tick
@@ -123,6 +124,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 		n.leaders = append(n.leaders, newLeader(n, wire.Shard(shard)))
 	}
 	n.roster.changed = make(chan struct{}, 1)
+	n.relinked = make(chan struct{}, 1)
 	n.linkTable.Store(&map[wire.Addr]*link{})
 	n.held.Store(new([]byte))
 	n.origins.Store(new(wire.Origins))

@@ -9,6 +9,7 @@ import (
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/store"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (n *node) keepOrigins(ctx context.Context, dir string, quit func(error)) {
 		}
 	}()
 	saved := n.origins.Load()
-	for tick := time.Tick(saveOriginsEvery); ; {
+	for tick := wakeup.Tick(ctx, saveOriginsEvery); ; {
 		select {
 		case <-ctx.Done():
 			return

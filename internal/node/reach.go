@@ -12,6 +12,7 @@ import (
 
 	"berth.dev/berth/internal/balance"
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -29,13 +30,17 @@ const (
 )
 
 func (n *node) watchReach(ctx context.Context) {
-	for tick := time.Tick(reachEvery); ; {
+	wakeup.Repeat(ctx, reachEvery, func() { n.store.SetInReach(n.inReach()) })
+}
+
+// awaitIntroduction returns once every datacenter knows of this node, or ctx ends.
+func (n *node) awaitIntroduction(ctx context.Context) {
+	for n.roster.unaware.Load() != nil {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-time.After(reachEvery):
 		}
-		n.store.SetInReach(n.inReach())
 		n.checkIntroduction()
 	}
 }
@@ -64,9 +69,6 @@ func (n *node) neighbourStatuses() map[wire.Addr]*wire.Status {
 
 // checkIntroduction finds out, for a node that was added, which datacenters do not know of it yet. A founder is in everybody's file.
 func (n *node) checkIntroduction() {
-	if n.roster.unaware.Load() == nil {
-		return
-	}
 	var unaware []string
 	for _, dc := range unawareOf(n.self, len(n.cluster.Datacenters), n.neighbourStatuses()) {
 		unaware = append(unaware, n.cluster.Datacenters[dc].Name)
@@ -113,14 +115,11 @@ func (n *node) fit() bool { return n.store.Willing() && n.introduced() == nil &&
 // probe tells the store whenever another node of this datacenter has no link and its machine refuses connections.
 func (n *node) probe(ctx context.Context, other wire.Addr, l *link) {
 	dialer := net.Dialer{Timeout: probeTimeout}
-	for tick := time.Tick(reachEvery); ; {
+	for tick := l.tickWhileDown(ctx, reachEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
-		}
-		if l.main.Load() != nil {
-			continue
 		}
 		dialledAt := clock.Now()
 		conn, err := dialer.DialContext(ctx, "tcp", n.nodes().Route(n.self.DC(), other))

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/lead"
@@ -23,6 +24,7 @@ import (
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/wakeup"
 )
 
 const (
@@ -145,6 +147,7 @@ func (n *node) listenAndRun(ctx context.Context, cfg *cluster.Config) error {
 	var keeping sync.WaitGroup
 	keeping.Go(func() { n.keepRoster(ctx, cfg.Data, quit) })
 	keeping.Go(func() { n.watchReach(ctx) })
+	keeping.Go(func() { n.awaitIntroduction(ctx) })
 	keeping.Go(func() { n.watchHealth(ctx) })
 	keeping.Go(func() { n.balance(ctx, quit) })
 	keeping.Go(func() { n.keepOrigins(ctx, cfg.Data, quit) })
@@ -210,16 +213,10 @@ func (n *node) run(stop context.Context, frames, web net.Listener) error {
 }
 
 func (n *node) tick(ctx context.Context) {
-	ticker := time.NewTicker(tickEvery)
-	defer ticker.Stop()
-	for ticks := 0; ; ticks++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		loop.MeasureRunWait()
-		loop.Supervise() // leaders and the store read the disk
+	wakeup.Every(ctx, tickEvery, loop.Supervise) // leaders and the store read the disk
+	var nextRound time.Duration
+	wakeup.Repeat(ctx, tickEvery, func() {
+		loop.MeasureRunWait(wakeup.Busy())
 		n.tellMesh(func(*mesh.Mesh) {})
 		// Reconsidering visits every pending request, so it is done once for all the hosts that left since the last tick.
 		// Otherwise a host could cause any amount of that work by reconnecting.
@@ -230,8 +227,9 @@ func (n *node) tick(ctx context.Context) {
 			l.tick(n.memory, len(n.lanes))
 		}
 		n.reportUsage(false)
-		if ticks%ticksPerUsageRound == 0 {
+		if now := clock.Now(); now >= nextRound {
+			nextRound = now.Truncate(usageRoundEvery) + usageRoundEvery
 			n.reportUsage(true)
 		}
-	}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/status"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func (l *lane) addCounts(sum map[string]limit.Counts) {
 func (n *node) sampleTraffic(ctx context.Context) {
 	var before map[string]limit.Counts
 	sampledAt := time.Now()
-	for tick := time.Tick(sampleEvery); ; {
+	for tick := wakeup.Tick(ctx, sampleEvery); ; {
 		select {
 		case <-ctx.Done():
 			return

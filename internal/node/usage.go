@@ -6,8 +6,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// ticksPerUsageRound makes a round of usage reports each second.
-const ticksPerUsageRound = int(time.Second / tickEvery)
+const usageRoundEvery = time.Second
 
 // publishUsage gives the ledger the counts that a leader's turn has changed.
 func (l *leader) publishUsage() {

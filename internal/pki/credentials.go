@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"berth.dev/berth/internal/wakeup"
 )
 
 const (
@@ -106,13 +108,11 @@ func (c *Credentials) Reload() (changed bool, _ error) {
 
 // Watch reloads until ctx ends, and calls reloaded whenever that has changed anything.
 func (c *Credentials) Watch(ctx context.Context, log *slog.Logger, reloaded func()) {
-	ticker := time.NewTicker(pollEvery)
-	defer ticker.Stop()
 	for warned := (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-wakeup.After(pollEvery):
 		}
 		switch changed, err := c.Reload(); {
 		case err != nil:

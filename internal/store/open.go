@@ -16,6 +16,7 @@ import (
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/store/state"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -72,6 +73,9 @@ func (c *Config) complete() error {
 	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
+	}
+	if c.Every == nil {
+		c.Every = wakeup.Every
 	}
 	if c.Task == nil {
 		c.Task = func(stage loop.Stage, do func()) func() { return (&loop.Task{Stage: stage, Do: do}).Wake }

@@ -64,6 +64,13 @@ func (n *node) beginFlushAll() (done func()) {
 func (s *Store) reclaim(ctx context.Context) {
 	n, wasShort := s.node, false
 	for pause := tickInterval; sleep(ctx, pause); {
+		if !wasShort {
+			select {
+			case <-s.spaceShort:
+			case <-ctx.Done():
+				return
+			}
+		}
 		space := s.spaces.Load().own
 		switch {
 		case space.growRoom() <= 0:
@@ -105,6 +112,14 @@ func (s *Store) measureFiles(ctx context.Context) {
 		began := time.Now()
 		s.node.usedBytes.Store(s.DiskBytes())
 		pause = max(every, min(50*time.Since(began), 10*every))
+	}
+}
+
+// publishSpace follows each tick, and wakes reclaim if there may be work for it.
+func (s *Store) publishSpace() {
+	s.spaces.Store(s.node.spaces())
+	if s.node.space.short() && len(s.spaceShort) == 0 {
+		s.spaceShort <- struct{}{}
 	}
 }
 

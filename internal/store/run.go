@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/store/disk"
+	"berth.dev/berth/internal/wakeup"
 )
 
 // sizeEvery is how often the shards' sizes are estimated.
@@ -25,7 +26,9 @@ func (s *Store) Run(ctx context.Context) error {
 	s.workers.Go(func() { s.reclaim(background) })
 	s.workers.Go(func() { s.measureFiles(background) })
 	s.workers.Go(func() { s.sizeShards(background) })
-	s.keepTime()
+	s.node.Every(background, tickInterval, func() { s.post(input{call: func() { s.ticked = true }}) })
+	<-s.over
+	s.noteHandedOver() // if the disk has failed, there is nothing to wait for
 	stopBackground()
 
 	s.running.Store(false)
@@ -46,20 +49,6 @@ func (s *Store) HandOver() {
 	case <-s.handedOver:
 	case <-time.After(stopTimeout):
 		s.noteHandedOver()
-	}
-}
-
-func (s *Store) keepTime() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	defer s.noteHandedOver() // if the disk has failed, there is nothing to wait for
-	for {
-		select {
-		case <-ticker.C:
-			s.post(input{call: func() { s.ticked = true }})
-		case <-s.over:
-			return
-		}
 	}
 }
 
@@ -121,7 +110,7 @@ func (s *Store) takeTurn() {
 	if s.ticked {
 		s.ready.Store(new(n.readiness()))
 		s.willing.Store(n.willing())
-		s.spaces.Store(n.spaces())
+		s.publishSpace()
 		s.vitals.Store(&vitals{n.lags(), n.snapshots})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
@@ -140,15 +129,13 @@ func (s *Store) retryLater() {
 
 // sizeShards tells the node how large each shard is, until ctx ends. It has its own goroutine because it may wait for the disk.
 func (s *Store) sizeShards(ctx context.Context) {
-	ticker := time.NewTicker(sizeEvery)
-	defer ticker.Stop()
 	for {
 		for _, r := range s.node.replicas {
 			size := s.node.state.Size(r.shard)
 			s.post(input{call: func() { r.size = size }})
 		}
 		select {
-		case <-ticker.C:
+		case <-wakeup.After(sizeEvery):
 		case <-ctx.Done():
 			return
 		}

@@ -24,6 +24,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -73,6 +74,8 @@ type Config struct {
 	Log         *slog.Logger
 	// Task makes a task, and returns how to wake it. If nil, it is one of the process's loop.
 	Task func(stage loop.Stage, do func()) (wake func())
+	// Every calls tick once in each period until ctx ends, and returns at once. If nil, it is wakeup.Every.
+	Every func(ctx context.Context, period time.Duration, tick func())
 	// Now reads a clock that keeps running while the process is frozen. If nil, it is clock.Now.
 	Now func() time.Duration
 	// Name names a node in errors. It is optional.
@@ -119,6 +122,7 @@ type Store struct {
 	// wake has the inbox taken in. sync has the log written, last in a pass of the loop so that all the pass wrote shares it.
 	wake, sync func()
 	over       chan struct{} // there is nothing more for Run to wait for
+	spaceShort chan struct{} // wakes reclaim
 
 	handedOver     chan struct{}
 	noteHandedOver func() // closes that
@@ -152,7 +156,7 @@ type input struct {
 
 // Open reads a node's disk. An empty or missing folder is a wiped disk, which its peers will fill.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{over: make(chan struct{}, 1), handedOver: make(chan struct{})}
+	s := &Store{over: make(chan struct{}, 1), spaceShort: make(chan struct{}, 1), handedOver: make(chan struct{})}
 	s.noteHandedOver = sync.OnceFunc(func() { close(s.handedOver) })
 	cfg.FS = vfs.OnDiskFull(cmp.Or(cfg.FS, vfs.Default), s.awaitRoom)
 	if err := needRoomToOpen(cfg.FS, cfg.Dir); err != nil {

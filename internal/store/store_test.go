@@ -144,6 +144,13 @@ func TestCleanStopHandsOverAtOnce(t *testing.T) {
 func inBubble(cfg *Config) {
 	began := time.Now()
 	cfg.Now = func() time.Duration { return time.Since(began) }
+	cfg.Every = func(ctx context.Context, period time.Duration, tick func()) {
+		go func() {
+			for sleep(ctx, period) {
+				tick()
+			}
+		}()
+	}
 	cfg.Task = func(_ loop.Stage, do func()) func() {
 		turn := make(chan struct{}, 1)
 		return func() {

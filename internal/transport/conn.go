@@ -91,7 +91,7 @@ type Conn struct {
 	lazySince uint64 // the sweep before the first of them, if that was lazy
 	lastPing  time.Duration
 	pingEarly time.Duration // see pingJitter
-	pinger    *time.Timer
+	pinger    pinger
 	cause     error // why it closed
 }
 
@@ -126,7 +126,8 @@ func (c *Conn) start(role wire.Hello_Role, dialled bool) (err error) {
 	} else if c.driver, err = newDriver(c); err != nil {
 		return err
 	}
-	c.pinger = time.AfterFunc(c.quiet, c.watch)
+	c.pinger = newPinger(role, c.watch)
+	c.pinger.Reset(c.quiet)
 	return nil
 }
 

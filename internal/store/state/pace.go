@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"berth.dev/berth/internal/wakeup"
 )
 
 // Left alone, a flush or compaction writes as fast as the disk allows, and every sync of
@@ -47,13 +49,11 @@ func (fs *pacedFS) hurry() (relax func()) {
 
 // regulate sets the pace until stop is closed. It has its own goroutine because Metrics may wait for the disk.
 func (fs *pacedFS) regulate(db *pebble.DB, stop <-chan struct{}) {
-	ticker := time.NewTicker(paceEvery)
-	defer ticker.Stop()
 	for boost := 1.0; ; {
 		select {
 		case <-stop:
 			return
-		case <-ticker.C:
+		case <-wakeup.After(paceEvery):
 		}
 		fs.sublevels.Store(int64(db.Metrics().Levels[0].Sublevels))
 		if fs.sublevels.Load() > easySublevels {
