@@ -21,7 +21,20 @@ const longBacklog = time.Second
 
 // Listen returns a listener whose connections are *Conn. Only one goroutine may accept from it.
 func Listen(l *net.TCPListener) net.Listener {
-	return &listener{TCPListener: l, stalls: process(), emptyAt: clock.Now()}
+	watched := &listener{TCPListener: l, stalls: process(), emptyAt: clock.Now()}
+	listeners.Store(watched, nil)
+	return watched
+}
+
+// listeners holds every *listener that is open.
+var listeners sync.Map
+
+// interruptListeners follows a stall, and makes each Accept look at its backlog again. An idle listener would otherwise
+// charge the stall to the next connection, however much later that came.
+func interruptListeners() {
+	for key := range listeners.Range {
+		_ = key.(*listener).SetDeadline(time.Unix(1, 0)) // it fails only for one that has been closed
+	}
 }
 
 type listener struct {
@@ -37,14 +50,13 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	for {
-		before := clock.Now()
-		if isEmpty(backlog) {
-			l.emptyAt = before
-		}
-		// Without this deadline an idle listener would not look again after a stall, and would charge the stall to
-		// the next connection, however much later that came.
-		if err := l.SetDeadline(time.Now().Add(MinStall)); err != nil {
+		// This precedes the look at the backlog, so that it cancels no interruption for a stall that ends after that look.
+		if err := l.SetDeadline(time.Time{}); err != nil {
 			return nil, err
+		}
+		before, empty := clock.Now(), isEmpty(backlog)
+		if empty {
+			l.emptyAt = before
 		}
 		conn, err := l.AcceptTCP()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -53,12 +65,21 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		if empty { // it stayed empty until this connection came, so the wait for that must not count as a standing backlog
+			l.emptyAt = l.stalls.earliest(l.emptyAt, clock.Now())
+		}
 		if before-l.emptyAt >= longBacklog && hasHungUp(conn) {
 			_ = conn.Close() // there is nobody to tell of a failure
 			continue
 		}
 		return newConn(conn, l.stalls, l.emptyAt)
 	}
+}
+
+// Close implements net.Listener.
+func (l *listener) Close() error {
+	listeners.Delete(l)
+	return l.TCPListener.Close()
 }
 
 // Conn is a TCP connection that knows when the bytes of its last Read arrived.

@@ -113,7 +113,11 @@ var process = sync.OnceValue(func() *detector {
 	}()
 	wakeup.Every(context.Background(), tickEvery, func() {
 		stalled := d.tick(clock.Now())
-		if stalled && len(thawed) == 0 {
+		if !stalled {
+			return
+		}
+		interruptListeners()
+		if len(thawed) == 0 {
 			thawed <- struct{}{}
 		}
 	})

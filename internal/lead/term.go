@@ -28,8 +28,8 @@ const LongestLease = 3 * time.Second
 const Linger = 20 * time.Millisecond
 
 const (
-	// confirmEvery is how stale an idle leader lets its proof of leadership become.
-	confirmEvery = 250 * time.Millisecond
+	// ConfirmEvery is how stale an idle leader lets its proof of leadership become.
+	ConfirmEvery = 250 * time.Millisecond
 
 	// Writes gather while smallInFlight batches commit, so batches grow with the load. See Hurry for the exception.
 	smallInFlight = 2
@@ -155,7 +155,7 @@ func Begin(cfg Config, now time.Duration) *Term {
 	}
 	t.loadUsage()
 	t.lingering.Fire = func() {} // Flush follows
-	t.Every(confirmEvery, func() {
+	t.Every(ConfirmEvery, func() {
 		t.put(Ages, "", binary.BigEndian.AppendUint64(nil, uint64(t.Age())))
 		t.Confirm(func() {})
 	})

@@ -111,7 +111,7 @@ func runOnce(ctx context.Context, cfg *cluster.Config, log *slog.Logger) error {
 	storage := storeConfig(cfg, log)
 	storage.CacheBytes, storage.BufferBytes = n.memory.BlockCache, n.memory.WriteBuffer
 	storage.Send, storage.Name, storage.Weigh = n.replicate, n.name, lead.Weigh
-	storage.Synced = n.noteSync
+	storage.Synced, storage.Task = n.noteSync, newStoreTask
 	storage.Notify = func(e store.Event) { n.leaders[e.Shard].notify(e) }
 	if n.store, err = store.Open(storage); err != nil {
 		return err

@@ -116,6 +116,8 @@ type node struct {
 	turn      int   // the shard that proposes first
 	paced     bool  // something waits for a pacer; the driver resets it
 
+	spaceCheckedIn time.Duration // the last multiple of ampleCheckEvery before free space was measured
+
 	snapshotPace  snapshotPace
 	slots         [snapshotSlots]*incoming
 	firstToImport int // the shard that gets a free slot first

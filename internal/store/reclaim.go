@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/wakeup"
 )
 
 // A delete frees space only once it has been flushed and compacted, and the log only once its entries have been flushed.
@@ -108,10 +109,15 @@ func (s *Store) measureFiles(ctx context.Context) {
 	if s.node.MaxBytes > 0 {
 		every = tickInterval
 	}
-	for pause := every; sleep(ctx, pause); {
+	for pause := every; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wakeup.After(pause):
+		}
 		began := time.Now()
 		s.node.usedBytes.Store(s.DiskBytes())
-		pause = max(every, min(50*time.Since(began), 10*every))
+		pause = max(every, min(50*time.Since(began), 10*every)).Truncate(every)
 	}
 }
 

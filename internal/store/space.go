@@ -38,6 +38,11 @@ const (
 	// Below openFree a node does not start, since Pebble panics if it cannot write its manifest.
 	openFree = 32 << 20
 
+	// Free space is measured at every tick, or only every ampleCheckEvery if it is ampleFree above the first level.
+	// No disk is written that fast, and each measurement wakes the runtime's monitor thread.
+	ampleFree       = 4 << 30
+	ampleCheckEvery = 500 * time.Millisecond
+
 	// minRetainSegments is the log that is kept for a peer however short space is. Without any, each pause of a follower would cost a snapshot.
 	minRetainSegments = 4
 )
@@ -73,6 +78,11 @@ func (d diskSpace) describe(node string) *wire.Space {
 
 func (n *node) checkSpace() {
 	before := n.space
+	round := n.Now().Truncate(ampleCheckEvery)
+	if round == n.spaceCheckedIn && before.free > 2*before.reserve+ampleFree {
+		return
+	}
+	n.spaceCheckedIn = round
 	n.space = diskSpace{}
 	if free, known := n.disk.Free(); known {
 		n.space = diskSpace{free: int64(min(free, wire.Unlimited)), reserve: baseReserve + n.usedBytes.Load()/reserveShare}

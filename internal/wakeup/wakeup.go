@@ -21,12 +21,14 @@ import (
 )
 
 const (
-	// The process is busy if it has used more than 1/busyShare of a core since the last sample.
-	busyShare = 5
+	// The process is busy once it has used busyExcess more CPU time than 1/busyShare of a core would give it.
+	// An idle node's bursts of periodic work stay below that, and a flood of requests passes it within one sample.
+	busyShare  = 8
+	busyExcess = 10 * time.Millisecond
+	// maxExcess makes it idle again within a second.
+	maxExcess = time.Second / busyShare
 	// sampleEvery is the least time between two samples of its CPU time.
 	sampleEvery = 15 * time.Millisecond
-	// It counts as busy for this long afterwards, so that a starved process does not look idle.
-	busyFor = time.Second
 )
 
 // dispatcher is the timers that are set, and the goroutine that calls their functions.
@@ -40,7 +42,7 @@ type dispatcher struct {
 	waiting bool     // for the alarm, which must then be moved if an earlier timer is set
 
 	// These belong to the goroutine.
-	sampledAt, cpuTime, busyUntil time.Duration
+	sampledAt, cpuTime, excess time.Duration
 }
 
 var process = sync.OnceValue(func() *dispatcher {
@@ -89,11 +91,9 @@ func (d *dispatcher) sample(now time.Duration, readCPUTime func() time.Duration)
 		return
 	}
 	used := readCPUTime()
-	if (used-d.cpuTime)*busyShare > elapsed {
-		d.busyUntil = now + busyFor
-	}
+	d.excess = min(max(0, d.excess+used-d.cpuTime-elapsed/busyShare), maxExcess)
 	d.sampledAt, d.cpuTime = now, used
-	d.busy.Store(now < d.busyUntil)
+	d.busy.Store(d.excess >= busyExcess)
 }
 
 // Busy reports whether the process has lately used a good part of a core. It is only current while some timer fires often.
@@ -183,11 +183,12 @@ func offer(tick chan<- struct{}) {
 	}
 }
 
-// After is time.After for the next multiple of the period on the wall clock, so that slow housekeeping shares a wake-up.
-// It uses only package time, and so also works in a host's process and under testing/synctest.
+// origin is when clock.Now was 0.
+var origin = time.Now().Add(-clock.Now())
+
+// After is time.After for the next multiple of the period, so that slow housekeeping shares a wake-up with other work.
+// It uses only package time, and so also works under testing/synctest, and starts no goroutine in a host's process.
 func After(period time.Duration) <-chan time.Time {
-	now := time.Now()
-	// The margin keeps a wall clock that runs a little slow from giving the same multiple twice.
-	next := now.Add(period / 16).Truncate(period).Add(period)
-	return time.After(next.Sub(now))
+	phase := (time.Since(origin)%period + period) % period // under synctest the origin is in the future
+	return time.After(period - phase)
 }

@@ -100,23 +100,26 @@ func TestSlowWorkOfABusyProcessHoldsUpNoTimer(t *testing.T) {
 	})
 }
 
-func TestAProcessIsBusyAtOnceAndIdleOnlyAfterASecond(t *testing.T) {
+func TestOnlySustainedWorkMakesAProcessBusy(t *testing.T) {
 	var d dispatcher
 	var now, used time.Duration
-	step := func(cpu time.Duration) bool {
-		now, used = now+20*time.Millisecond, used+cpu
-		d.sample(now, func() time.Duration { return used })
+	run := func(samples int, cpuEach time.Duration) (busy bool) {
+		for range samples {
+			now, used = now+20*time.Millisecond, used+cpuEach
+			d.sample(now, func() time.Duration { return used })
+		}
 		return d.busy.Load()
 	}
-	if step(time.Millisecond) {
-		t.Error("busy at a twentieth of a core")
+	if run(100, time.Millisecond) || run(1, 8*time.Millisecond) || run(10, 0) {
+		t.Error("periodic work made it busy")
 	}
-	if !step(10 * time.Millisecond) {
-		t.Error("idle at half of a core")
+	if !run(1, 20*time.Millisecond) {
+		t.Error("it is idle after a sample at a whole core")
 	}
-	for until := now + busyFor; now < until; {
-		if busy := step(0); busy != (now < until) {
-			t.Fatalf("busy is %v with %v to go", busy, until-now)
-		}
+	if !run(100, 40*time.Millisecond) || !run(25, 0) {
+		t.Error("it is idle after being starved for half a second")
+	}
+	if run(25, 0) {
+		t.Error("it is busy after a second of no work")
 	}
 }

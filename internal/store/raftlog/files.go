@@ -43,7 +43,9 @@ func (f *files) write(segment uint32, offset int, frame []byte) error {
 			return fmt.Errorf("starting a log segment: %w", err)
 		}
 	}
-	if end := offset + len(frame); end > f.size {
+	end := offset + len(frame)
+	grows := end > f.size
+	if grows {
 		f.size = max(end, min(end+growBytes, f.segmentBytes))
 		frame = append(frame, make([]byte, f.size-end)...)
 	}
@@ -52,6 +54,11 @@ func (f *files) write(segment uint32, offset int, frame []byte) error {
 	}
 	if err := f.file.SyncData(); err != nil {
 		return fmt.Errorf("syncing the log: %w", err)
+	}
+	// The kernel caches the zeros in a few large folios, and charges the process for a whole folio whenever one block
+	// of it is written. If they are dropped, the small frames of an idle node get folios of their own size.
+	if grows && end-offset == blockSize {
+		uncache(f.file, offset, len(frame))
 	}
 	return nil
 }
