@@ -48,6 +48,7 @@ type loop struct {
 	queued    int
 	free      int           // workers that are not in a task that may block
 	asleep    int           // of those
+	roused    bool          // one of those has been woken, and has yet to run
 	helpAt    time.Duration // when tasks will have waited long enough
 	passEnd   time.Duration
 	pace      pace
@@ -99,7 +100,9 @@ func (l *loop) callHelp() {
 	switch {
 	case l.free > l.asleep && now < l.helpAt:
 		return
+	case l.asleep > 0 && l.roused: // setting the timer again would cost a system call for each task
 	case l.asleep > 0:
+		l.roused = true
 		l.poller.wakeIn(0)
 	case l.free < max(2, l.cores):
 		l.hire()
@@ -188,6 +191,7 @@ func (l *loop) sleep(s *sleeper) {
 	now := clock.Now()
 	l.mu.Lock()
 	l.asleep--
+	l.roused = false
 	l.helpAt, l.passEnd = now+patience, now+longestPass
 	if l.adapt(now); at != onEvents || l.pace != onEvents {
 		l.poller.wakeIn(beat) // after the last beat too, for a spare that sleeps on nothing else

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (s *sweeps) add(c *Conn) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.fresh)+len(s.old) == 0 {
-		time.AfterFunc(sweepEvery, s.sweep)
+		time.AfterFunc(wakeup.Until(sweepEvery), s.sweep)
 	}
 	s.fresh = append(s.fresh, c)
 	return s.count
@@ -35,7 +36,7 @@ func (s *sweeps) sweep() {
 	due, count := s.old, s.count
 	s.fresh, s.old, s.count = nil, s.fresh, count+1
 	if len(s.old) > 0 {
-		time.AfterFunc(sweepEvery, s.sweep)
+		time.AfterFunc(wakeup.Until(sweepEvery), s.sweep)
 	}
 	s.mu.Unlock()
 	for _, c := range due {

@@ -186,9 +186,12 @@ func offer(tick chan<- struct{}) {
 // origin is when clock.Now was 0.
 var origin = time.Now().Add(-clock.Now())
 
-// After is time.After for the next multiple of the period, so that slow housekeeping shares a wake-up with other work.
-// It uses only package time, and so also works under testing/synctest, and starts no goroutine in a host's process.
-func After(period time.Duration) <-chan time.Time {
+// Until returns the time until the next multiple of the period, so that a runtime timer can share a wake-up with other work.
+// It uses only package time, and so also works under testing/synctest, and starts no goroutine in a host's or a client's process.
+func Until(period time.Duration) time.Duration {
 	phase := (time.Since(origin)%period + period) % period // under synctest the origin is in the future
-	return time.After(period - phase)
+	return period - phase
 }
+
+// After is time.After for the next multiple of the period.
+func After(period time.Duration) <-chan time.Time { return time.After(Until(period)) }
