@@ -44,6 +44,7 @@ type Mesh struct {
 	view       *View
 	status     *wire.Status
 	nextStatus time.Duration
+	aligned    bool
 }
 
 // group names one shard in one datacenter.
@@ -158,10 +159,12 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 	return changed, announce
 }
 
-// nextStatusTime is a multiple of statusEvery, so that a status shares its wake-up and its packets with other periodic work.
-// The nodes of a large cluster keep their own phases: those on one machine would all send thousands of packets at the same moment.
+// AlignStatuses makes statuses due at multiples of their period, to share a wake-up and packets with other periodic work.
+// It has no effect in a large cluster, whose nodes on one machine would all send thousands of packets at the same moment.
+func (m *Mesh) AlignStatuses() { m.aligned = true }
+
 func (m *Mesh) nextStatusTime(now time.Duration) time.Duration {
-	if len(m.nodes) > largeCluster {
+	if !m.aligned || len(m.nodes) > largeCluster {
 		return now + statusEvery
 	}
 	return now.Truncate(statusEvery) + statusEvery

@@ -1,7 +1,9 @@
 package mesh
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
@@ -96,5 +98,23 @@ func TestAShardBeyondARelayIsNotTakenForLeaderless(t *testing.T) {
 	}
 	if v := m.View(); !v.Leaderless(relay.DC(), 0) || v.Leaderless(beyond.DC(), 0) {
 		t.Errorf("leaderless: the neighbour %v, and the one beyond it %v", v.Leaderless(relay.DC(), 0), v.Leaderless(beyond.DC(), 0))
+	}
+}
+
+func TestAlignedStatusesAreNeverFurtherApart(t *testing.T) {
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: make([]cluster.Node, 3)}}}
+	m := New(c, c.Nodes()[0], 0)
+	m.AlignStatuses()
+	var sent []time.Duration
+	for now := 60 * time.Millisecond; now < 700*time.Millisecond; now += 20 * time.Millisecond {
+		if now == 300*time.Millisecond {
+			m.Lead(0, 1) // news goes at once, and must not shift the statuses that follow
+		}
+		if _, status := m.Settle(now); status != nil {
+			sent = append(sent, now/time.Millisecond)
+		}
+	}
+	if want := []time.Duration{60, 200, 300, 400, 600}; !slices.Equal(sent, want) {
+		t.Errorf("statuses went at %d ms, want %d", sent, want)
 	}
 }

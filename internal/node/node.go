@@ -112,6 +112,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.metrics = newMetrics(n)
 	n.tracer = telemetry.NewTracer(otel.GetTracerProvider(), cmp.Or(cfg.TracesPerSecond, defaultTracesPerSecond))
 	n.mesh = mesh.New(n.cluster, n.self, clock.Now())
+	n.mesh.AlignStatuses()
 	n.view.Store(n.mesh.View())
 	n.started, n.admin = time.Now(), admin.New(admin.Config{
 		Cluster: n.cluster, Self: n.self, View: n.view.Load, Transmit: n.transmit, Submit: n.Submit, Report: n.report,

@@ -189,8 +189,8 @@ var origin = time.Now().Add(-clock.Now())
 // Until returns the time until the next multiple of the period, so that a runtime timer can share a wake-up with other work.
 // It uses only package time, and so also works under testing/synctest, and starts no goroutine in a host's or a client's process.
 func Until(period time.Duration) time.Duration {
-	phase := (time.Since(origin)%period + period) % period // under synctest the origin is in the future
-	return period - phase
+	elapsed := max(0, time.Since(origin)) // under synctest the origin is in the future, and must not make a test's timing vary
+	return period - elapsed%period
 }
 
 // After is time.After for the next multiple of the period.

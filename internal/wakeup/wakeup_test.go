@@ -9,16 +9,17 @@ import (
 	"berth.dev/berth/internal/clock"
 )
 
-// inBothModes runs a test on a dispatcher of its own that waits for the kernel's timer, and on one that waits for the runtime's.
+// inBothModes runs a test while the dispatcher waits for the kernel's timer, and while it waits for the runtime's.
 func inBothModes(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
-	real := process
-	defer func() { process = real }()
 	for name, busy := range map[string]bool{"idle": false, "busy": true} {
-		d := &dispatcher{alarm: newAlarm(), sampledAt: clock.Now() + time.Hour} // so it takes no sample
-		d.busy.Store(busy)
-		process = func() *dispatcher { return d }
-		go d.run()
+		set := make(chan struct{})
+		NewTimer(func() {
+			process().sampledAt = clock.Now() + time.Hour // so that no sample changes the mode
+			process().busy.Store(busy)
+			close(set)
+		}).Set(0)
+		<-set
 		t.Run(name, test)
 	}
 }
