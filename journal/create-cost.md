@@ -103,7 +103,7 @@ The model makes commits free, and they are not, so it stays at two until a real 
 ## An idle cluster
 
 The fifteen nodes of an idle `berth dev` used 0.75 and 0.66 of a core. With a leader's periodic writes and renewals only once a second, in place of four and two times, they used 0.59 and 0.55.
-Three quarters of the profile is the scheduler and sockets. That is too little gain to cut into the leases' margins for, so they stay.
+Three quarters of the profile is the scheduler and sockets. That is too little gain to cut into the leases' margins for, so they stay. [The wake-ups were cut later](idle-cost.md).
 
 ## Not done
 
