@@ -291,6 +291,9 @@ A wiped node that was cut off also hinted that it should be created anew, which 
 **`berth dev` found its own folder locked, just after it had stopped** (`TestResumeKeepsEverything`, once, at a load average of 60). We infer that another test in that process had forked a child at that instant,
 which holds a copy of every descriptor until its exec. The ports could be held in the same way. Both are now given up explicitly: `TestAFolderIsFreeOnceUnlocked` and `TestAPortIsFreeOnceClosed`.
 
+**A shard with one copy left was down for 86 s while its snapshot waited for those of healthy shards** (`catch-up.json` on separate machines, when a wipe came before the last catch-up had ended).
+A sender gave its paced rate to its shards in a fixed order. Snapshots now take turns, and one that a shard needs in order to commit is not paced: `TestSnapshotsTakeTurnsAtThePace` and `TestASnapshotThatAShardNeedsInOrderToCommitIsNotPaced`.
+
 ## Found by reviewing the security work
 
 Each was found by reading the code as an attacker would. The tests named were seen to fail before the fix, but for the host's profiles.
@@ -614,6 +617,20 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 **With 5 GB free and 20 shards, one actor was refused for `disk_full` above 24 MB a second** (found by review). Only scarce space is now divided among the shards: `TestOnlyScarceSpaceIsDividedAmongTheShards`.
 
 **A follower that could almost keep up fell twice as far behind as it had to.** After each release the throttle waited again for a standing lag. Over twelve seeds the worst lag was 133 KiB, against the test's limit of 96, and is now 90.
+
+**A new host got a sixth of its share of wakes, among 16 hosts** (found by review). A reservation on a busy host was dropped only if a random draw found the new host, and a second draw then had to find it again. The actor now goes to the host that was drawn: `TestANewHostGetsItsShareOfActorsThatWereReservedBeforeItCame`.
+
+**An earlier leader's reservation skipped two checks of a wake** (found by review). It started after a loss had shown, with the actor untold, and a leader that was short of memory withdrew it instead of refusing: `TestAnEarlierLeadersReservationIsNotStartedOnceALossHasShown`, `TestALeaderThatIsShortOfMemoryLeavesAReservationAlone`.
+
+**An alarm was a second or more late if its actor's reservation had to be withdrawn** (found by review). The ring is now repeated after 25 ms: `TestAnAlarmIsNotLateForAReservationThatIsWithdrawn`.
+
+**After a leader was lost during a wake, an inspection showed a lower generation than the caller had seen** (found by review): `TestAnInspectionShowsNoLowerGenerationThanHasRun`.
+
+**A burst of wakes ignored hosts that had been added while the actors slept** (found by review). A wake on the reserved host did not count toward its load until the next heartbeat, so two of ten hosts got 500 actors each, and the other eight got none: `TestABurstOfWakesSpreadsToHostsThatWereAddedWhileTheActorsSlept`.
+
+**A host that was slightly less busy collected every reservation** (found by review), because reservations went by load and added none. They are now drawn at random: `TestReservationsDoNotPileUpOnAHostThatWasLessBusyAtTheTime`.
+
+**A reservation could be started after its host had been told to give it up** (found by review). The gateway asks again at once, a second draw could keep the host, and the `State` overtook the `STOP`. The actor was then stopped just after it woke, which would break a stream: `TestAReservationThatIsBeingWithdrawnIsNotStarted`.
 
 **One token could make a node on a large machine hold 3.1 GiB** (found by the attack `half-bodies`), since the share for unfinished reads had come to grow with the budget. It is again at most 128 MiB: `TestUnfinishedReadsDoNotGrowWithALargeBudget`.
 

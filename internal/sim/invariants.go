@@ -33,6 +33,9 @@ func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
 		w.inspectReceipts(key[1:], value)
 		w.inspectDeeds(key[1:], value)
 	}
+	if op == kv.Put && lead.Table(key[0]) == lead.Placements {
+		g.inspectPlacement(string(key[1:]), value)
+	}
 	if op != kv.Put || lead.Table(key[0]) != lead.Bindings {
 		return
 	}
@@ -152,6 +155,8 @@ func (t *term) inspectFrame(f wire.Frame) {
 	switch m := f.Body.(type) {
 	case *wire.Lease:
 		g.grant(w.hosts[f.To], m)
+	case *wire.State:
+		t.inspectState(m)
 	case *wire.Reply:
 		if !w.plan.sockets || isResult(m.Body) || byAgent(m.Body) {
 			w.inspectRider(from, m)

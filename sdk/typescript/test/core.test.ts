@@ -134,6 +134,15 @@ test("State of an earlier session, and a lease of an earlier term, count for not
   deepEqual(await s.lease(), ["reply 1: 0"]);
 });
 
+test("a deposed leader's State starts nothing", async () => {
+  const s = new Story(probe);
+  s.term = 2n;
+  await s.lease();
+  s.term = 1n;
+  await s.state();
+  deepEqual(await s.call("get"), ["load"]);
+});
+
 test("a Save is repeated when it is overdue, and at once to a new leader", async () => {
   const s = await begin();
   await s.call("add");
@@ -264,6 +273,14 @@ test("a host that is out of memory refuses calls and gives up loads, until it ha
   deepEqual(await s.call("get"), ["load"]);
   Object.assign(s.shard.host, { outOfMemory: true });
   deepEqual(await s.state(), ["reply 3: stale_route", "stopped"]);
+});
+
+test("a call that overtakes its State waits a little before asking for it", async () => {
+  const s = await Story.awake(probe);
+  s.generation++;
+  deepEqual(await s.call("get", { stateSent: true }), []);
+  deepEqual(await s.wait(100), ["load"]);
+  deepEqual(await s.state(), ["reply 1: 0"]);
 });
 
 test("the hook for sleep waits for a backlog", async () => {
