@@ -44,6 +44,7 @@ type Mesh struct {
 	view       *View
 	status     *wire.Status
 	nextStatus time.Duration
+	aligned    bool
 }
 
 // group names one shard in one datacenter.
@@ -153,9 +154,20 @@ func (m *Mesh) Settle(now time.Duration) (changed bool, announce *wire.Status) {
 		}
 	}
 	if due || !sameStatus(m.status, status) {
-		m.status, m.nextStatus, announce = status, now+statusEvery, status
+		m.status, m.nextStatus, announce = status, m.nextStatusTime(now), status
 	}
 	return changed, announce
+}
+
+// AlignStatuses makes statuses due at multiples of their period, to share a wake-up and packets with other periodic work.
+// It has no effect in a large cluster, whose nodes on one machine would all send thousands of packets at the same moment.
+func (m *Mesh) AlignStatuses() { m.aligned = true }
+
+func (m *Mesh) nextStatusTime(now time.Duration) time.Duration {
+	if !m.aligned || len(m.nodes) > largeCluster {
+		return now + statusEvery
+	}
+	return now.Truncate(statusEvery) + statusEvery
 }
 
 func sameStatus(a, b *wire.Status) bool {
