@@ -180,7 +180,7 @@ func (c *Client) watch() {
 		silent := false
 		for _, n := range c.nodes() {
 			if l := n.link.Load(); l != nil {
-				l.silent.Store(c.frozen(l))
+				l.silent.Store(c.frozen(l, l.conn.Silence()))
 				silent = silent || l.silent.Load()
 			}
 			n.callRoll()
@@ -191,8 +191,7 @@ func (c *Client) watch() {
 }
 
 // frozen reports whether a node has been silent for so long that its requests should go to another.
-func (c *Client) frozen(l *link) bool {
-	silence := l.conn.Silence()
+func (c *Client) frozen(l *link, silence time.Duration) bool {
 	return silence > maxSilence || silence > maxSilenceIfReplaced && c.replaced(l)
 }
 

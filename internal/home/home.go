@@ -59,6 +59,7 @@ type Home struct {
 
 	freeSessionsUntil time.Duration
 	horizon           horizon
+	heartbeatWait     time.Duration // of the last, in the leader's inbox
 	silentHosts       int
 
 	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host

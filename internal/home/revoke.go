@@ -23,7 +23,7 @@ import (
 //
 // A closed connection only shortens the second condition of step 1. Nothing is revoked before the lease has run out.
 
-// maxRevoked bounds a session's revoked generations. A host that would lose more is declared dead.
+// maxRevoked bounds a session's revoked generations. A host that would lose more is declared dead, unless it is holding a trial.
 const maxRevoked = 1 << 10
 
 // revocation is a generation that was taken from a host.
@@ -94,7 +94,10 @@ func (h *Home) revokeIfSilent(b *wire.Binding) {
 		return
 	}
 	if len(s.revoked) == maxRevoked {
-		h.declareDead(s)
+		// The end of the session would quarantine an actor on trial, though its host may only have paused for a lease.
+		if s.trial.actor == nil {
+			h.declareDead(s)
+		}
 		return
 	}
 	h.t.Note("revoked a generation")

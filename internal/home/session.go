@@ -41,7 +41,9 @@ type session struct {
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
 	// See lease.go.
-	lease      time.Duration
+	usualLease time.Duration // the length that its host asked for
+	lease      time.Duration // the length for its last heartbeat
+	lateUntil  time.Duration // until when it gets the longest lease
 	askedAt    int64         // of its last heartbeat
 	leaseEnd   time.Duration // by when all its leases will have run out, including those from earlier leaders
 	confirming bool          // a lease waits for a commit
@@ -70,7 +72,8 @@ func (h *Home) loadSessions() {
 // It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
 func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	s := &session{number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
-	s.lease = leaseLength(stored.Lease)
+	s.usualLease = leaseLength(stored.Lease)
+	s.lease = s.usualLease
 	seen := map[string]bool{}
 	for _, method := range stored.Methods {
 		if kind := wire.KindOf(method); !seen[kind] && h.dir.Lists(kind) {
@@ -138,6 +141,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	s.askedAt = m.AskedAt
+	h.chooseLease(s)
 	h.heard(s)
 	if s.suspended() {
 		h.recallRevoked(s)

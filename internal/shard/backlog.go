@@ -28,6 +28,8 @@ func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
 		l.backlog.asks.Add(now, wait)
 	case *wire.Save:
 		l.backlog.saves.Add(now, wait)
+	case *wire.Heartbeat:
+		l.home.NoteHeartbeatWait(wait)
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -189,4 +190,111 @@ func TestAnEarlierLeadersReservationIsRevokedToo(t *testing.T) {
 	}
 	s.run(wire.ShortestLease)
 	s.wantOn(key, s.other, 2)
+}
+
+func (s *silenceStage) wantLeasedFor(length time.Duration) {
+	s.Helper()
+	for range length / (10 * tick) {
+		s.run(10 * tick)
+		if s.host.leasedUntil <= s.now {
+			s.Fatal("a lease ran out")
+		}
+	}
+}
+
+// pause stops the first host's heartbeats for a little longer than its lease.
+func (s *silenceStage) pause() {
+	s.host.frozen = true
+	s.run(1100 * time.Millisecond)
+	s.host.frozen = false
+	s.awaitHeartbeat()
+}
+
+func TestLeasesAreRenewedWhileHeartbeatsQueue(t *testing.T) {
+	s := newSilenceStage(t)
+	for s.host.queued < 1300*time.Millisecond {
+		s.host.queued += 100 * time.Millisecond
+		s.run(time.Second)
+	}
+	s.wantLeasedFor(3 * time.Second)
+}
+
+func TestAHostWithALongRoundTripGetsTheLongestLease(t *testing.T) {
+	s := newSilenceStage(t)
+	s.host.roundTrip = time.Second
+	s.run(time.Second)
+	if left := s.host.leasedUntil - s.now; left < 2*time.Second {
+		t.Fatalf("its lease has only %v left", left)
+	}
+}
+
+func TestAHostThatPausesAgainAndAgainLosesActorsOnlyOnce(t *testing.T) {
+	s := newSilenceStage(t)
+	s.host.frozen = true
+	s.callUntilMoved(called)
+	for range 5 {
+		s.host.frozen = false
+		s.run(time.Second)
+		s.awaitHeartbeat()
+		s.host.frozen = true
+		s.run(wire.HostPatience)
+		s.route(uncalled, 1)
+		s.run(time.Second)
+		s.wantOn(uncalled, s.host, 1)
+	}
+
+	// Once it has been prompt for long enough, it is quickly replaced again.
+	s.host.frozen = false
+	s.run(15 * time.Second)
+	s.awaitHeartbeat()
+	began := s.now
+	s.host.frozen = true
+	s.callUntilMoved(uncalled)
+	if took := s.now - began; took > 1400*time.Millisecond {
+		t.Fatalf("the actor moved after %v", took)
+	}
+}
+
+// The leader changes, or does not, at each point of the time for which a host is late and of the return to the short horizon.
+func TestALateHostsLeaseIsOutlasted(t *testing.T) {
+	for after := time.Duration(0); after < 16*time.Second; after += time.Second {
+		for _, elect := range []bool{false, true} {
+			s := newSilenceStage(t)
+			s.pause()
+			s.run(after)
+			s.host.frozen = true
+			if elect {
+				s.elect()
+			}
+			s.callUntilMoved(called)
+		}
+	}
+}
+
+func TestTooManyRevocationsQuarantineNobody(t *testing.T) {
+	s := newSilenceStage(t)
+	s.host.frozen = true
+	s.route(called, 1)
+	s.callUntilMoved(called)
+	s.host, s.other = s.other, s.host
+	keys := make([]string, 1100)
+	for i := range keys { // only one host is alive
+		keys[i] = fmt.Sprint(kind, i)
+		s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 2, Op: wire.Op_CALL, Key: keys[i], Create: true}})
+	}
+	s.run(time.Second)
+	s.other.frozen = false
+	s.run(time.Second)
+	s.awaitHeartbeat()
+	suspect := s.route(called, 0)
+	s.try(&wire.State{Key: called, Id: suspect.Binding.Id, Generation: suspect.Generation}, "add")
+	s.host.frozen = true
+	s.route(called, 2)
+	s.run(1300 * time.Millisecond)
+	for _, key := range keys {
+		s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 2, Op: wire.Op_CALL, Key: key}})
+	}
+	s.run(100 * tick)
+	s.wantOn(keys[0], s.other, 2)
+	s.wantOn(called, s.host, 2)
 }

@@ -53,6 +53,7 @@ type host struct {
 	lease            time.Duration // that it asks for
 	leasedUntil      time.Duration
 	roundTrip        time.Duration // as its node would report it
+	queued           time.Duration // for which its heartbeats wait in the leader's inbox
 	term, session    uint64
 	woken            *wire.State
 	saves, load      uint64
@@ -146,10 +147,23 @@ func (s *stage) send(f wire.Frame) {
 	case h != nil:
 		s.after(delay, func() { s.obey(h, f.Body) })
 	case f.To.IsLeader():
-		s.after(delay, func() { s.leaders[f.To.DC()].Receive(s.now, f) })
+		s.deliver(f, delay)
 	case s.onAnswer != nil:
 		s.onAnswer(f.Body)
 	}
+}
+
+// deliver gives a frame to a leader.
+func (s *stage) deliver(f wire.Frame, delay time.Duration) {
+	var queued time.Duration
+	if _, ok := f.Body.(*wire.Heartbeat); ok && s.hosts[f.From] != nil {
+		queued = s.hosts[f.From].queued
+	}
+	s.after(delay+queued, func() {
+		l := s.leaders[f.To.DC()]
+		l.Waited(s.now, f.Body, queued)
+		l.Receive(s.now, f)
+	})
 }
 
 func (s *stage) say(h *host, m wire.Message) {

@@ -9,9 +9,11 @@ import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { WebSocketServer } from "ws";
+import { Link } from "../src/framed/link.js";
 import { Multiplexer } from "../src/framed/multiplexer.js";
+import { now } from "../src/host/clock.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
-import { PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
+import { PingSchema, ReplySchema, StatusSchema, WelcomeSchema } from "../src/wire/messages.js";
 
 const call = { op: "call", namespace: "n", name: "a", key: "k", method: "m", timeout: 9000 } as const;
 
@@ -76,4 +78,27 @@ test("a client that could not learn of the other nodes asks again", async (t) =>
   await new Multiplexer(nodes.urls.slice(0, 1), undefined, () => {}).send(call);
   for (let waited = 0; waited < 10_000 && nodes.greeted < 2; waited += 20) await sleep(20);
   equal(nodes.greeted, 2);
+});
+
+test("a silent node is given up sooner once another has taken one of its shards", async (t) => {
+  const nodes = await twoNodes(t, {});
+  const connect = (url = "") =>
+    new Promise<Link>((welcomed) => new Link(url, undefined, { welcomed, statusChanged() {}, replied() {} }));
+  const [link, other] = [await connect(nodes.urls[0]), await connect(nodes.urls[1])];
+  const links = [link, other];
+
+  // Nothing is awaited from here on, so the link hears nothing after the first tick.
+  const heard = now();
+  link.tick(heard, links);
+  const silentAfter = (silence: number, own: bigint[], others: bigint[]) => {
+    link.status = create(StatusSchema, { leads: own });
+    other.status = create(StatusSchema, { leads: others });
+    link.tick(heard + silence, links);
+    return link.silent;
+  };
+  equal(silentAfter(349, [3n, 3n], [0n, 4n]), false);
+  equal(silentAfter(351, [3n, 3n], [0n, 4n]), true);
+  equal(silentAfter(749, [3n, 0n], [0n, 4n]), false);
+  equal(silentAfter(749, [3n, 3n], [0n, 2n]), false);
+  equal(silentAfter(751, [3n, 0n], [0n, 4n]), true);
 });
