@@ -298,3 +298,14 @@ func TestTooManyRevocationsQuarantineNobody(t *testing.T) {
 	s.wantOn(keys[0], s.other, 2)
 	s.wantOn(called, s.host, 2)
 }
+
+func TestALateHostGetsNoLongLeaseUntilTheLongHorizonIsSaved(t *testing.T) {
+	s := newSilenceStage(t)
+	s.host.frozen = true
+	s.run(1400 * time.Millisecond)
+	s.host.frozen, s.commitDelay = false, time.Hour // the leader is about to be replaced, and commits no more
+	s.awaitHeartbeat()
+	s.host.frozen, s.commitDelay, s.lastCommit[0] = true, 0, 0
+	s.elect()
+	s.callUntilMoved(called)
+}
