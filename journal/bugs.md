@@ -656,3 +656,7 @@ Its loop stalled, so other connections timed out and sent everything again. The 
 
 **One token could make a node on a large machine hold 4.5 GiB by never reading** (found by the attacks `unread-messages` and `unread-responses`). The shares `sends` and `sockets` grew with the budget, and HTTP responses were charged to nothing.
 The tests are `TestWhatIsNeverReadDoesNotGrowWithALargeBudget` and `TestUnreadResponsesAreBoundedForEachNamespace`.
+
+**A host whose heartbeats took 1.2 s to be answered never had a lease, and one that kept pausing kept losing its actors** (found by review). A [late host](silent-hosts.md#overload) now gets the longest lease:
+`TestLeasesAreRenewedWhileHeartbeatsQueue` and `TestAHostThatPausesAgainAndAgainLosesActorsOnlyOnce`.
+**A pause of 1.3 s could quarantine an innocent actor,** if it was on trial when its host's session was ended for having over 1,024 revocations: `TestTooManyRevocationsQuarantineNobody`.

@@ -25,7 +25,7 @@ Heartbeats already went once to each node, and already shared packets with other
 - **A host that returns must stop those generations before it gets a lease.** `EVICT`, `STOP` and `Stopped` already did that, so the SDKs have no new rule.
 - **The list of revoked generations is not saved.** The session's record is deleted until the host has confirmed them. A new leader therefore takes that host for dead, which is safe.
 - **An actor on trial is not revoked.** Otherwise a handler that blocks for 2 s would be moved from host to host and never finish, and one that kills hosts would never be quarantined.
-- **A host chooses its lease,** from 1.2 to 3 s. One from before this change asks for none, and gets 3 s as it did. Nodes must be upgraded before hosts, as always: an older leader ignores the request.
+- **A host chooses its lease,** from 1.2 to 3 s. One that asks for none gets 3 s. A leader that ignored the request would be unsafe, but no release without it speaks protocol 5, so none can meet such a host or share a shard with such a node.
 - **The horizon adapts.** A leader grants no lease past 1.3 s after its last commit, so its successor waits only that long. With commits of 0.8 s that would leave hosts without a lease most of the time.
   So a leader whose last commit is half a second old saves that it uses 3 s, and goes back after 4 s of prompt commits.
 
@@ -74,6 +74,29 @@ A kill just after all three nodes had restarted cost 0.88 to 1.23 s (2.86 to 5.4
 | A node, 1 s | four shards do | the same |
 
 No run had a violation. A host whose handlers often block for over a second should ask for a longer lease.
+
+## Overload
+
+A review looked into the starved run above. It found no way to run two copies, but three ways in which the short timeouts added to an overload.
+
+| What happened | Now |
+|---|---|
+| A lease runs from when it was asked for, and a heartbeat queues behind its namespace's Saves. With a delay of 0.7 s a host stalled between leases. With 1.2 s it never had one, and was never replaced either, since its heartbeats still came. | A host is *late* if its lease ran out between two heartbeats, or if its round trip and the wait in the leader's inbox exceed a third of a lease. For 10 s after that it gets leases of 3 s. |
+| A host that kept pausing lost its busy actors each time. Each then cost a wake, a trial and a repeated call on another host. | The same rule: it loses them once, and then has the old timeout for as long as the pauses go on. |
+| A starved leader was deposed after 400 ms, got its shard back 3 s later, and was deposed again. | For 10 s after it has found a leader silent, a follower waits for 700 ms as it used to. |
+
+The longer lease needs no new argument. Every lease is still cut to the horizon, so it is granted only once the long horizon is durable, and that stays for 4 s after the last late heartbeat.
+The price is that a host which dies within 10 s of being late costs its callers 3.2 s.
+
+Each comparison ran at the same time on the same shared cores, with 30 hosts, 3,275 operations a second and no faults, at a load average of 40 to 120. Each is a single run, and no run had a violation.
+
+| | Before | After |
+|---|---|---|
+| Two clusters on three cores: operations that failed, of about 164,000 | 36,160 | 31,528 |
+| The same: leaders that lost their shard | 91 | 66 |
+| Three clusters on six cores, with only the rule for hosts: operations that failed | 0 | 0 |
+
+With four clusters on four cores, every build collapsed, whatever its timeouts. Two with elections after 400 ms lost a leader 305 and 427 times, and two with 700 ms did so 76 and 132 times.
 
 ## What we did not fix
 

@@ -22,10 +22,19 @@ const (
 	liveTicks     = 3  // within which a peer must have been heard to be made a successor
 )
 
+// A leader that is merely starved of CPU falls silent again and again, and each election adds to the load. So once a
+// follower has found a leader silent, it allows longer silences for a while.
+const (
+	graceTicks = 3   // added to loyalTicks and electionTicks
+	waryTicks  = 100 // for which they are
+)
+
 // leadership is a replica's part in elections.
 type leadership struct {
 	silence    int // ticks since a leader was heard
 	campaignIn int // ticks until it stands
+	wary       int // ticks left in which a leader is given graceTicks
+	grace      int // what the present leader was given when it was last heard
 	handover   int // ticks left of a handover, or 0
 	steady     int // ticks for which the preferred leader has kept up
 	lastCommit uint64
@@ -63,7 +72,11 @@ func (r *replica) heardLeader(term uint64) bool {
 		return false
 	}
 	r.depose()
-	r.silence, r.campaignIn = 0, electionTicks+r.rank
+	r.grace = 0
+	if r.wary > 0 {
+		r.grace = graceTicks
+	}
+	r.silence, r.campaignIn = 0, electionTicks+r.grace+r.rank
 	return true
 }
 
@@ -100,7 +113,12 @@ func (r *replica) forgetLeader() {
 }
 
 func (r *replica) tickFollower() {
-	if r.silence++; r.silence >= loyalTicks {
+	r.silence++
+	r.wary = max(0, r.wary-1)
+	if r.silence == loyalTicks && r.leader != 0 {
+		r.wary = waryTicks
+	}
+	if r.silence >= loyalTicks+r.grace {
 		r.forgetLeader()
 	}
 	if len(r.held) > 0 {
@@ -123,6 +141,7 @@ func (r *replica) tickLeader() {
 	r.touched = true
 	r.raft.Tick()
 	r.tickRetention()
+	r.wary = max(0, r.wary-1)
 
 	var preferred *peer
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {

@@ -309,3 +309,31 @@ func TestLogStaysShort(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatKeepsStallingIsGivenLonger(t *testing.T) {
+	s, l := settled(t)
+	stall := func(steps int) (deposed bool) {
+		s.until("a leads", func() bool { return l.leader() == a })
+		s.run(2)
+		before := l.latest
+		s.machines[a].frozen = true
+		for range steps {
+			s.step()
+		}
+		s.machines[a].frozen = false
+		s.run(electionTicks)
+		return l.latest != before
+	}
+	const steps = (electionTicks+2)*stepsPerTick - 2
+	s.run(waryTicks)
+	if !stall(steps) {
+		t.Fatal("the first stall caused no election")
+	}
+	if stall(steps) {
+		t.Fatal("the second stall caused an election too")
+	}
+	s.run(waryTicks)
+	if !stall(steps) {
+		t.Fatal("a much later stall caused no election")
+	}
+}
