@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -11,7 +12,7 @@ const (
 	// maxWaiting bounds one sender's frames at one leader. Heartbeats may go as far again, so that Saves cannot cost a lease.
 	maxWaiting = 1 << 15
 	// Nobody's frame waits behind more than this many of any other sender's.
-	maxAhead = 4 * maxTurn
+	maxAhead = 4 * shard.MaxTurn
 	// maxWaitingBytes bounds one namespace's hosts' frames at all of a node's leaders together, until the node's budget replaces it.
 	maxWaitingBytes = 256 << 20
 	// A frame takes about this much more memory than its Size.
@@ -86,9 +87,9 @@ func (in *inbox) put(from *sender, m letter) bool {
 	return true
 }
 
-// take appends one turn's letters to taken.
-func (in *inbox) take(taken []letter) []letter {
-	for range min(in.length, maxTurn) {
+// take appends one turn's letters to taken, up to the given number.
+func (in *inbox) take(taken []letter, most int) []letter {
+	for range min(in.length, most) {
 		m := in.next.pop()
 		if m.line.behind.len() > 0 {
 			in.next.push(m.line.behind.pop())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func fromAHost(t *testing.T, m wire.Message) wire.Frame {
 
 func drainInbox(in *inbox) (all []letter) {
 	for in.length > 0 {
-		all = in.take(all)
+		all = in.take(all, shard.MaxTurn)
 	}
 	return all
 }
@@ -99,7 +100,7 @@ func TestAnInboxKeepsEachSendersOrderAndWithNoBacklogEverybodys(t *testing.T) {
 		for i := range each * len(from) {
 			in.put(from[i/7%len(from)], letter{Frame: wire.Frame{Body: &wire.Save{Seq: uint64(i + 1)}}})
 			if i%1000 == 999 {
-				got = in.take(got)
+				got = in.take(got, shard.MaxTurn)
 			}
 		}
 		if got = append(got, drainInbox(in)...); len(got) != each*len(from) {
@@ -117,13 +118,13 @@ func TestAnInboxKeepsEachSendersOrderAndWithNoBacklogEverybodys(t *testing.T) {
 }
 
 func TestAnInboxAllocatesNothingOnceWarm(t *testing.T) {
-	from, in, taken := newSenders(1).hostsOf("a"), new(inbox), make([]letter, 0, maxTurn)
+	from, in, taken := newSenders(1).hostsOf("a"), new(inbox), make([]letter, 0, shard.MaxTurn)
 	m := letter{Frame: wire.Frame{Size: 200, Body: new(wire.Save)}}
 	if allocations := testing.AllocsPerRun(100, func() {
-		for range maxTurn {
+		for range shard.MaxTurn {
 			in.put(from, m)
 		}
-		in.take(taken)
+		in.take(taken, shard.MaxTurn)
 	}); allocations > 0 {
 		t.Fatalf("a turn takes %v allocations", allocations)
 	}

@@ -21,9 +21,7 @@ import (
 )
 
 const (
-	// A leader hears of commits and keeps its timers only between turns, so it takes no more frames than this in one.
-	maxTurn = 256
-	// A turn of this many is a backlog, whose reads are worth making side by side.
+	// A turn of this many frames, or one that leaves some in the inbox, is a backlog. Its reads are worth making side by side.
 	backlog = 64
 	// An Ask that has waited this long in the inbox is dropped: its gateway is about to repeat it, and will then ignore
 	// the first answer. The margins leave time for an answer to get there, which for a change may be abroad.
@@ -89,6 +87,7 @@ type leader struct {
 	proposed    []proposal   // the batches in flight
 	uncommitted *limit.Share // their memory
 	taken       []letter     // from the inbox
+	turnSize    shard.TurnSize
 	spentEvents []store.Event
 
 	mu     sync.Mutex
@@ -141,8 +140,10 @@ func (l *leader) takeTurn() {
 	l.mu.Lock()
 	events := l.events
 	l.events, l.spentEvents = l.spentEvents[:0], events
-	letters := l.inbox.take(l.taken[:0])
-	if l.taken = letters; l.inbox.length > 0 {
+	letters := l.inbox.take(l.taken[:0], l.turnSize.Frames())
+	l.taken = letters
+	more := l.inbox.length > 0
+	if more {
 		l.task.Wake()
 	}
 	l.mu.Unlock()
@@ -161,7 +162,7 @@ func (l *leader) takeTurn() {
 		if l.node.vouched(now) {
 			l.core.Vouch()
 		}
-		if len(letters) >= backlog {
+		if more || len(letters) >= backlog {
 			l.prefetch(now, letters)
 		}
 		for _, m := range letters {
@@ -170,6 +171,7 @@ func (l *leader) takeTurn() {
 				l.core.Receive(now, m.Frame)
 			}
 		}
+		l.turnSize.Observe(len(letters), clock.Now()-now)
 		// An alarm that comes too early does no harm, and moving one wakes a thread.
 		if next := l.core.Settle(now); next < l.due || l.due <= now {
 			l.due = next

@@ -207,6 +207,9 @@ func (t *transcript) describe(f wire.Frame) string {
 }
 
 func (t *transcript) answer(m *wire.Answer) string {
+	if m.BacklogUs != 0 {
+		return ""
+	}
 	switch {
 	case m.Error != nil:
 		return fmt.Sprintf("ERROR %s: %s", m.Error.Code, m.Error.Detail)
