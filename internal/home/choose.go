@@ -39,6 +39,9 @@ func (all hosts) with(s *session) hosts {
 // fit reports whether a host may be given more actors.
 func (h *Home) fit(s *session) bool { return !s.draining && h.t.Now-s.heardAt < doubtAfter }
 
+// full reports whether a host is near its memory budget, or far behind with loading the actors that it has been given.
+func (h *Home) full(s *session) bool { return s.full || s.unasked.long(h.t.Now) }
+
 // slowLimits caches health.HostLimit by kind, since that sorts all of the kind's hosts.
 type slowLimits struct {
 	byKind  map[string]time.Duration
@@ -139,6 +142,9 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 		h.t.Note("found every host short of memory")
 		return nil, wire.Errorf(wire.CodeOverloaded, "every host of %s in %s is short of memory", kind, here)
 	}
+	if slices.ContainsFunc(all.from(last.hostVersion), func(s *session) bool { return h.full(s) && h.fit(s) }) {
+		return nil, wire.Errorf(wire.CodeOverloaded, "every host of %s in %s is behind with loading its actors", kind, here)
+	}
 	if len(all) > 0 && all[0].version < last.hostVersion {
 		h.t.Note("kept an actor from an older host")
 		return nil, wire.NoNewerHost(here, kind, last.hostVersion)
@@ -160,12 +166,12 @@ func (h *Home) choose(kind string, among hosts, avoid *session) *session {
 	return first
 }
 
-// draw returns a host that is fit and has memory to spare, other than two, or nil. It is a slow one only if there is no other.
+// draw returns a host that is fit and not full, other than two, or nil. It is a slow one only if there is no other.
 func (h *Home) draw(kind string, among hosts, not, nor *session) (lastResort *session) {
 	start := int(h.t.Random() >> 33)
 	for i := range among {
 		s := among[(start+i)%len(among)]
-		if s == not || s == nor || !h.fit(s) || s.full {
+		if s == not || s == nor || !h.fit(s) || h.full(s) {
 			continue
 		}
 		if !h.slow(s, kind) {

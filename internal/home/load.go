@@ -47,6 +47,7 @@ func (h *Home) onLoad(host wire.Addr, m *wire.Load) {
 	}
 	if a.load == nil {
 		a.load = new(load)
+		a.session.unasked.remove(a)
 	}
 	l := a.load
 	if taken := slices.IndexFunc(l.starts, func(start []byte) bool { return bytes.Equal(start, m.From) }); taken > 0 {
@@ -122,7 +123,11 @@ func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
 		h.t.Note("waited for no commit")
 	}
 	h.OncePlaced(a.binding.Key, func() {
-		f := h.t.Frame(a.session.host, h.readState(a, nil, blank))
+		page := h.readState(a, nil, blank)
+		if page.Next != nil {
+			a.session.unasked.add(h.t.Now, a)
+		}
+		f := h.t.Frame(a.session.host, page)
 		f.Lazy = gateway == h.t.Self // the call is about to follow on the same connection, and the two can share a packet
 		h.t.Transmit(f)
 	})

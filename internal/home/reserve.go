@@ -73,7 +73,7 @@ func (h *Home) wakesPlainly(b *wire.Binding) bool {
 // The actor must go to the very host that was drawn: a fresh choice would seldom find a lone new host a second time.
 func (h *Home) reconsider(s *session, b *wire.Binding, avoid *session) *session {
 	kind := wire.KindOf(b.Key)
-	if s == avoid || !h.wakesPlainly(b) || !h.fit(s) || s.full || h.slow(s, kind) {
+	if s == avoid || !h.wakesPlainly(b) || !h.fit(s) || h.full(s) || h.slow(s, kind) {
 		return nil
 	}
 	other := h.draw(kind, h.byKind[kind].from(s.version), s, avoid)

@@ -36,6 +36,7 @@ type session struct {
 	actors    []*actor // those of Home.awake that are placed on it, in no order
 	used      bool     // an actor may have been placed on it, in this term or an earlier one
 	trial     trial
+	unasked   loadLine
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 }

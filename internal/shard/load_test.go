@@ -99,3 +99,64 @@ func TestNoPageLeavesAfterItsGenerationHasEnded(t *testing.T) {
 		t.Errorf("sent %d pages of a generation that had ended", l.sent-sent)
 	}
 }
+
+// sleepingLargeActors leaves actors asleep in the first datacenter, each with two pages of state.
+func (s *stage) sleepingLargeActors(count int) {
+	for i := range count {
+		h := s.hosts[wire.Addr(s.route(i).Host)]
+		m := h.woken
+		s.say(h, &wire.Save{
+			Term: h.term, Key: m.Key, Id: m.Id, Generation: m.Generation, Seq: 1,
+			Entries: []*wire.Entry{{Key: []byte{wire.UserPrefix, 1}, Value: make([]byte, 64<<10)}, {Key: []byte{wire.UserPrefix, 2}}},
+		})
+		s.say(h, &wire.Stopped{Session: h.session, Key: m.Key, Id: m.Id, Generation: m.Generation})
+		s.run(100 * time.Millisecond)
+	}
+}
+
+// route asks for the route to a numbered actor, as a gateway does for a call.
+func (s *stage) route(actor int) (answer *wire.Answer) {
+	s.onAnswer = func(m wire.Message) {
+		if a, ok := m.(*wire.Answer); ok && a.Seq != 0 {
+			answer = a
+		}
+	}
+	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: fmt.Sprint(kind, actor), Create: true}})
+	for answer == nil {
+		s.run(2 * tick)
+	}
+	s.run(2 * tick)
+	return answer
+}
+
+func TestHostsThatAreFarBehindWithLoadsGetNoMoreActors(t *testing.T) {
+	const burst = 40
+	for name, drain := range map[string]func(*stage, *host){
+		"the host asks for its newest": func(s *stage, h *host) {
+			s.say(h, &wire.Load{Session: h.session, Key: h.woken.Key, Id: h.woken.Id, Generation: h.woken.Generation, From: h.woken.Next})
+			s.run(2 * tick)
+		},
+		"the first pages were lost": func(s *stage, _ *host) { s.run(wire.MaxTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 3)
+			s.sleepingLargeActors(burst + 1)
+			for i := range burst {
+				if a := s.route(i); a.Error != nil {
+					t.Fatalf("a burst of wakes was refused: %v", a.Error)
+				}
+			}
+			s.run(2 * time.Second)
+			if a := s.route(burst); a.Error.GetCode() != wire.CodeOverloaded {
+				t.Fatalf("a wake joined a line that had stood for 2 s: %v", a)
+			}
+			if a := s.route(0); a.Error != nil {
+				t.Fatalf("an actor that has a host was refused: %v", a.Error)
+			}
+			drain(s, s.hosts[wire.HostAddr(0)])
+			if a := s.route(burst); a.Error != nil {
+				t.Fatalf("a wake was refused after the line had gone: %v", a.Error)
+			}
+		})
+	}
+}
