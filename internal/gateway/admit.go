@@ -207,6 +207,9 @@ func (g *Gateway) onTimer(r *request) {
 		g.timers.Set(&r.timer, min(r.deadline, g.now+patience))
 		return
 	}
+	if r.to != 0 && g.now < r.deadline {
+		g.Note("repeated an unanswered attempt")
+	}
 	if r.way != nil && r.overdue == nil {
 		r.overdue = new(r.attempt)
 	}

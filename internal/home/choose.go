@@ -19,7 +19,14 @@ import (
 // In a Renew, a kind's version takes at most newestOverhead more than its name.
 const maxNewestBytes, newestOverhead = 1 << 20, 18
 
-// hosts is those of one kind, by rising version.
+const (
+	// A node prefers its own share of a kind's hosts once there are minShare for each node. With fewer, every connection is busy anyway.
+	minShare = 8
+	// It does so unless such a host has a quarter more actors than another, plus loadSlack.
+	loadSlack = 64
+)
+
+// hosts is those of one kind, by rising version and then by address. Every shard has them in the same order.
 type hosts []*session
 
 // from returns those of a version or higher.
@@ -29,10 +36,9 @@ func (all hosts) from(version uint64) hosts {
 }
 
 func (all hosts) with(s *session) hosts {
-	i := len(all)
-	for i > 0 && all[i-1].version > s.version {
-		i--
-	}
+	i, _ := slices.BinarySearchFunc(all, s, func(a, b *session) int {
+		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.host, b.host))
+	})
 	return slices.Insert(all, i, s)
 }
 
@@ -148,22 +154,55 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 	return nil, wire.Errorf(wire.CodeNoHost, "no host in %s is running %s", here, kind)
 }
 
-// choose picks the less loaded of two hosts drawn at random. Every shard chooses at once from
-// the same stale figures, so always taking the least loaded would send them all to one host.
+// choose picks a host with little load, and if it can one of this node's share. A host whose actors all belong to one node's
+// shards has one busy connection, on which acknowledgements and heartbeats share packets with calls.
 func (h *Home) choose(kind string, among hosts, avoid *session) *session {
+	chosen := h.lessLoadedOfTwo(kind, among, avoid)
+	if chosen == nil {
+		return nil
+	}
+	own := h.lessLoadedOfTwo(kind, h.share(among), avoid)
+	if own != nil && own != avoid && !h.slow(own, kind) && own.load <= chosen.load+chosen.load/4+loadSlack {
+		chosen = own
+	}
+	chosen.placed++
+	return chosen
+}
+
+// expectedLoad assumes that every shard has placed as many actors on a host as this one has, since the host last reported.
+func (h *Home) expectedLoad(s *session) uint64 { return s.load + s.placed*uint64(h.t.Cluster.Shards) }
+
+// share returns the hosts that this node prefers, if there are enough to divide. Nothing depends on the nodes agreeing about it.
+func (h *Home) share(among hosts) hosts {
+	if len(among) < minShare {
+		return nil
+	}
+	nodes := h.t.Roster.NodesOf(h.t.DC())
+	i := slices.Index(nodes, h.t.Self)
+	if i < 0 || len(among) < minShare*len(nodes) {
+		return nil
+	}
+	return among[len(among)*i/len(nodes) : len(among)*(i+1)/len(nodes)]
+}
+
+// lessLoadedOfTwo draws two hosts at random. Every shard chooses at once from the same stale figures,
+// so always taking the least loaded would send them all to one host.
+func (h *Home) lessLoadedOfTwo(kind string, among hosts, avoid *session) *session {
 	first := h.draw(kind, among, avoid, nil)
 	if first == nil {
 		return h.draw(kind, among, nil, nil)
 	}
-	if second := h.draw(kind, among, avoid, first); second != nil && second.load < first.load && !h.slow(second, kind) {
+	if second := h.draw(kind, among, avoid, first); second != nil && h.expectedLoad(second) < h.expectedLoad(first) && !h.slow(second, kind) {
 		first = second
 	}
-	first.load += uint64(h.t.Cluster.Shards) // the other shards are doing the same
 	return first
 }
 
 // draw returns a host that is fit and has memory to spare, other than two, or nil. It is a slow one only if there is no other.
 func (h *Home) draw(kind string, among hosts, not, nor *session) (lastResort *session) {
+	if len(among) == 0 {
+		return nil
+	}
 	start := int(h.t.Random() >> 33)
 	for i := range among {
 		s := among[(start+i)%len(among)]

@@ -47,7 +47,11 @@ func (h *Home) reserve(b *wire.Binding, last past, s *session) bool {
 		// The draw ignores load. A reservation adds none, so a host that is slightly less busy would collect
 		// reservations for as long as it stayed so, and get all those actors when they wake.
 		kind := wire.KindOf(b.Key)
-		s = h.draw(kind, h.byKind[kind].from(last.hostVersion), nil, nil)
+		among := h.byKind[kind].from(last.hostVersion)
+		s = h.draw(kind, h.share(among), nil, nil)
+		if s == nil {
+			s = h.draw(kind, among, nil, nil)
+		}
 	}
 	// A placement bars an actor from lower versions of host. If a reservation raised its version, a rollback would
 	// strand actors that the higher version has never run.
@@ -76,13 +80,19 @@ func (h *Home) reconsider(s *session, b *wire.Binding, avoid *session) *session 
 	if s == avoid || !h.wakesPlainly(b) || !h.fit(s) || s.full || h.slow(s, kind) {
 		return nil
 	}
-	other := h.draw(kind, h.byKind[kind].from(s.version), s, avoid)
+	among := h.byKind[kind].from(s.version)
+	other := h.draw(kind, among, s, avoid)
+	load := h.expectedLoad
+	if h.share(among) != nil {
+		// Other nodes are filling their own shares meanwhile, unseen. Counting only this node's wakes would scatter every burst.
+		load = func(s *session) uint64 { return s.load }
+	}
 	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
-	if other != nil && s.load > other.load+other.load/2+noise && !h.slow(other, kind) {
+	if other != nil && load(s) > load(other)*3/2+noise && !h.slow(other, kind) {
 		s = other
 	}
 	// Count the wake, as choose does. Otherwise a burst between two heartbeats would stay on the reserved hosts, however few.
-	s.load += uint64(h.t.Cluster.Shards)
+	s.placed++
 	return s
 }
 

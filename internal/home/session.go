@@ -30,8 +30,9 @@ type session struct {
 	hooked    []string // the kinds that have a hook for being destroyed
 	heardAt   time.Duration
 	draining  bool
-	load      uint64
-	full      bool // it is near its memory budget
+	load      uint64 // its awake actors, as it last reported
+	placed    uint64 // by this shard, since then
+	full      bool   // it is near its memory budget
 	roundTrip health.Level
 	expiry    timer.Timer
 	actors    []*actor // those of Home.awake that are placed on it, in no order
@@ -134,7 +135,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 		h.noteReturn(host)
 	}
-	s.load = m.Load
+	s.load, s.placed = m.Load, 0
 	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	s.askedAt = m.AskedAt

@@ -32,7 +32,7 @@ const (
 	ConfirmEvery = 250 * time.Millisecond
 
 	// Writes gather while smallInFlight batches commit, so batches grow with the load. See Hurry for the exception.
-	smallInFlight = 2
+	smallInFlight = 4
 	fullBatch     = 1 << 20
 	maxInFlight   = 16
 	// maxWaiters bounds the answers that wait for a commit. Many write nothing, and so would never fill a batch.
@@ -63,6 +63,8 @@ type Config struct {
 	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)
+	// Expedite is optional. It says that the next batch to be proposed is urgent: see Hurry.
+	Expedite func()
 	// Transmit sends a frame at once. It may be lost.
 	Transmit func(wire.Frame)
 	Random   func() uint64
@@ -270,6 +272,7 @@ func (t *Term) Confirm(fn func()) { t.await(t.batch(), waiter{fn: fn}) }
 
 // Hurry is for a write whose caller waits for several commits in a row. Its batch gathers only behind others that
 // were hurried. So a few such writes wait for nobody, and a flood of them is batched as any other writes are.
+// The other replicas are also woken for it, if they are waiting for their next beat.
 func (t *Term) Hurry() { t.batch().hurried = true }
 
 // FirstSaveInBatch notes that the open batch has a host's Save, and reports whether it had none before.
@@ -374,6 +377,9 @@ func (t *Term) propose() {
 	t.usualBatch += (len(b.writes) - t.usualBatch) / 8
 	b.proposed, b.proposedAt = t.Now, t.Wall()
 	t.open, t.inFlight = nil, append(t.inFlight, b)
+	if b.hurried && t.Expedite != nil {
+		t.Expedite()
+	}
 	t.Propose(b.writes)
 }
 

@@ -25,6 +25,7 @@ const edge = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
 // poller is what workers sleep on.
 type poller struct {
 	sockets int // an epoll of them
+	eager   int // another, of those that do not wait for a beat
 	timer   int // a timerfd
 	// Two more epolls, of those. The runtime lets nobody else watch while a worker that it woke is running,
 	// so the workers of a loop with a spare sleep in the kernel instead.
@@ -44,12 +45,14 @@ type sleeper struct {
 
 func newPoller() *poller {
 	p := &poller{tasks: map[int32]*Task{}, timer: must(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC))}
-	for _, epoll := range []*int{&p.sockets, &p.inKernel, &p.inRuntime} {
+	for _, epoll := range []*int{&p.sockets, &p.eager, &p.inKernel, &p.inRuntime} {
 		*epoll = must(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
 	}
 	must(0, errors.Join(
 		control(p.inKernel, unix.EPOLL_CTL_ADD, p.timer, edge),
+		control(p.inKernel, unix.EPOLL_CTL_ADD, p.eager, edge),
 		control(p.inRuntime, unix.EPOLL_CTL_ADD, p.timer, edge),
+		control(p.inRuntime, unix.EPOLL_CTL_ADD, p.eager, 0),
 		control(p.inRuntime, unix.EPOLL_CTL_ADD, p.sockets, edge),
 		unix.SetNonblock(p.inRuntime, true),
 	))
@@ -58,7 +61,7 @@ func newPoller() *poller {
 	return p
 }
 
-// must is for calls that fail only in a process without room for four descriptors, in which the runtime gives up too.
+// must is for calls that fail only in a process without room for five descriptors, in which the runtime gives up too.
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(fmt.Errorf("loop: %w", err))
@@ -71,13 +74,22 @@ func control(epoll, op, fd int, events uint32) error {
 }
 
 // Watch wakes a task whenever more arrives on a socket. A task that leaves some of it unread must call Rewatch.
-func Watch(fd int, t *Task) error {
+// If the socket is eager, that does not wait for a beat, and starts a pass over all sockets.
+func Watch(fd int, t *Task, eager bool) error {
 	l := process()
 	l.start()
-	l.poller.mu.Lock()
-	defer l.poller.mu.Unlock()
-	l.poller.tasks[int32(fd)] = t
-	return control(l.poller.sockets, unix.EPOLL_CTL_ADD, fd, edge)
+	return l.poller.watch(fd, t, eager)
+}
+
+func (p *poller) watch(fd int, t *Task, eager bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tasks[int32(fd)] = t
+	err := control(p.sockets, unix.EPOLL_CTL_ADD, fd, edge)
+	if eager {
+		err = errors.Join(err, control(p.eager, unix.EPOLL_CTL_ADD, fd, edge))
+	}
+	return err
 }
 
 // Rewatch wakes a socket's task again in the next pass, if there is anything to read.
@@ -91,20 +103,24 @@ func Forget(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.tasks, int32(fd))
-	_ = control(p.sockets, unix.EPOLL_CTL_DEL, fd, 0) // it may never have been watched
+	// It may never have been watched.
+	_ = control(p.sockets, unix.EPOLL_CTL_DEL, fd, 0)
+	_ = control(p.eager, unix.EPOLL_CTL_DEL, fd, 0)
 }
 
 // setPace says what wakes a worker that sleeps in the runtime.
 func (p *poller) setPace(to pace) {
-	var sockets, timer uint32
-	if to == onEvents {
-		sockets = edge
-	}
-	if to != onBeatWithSpare {
-		timer = edge
+	var sockets, eager, timer uint32
+	switch to {
+	case onEvents:
+		sockets, timer = edge, edge
+	case onBeat:
+		eager, timer = edge, edge
+	case onBeatWithSpare:
 	}
 	must(0, errors.Join(
 		control(p.inRuntime, unix.EPOLL_CTL_MOD, p.sockets, sockets),
+		control(p.inRuntime, unix.EPOLL_CTL_MOD, p.eager, eager),
 		control(p.inRuntime, unix.EPOLL_CTL_MOD, p.timer, timer),
 	))
 }

@@ -45,5 +45,5 @@ func (n *node) deliverFor(from *sender, f wire.Frame) bool {
 
 // replicate sends for the store, which has its own ways round a dead link.
 func (n *node) replicate(to wire.Addr, m *wire.Replication) bool {
-	return n.links()[to].send(wire.Frame{Body: m})
+	return n.send(to, wire.Frame{Body: m})
 }

@@ -81,6 +81,9 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, bulk bool) {
 		conn.Send(wire.Frame{Body: n.origins.Load()}) // before the store can send anything
 	}
 	conn.ChargeQueueTo(n.memory.links.NewShare())
+	if bulk {
+		conn.ReadEagerly() // see node.send
+	}
 	slot := l.slot(bulk)
 	if old := slot.Swap(conn); old != nil {
 		old.Close()

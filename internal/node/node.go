@@ -66,6 +66,7 @@ type node struct {
 
 	credentials *pki.Credentials
 	tenants     *limit.Tenants
+	wakeUps     wakeUps
 	forgeries   rate.Sometimes // keeps them from filling the log
 
 	lanes     []*lane

@@ -59,7 +59,7 @@ func (n *node) handOver(next wire.Addr, f wire.Frame) bool {
 		n.metrics.note("sealed a frame")
 		f.Body = sealed
 	}
-	return n.links()[next].send(f)
+	return n.send(next, f)
 }
 
 // seal signs a frame. Its deadline is repeated outside the signature, where each connection on its way can translate it.

@@ -15,17 +15,18 @@ type plan struct {
 	length                            time.Duration
 	commitTime                        time.Duration // at most, on a healthy disk
 
-	keys         int
-	ops          []wire.Op // to draw from
-	opGap        time.Duration
-	sleepAfter   time.Duration
-	callTimeout  time.Duration
-	restores     bool // the actor has a hook for lost state
-	bigState     bool // some actors outgrow one page
-	bigSurvey    bool // so do the bindings
-	largeReplies bool // so that callers acknowledge them
-	impatient    bool // some callers give up early, or lose their connections
-	probing      bool // see probeHolders, whose questions also help versions along
+	keys          int
+	ops           []wire.Op // to draw from
+	opGap         time.Duration
+	sleepAfter    time.Duration
+	callTimeout   time.Duration
+	restores      bool // the actor has a hook for lost state
+	bigState      bool // some actors outgrow one page
+	quickHandlers bool // none takes long enough to delay another call
+	bigSurvey     bool // so do the bindings
+	largeReplies  bool // so that callers acknowledge them
+	impatient     bool // some callers give up early, or lose their connections
+	probing       bool // see probeHolders, whose questions also help versions along
 
 	sockets   bool
 	postBytes int // of some broadcasts

@@ -161,7 +161,7 @@ func (w *world) vary(op *operation) {
 		op.Flags |= check.Write
 	}
 	op.takes, op.fails, op.grows = w.spread(5*time.Millisecond), w.oneIn(20), w.plan.bigState && (op.Key == 0 || w.operator != nil && op.Key == 1)
-	if w.oneIn(10) {
+	if w.oneIn(10) && !w.plan.quickHandlers {
 		op.takes = w.spread(slowestHandler)
 	}
 }

@@ -244,7 +244,9 @@ func (r *replica) transmit(p *peer, m *pb.Message) {
 	if slices.ContainsFunc(m.Entries, isBlank) {
 		panic(fmt.Sprintf("store: shard %d was about to send entries that it has not read", r.shard))
 	}
-	r.tell(p.packet, raftItem).addRaft(m, r.node.willing() && !r.node.state.Full())
+	urgent := r.urgent && len(m.Entries) > 0
+	r.tell(p.packet, raftItem).addRaft(m, r.node.willing() && !r.node.state.Full(), urgent)
+	p.packet.message.Urgent = p.packet.message.Urgent || urgent
 	f := &p.packet.flow
 	for _, e := range m.Entries {
 		f.sent += uint64(len(e.Data))

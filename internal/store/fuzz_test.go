@@ -19,7 +19,7 @@ func FuzzRaftMessage(f *testing.F) {
 			return
 		}
 		var p packet
-		p.addRaft(&m.Message, m.willing)
+		p.addRaft(&m.Message, m.willing, m.urgent)
 		d = decoder{rest: p.message.Data}
 		if again := d.raftMessage(1); d.bad || len(d.rest) > 0 || !proto.Equal(&again.Message, &m.Message) {
 			t.Fatalf("%v reads back as %v", &m.Message, &again.Message)

@@ -64,6 +64,7 @@ func (n *node) send(p *packet) {
 	if len(p.message.Data) > 0 && !n.broken {
 		n.Send(p.to, &p.message)
 	}
+	p.message.Urgent = false
 	if p.message.Data = p.message.Data[:0]; cap(p.message.Data) > maxIdlePacket {
 		p.message.Data = nil
 	}
@@ -87,8 +88,8 @@ func flag(b bool) uint64 {
 	return 0
 }
 
-func (p *packet) addRaft(m *pb.Message, willing bool) {
-	p.add(flag(willing), uint64(m.GetType()),
+func (p *packet) addRaft(m *pb.Message, willing, urgent bool) {
+	p.add(flag(willing), flag(urgent), uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), flag(m.GetReject()), m.GetRejectHint())
 	p.addBytes(m.Context)
 	p.add(uint64(len(m.Entries)))
@@ -269,7 +270,7 @@ func (d *decoder) flowReport() flowReport {
 // raftMessage is a Raft message, what its sender added, and the values that its fields point to.
 type raftMessage struct {
 	pb.Message
-	willing bool
+	willing, urgent bool
 
 	kind                                     pb.MessageType
 	from, term, logTerm, index, commit, hint uint64
@@ -283,7 +284,7 @@ type raftEntry struct {
 
 func (d *decoder) raftMessage(from wire.Addr) *raftMessage {
 	m := &raftMessage{
-		from: uint64(from), willing: d.flag(), kind: pb.MessageType(d.uint()),
+		from: uint64(from), willing: d.flag(), urgent: d.flag(), kind: pb.MessageType(d.uint()),
 		term: d.uint(), logTerm: d.uint(), index: d.uint(), commit: d.uint(), reject: d.flag(), hint: d.uint(),
 	}
 	m.Type, m.From, m.Term, m.LogTerm, m.Index = &m.kind, &m.from, &m.term, &m.logTerm, &m.index

@@ -38,6 +38,7 @@ type replica struct {
 	commit  uint64
 	leader  wire.Addr
 
+	urgent  bool // the entries that are about to be logged are: see Store.Expedite
 	held    []heldAction
 	applied state.Mark
 	flushed uint64 // the data is durable up to this entry
@@ -195,6 +196,7 @@ func (r *replica) receive(p *peer, m *raftMessage) {
 		if r.node.full || r.heardLeader(m.GetTerm()) && !r.agreesWithAppend(&m.Message) {
 			return
 		}
+		r.urgent = r.urgent || m.urgent
 	case pb.MsgHeartbeat:
 		if r.heardLeader(m.GetTerm()) {
 			r.everywhere = m.GetIndex()
@@ -292,6 +294,10 @@ func (r *replica) persist(m *pb.Message) {
 	if responses := m.Responses; len(responses) > 0 {
 		r.whenDurable(func() { r.deliver(responses) })
 	}
+	if leader := r.peer(r.leader); r.urgent && leader != nil {
+		r.whenDurable(func() { leader.packet.message.Urgent = true })
+	}
+	r.urgent = false
 }
 
 // whenDurable does something once all that this replica has logged so far is on the disk.

@@ -220,6 +220,11 @@ func (s *Store) Propose(shard wire.Shard, term uint64, b kv.Batch) {
 	s.post(input{shard: shard, term: term, data: b})
 }
 
+// Expedite marks the packets that replicate a shard's next batch as urgent, and the acknowledgements too.
+func (s *Store) Expedite(shard wire.Shard) {
+	s.post(input{call: func() { s.node.replicas[shard].urgent = true }})
+}
+
 // Reader reads what this node has applied of a shard. Only a leader's is up to date.
 func (s *Store) Reader(shard wire.Shard) kv.Reader { return s.node.state.Reader(shard) }
 

@@ -58,6 +58,7 @@ type Conn struct {
 	guest  guest
 
 	tunnelled bool // see ServeTunnel
+	eager     bool // see ReadEagerly
 
 	// These belong to the driver.
 	receive     func(wire.Frame)
@@ -203,6 +204,17 @@ func (c *Conn) takeQueue(now time.Duration) {
 	c.unsealed = c.spare
 	c.account.spare, c.account.overdrawn = cap(c.spare), false
 	c.account.settle(cap(c.queue))
+}
+
+// ReadEagerly has whatever arrives wake the process's loop at once, even between beats. It must precede Run.
+func (c *Conn) ReadEagerly() { c.eager = true }
+
+// Ping sends a ping now. Several calls in one pass of the loop send only one.
+func (c *Conn) Ping() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastPing, c.woken = clock.Now()-pingEvery, true
+	c.driver.wake()
 }
 
 // Run hands each frame to receive until the connection ends. It returns why: net.ErrClosed after

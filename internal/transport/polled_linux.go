@@ -93,7 +93,7 @@ func (d *polled) serveReader() {
 	case d.watched:
 		err = d.read()
 	case d.listening.Load():
-		if d.watched, err = true, loop.Watch(d.fd, &d.reader); err == nil {
+		if d.watched, err = true, loop.Watch(d.fd, &d.reader, d.conn.eager); err == nil {
 			_, err = d.conn.open(nil) // frames may have come with the greeting
 		}
 	}

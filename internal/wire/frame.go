@@ -164,6 +164,17 @@ func (f Frame) Bulk() bool {
 	return false
 }
 
+// Urgent reports whether the frame is one of many steps in a row for which a caller waits, as in a create.
+func (f Frame) Urgent() bool {
+	switch m := f.Body.(type) {
+	case *Consensus:
+		return true
+	case *Replication:
+		return m.Urgent
+	}
+	return false
+}
+
 // Payload reports whether the frame carries callers' or actors' data, and so may be large. Only those are refused for lack
 // of memory, and never a heartbeat, a lease or a vote. Raft's appends are bounded by its own flow control.
 func (f Frame) Payload() bool {

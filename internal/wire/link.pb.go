@@ -717,9 +717,11 @@ func (x *Sealed) GetDeadline() int64 {
 
 // Replication is opaque to all but the stores of one datacenter.
 type Replication struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Bulk          bool                   `protobuf:"varint,2,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Bulk  bool                   `protobuf:"varint,2,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// It has an append or an acknowledgement that should be read at once.
+	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *Replication) GetData() []byte {
 func (x *Replication) GetBulk() bool {
 	if x != nil {
 		return x.Bulk
+	}
+	return false
+}
+
+func (x *Replication) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -831,10 +840,11 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\"5\n" +
+	"\bdeadline\x18\x05 \x01(\x03R\bdeadline\"M\n" +
 	"\vReplication\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04bulk\x18\x02 \x01(\bR\x04bulkB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x04bulk\x18\x02 \x01(\bR\x04bulk\x12\x16\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgentB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_link_proto_rawDescOnce sync.Once
