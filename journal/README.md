@@ -61,10 +61,12 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
 - [The baseline](baseline.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
+- [The cost of an idle cluster](idle-cost.md)
 - [Writing less, and more evenly](disk-writes.md), and then [buffers in front of Pebble](state-engine.md)
 - [Fewer round trips to a host](host-round-trips.md)
 - [What a create costs](create-cost.md), and [why it waits for three commits](three-commits.md)
 - [Losing a node quickly](failover.md)
+- [Taking actors from a silent host](silent-hosts.md)
 - [Slow nodes and hosts](slow-nodes.md)
 - [Quotas: counting without reading](quotas.md)
 - [A disk that fills](full-disk.md)
@@ -72,6 +74,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Admission control: one limit, a queue for bursts, and a window in the client](admission-control.md)
 - [What a cut costs those who are not cut off](cut.md)
 - [Unkind traffic](unkind-traffic.md): [claims that meet](claims-that-meet.md), and [waking megabytes](large-states.md)
+- [Storms of calls on one key](storms.md), and [why bursts that create looked slower](bursts.md)
 - [Calls and alarms that kill hosts](poison.md)
 - [Backing up a large actor](large-backups.md)
 - [What a large write costs](heavy-writes.md), and [heavy writes on separate machines](heavy-writes-on-machines.md)
@@ -81,6 +84,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Waking without a commit](waking.md)
 - [The TypeScript client on Node.js](typescript-frames.md)
 - [What a call over HTTP costs](http-calls.md)
+- [The work in user space for each call](cpu-per-call.md)
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)
 - [Tidewell's whole peak](full-size.md), and [ten times that](ten-times.md)

@@ -551,8 +551,17 @@ Such a write may now count once after a loss that began within its 10 s, but onl
 
 **A shard stayed without a leader for good after one disk went back.** A replica took its floor from that node's last answer before the rollback, so the newest log left could not stand. Yet it counted as the leader that the others could elect, and no takeover began. Found by seed 35185372489700.
 
-**Not mended: a snapshot that never began,** in seed 52776558333911 at `b2350ac`. Each export queues 64 reads. The simulator draws their durations when they are queued, so a stalled disk's backlog outlasts the fault, and every later export is abandoned behind it.
-Reads that start few and double passed that seed, but failed `TestSnapshotThatIsBeingInstalledIsNotDenied`, and were not kept.
+**On a slow disk, one abandoned snapshot made every later one time out.** A transfer queued 64 reads at once, even for a shard of one chunk, and they still ran after it was abandoned. The next transfer waited behind them, was abandoned after 10 s, and left 64 more.
+With over 160 ms for each chunk that never ended. The receiver's writes had the same fault. Each side now queues four chunks at most. Found by seed 52776558333911 at `b2350ac`: `TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned`.
+An earlier fix was dropped because it failed `TestSnapshotThatIsBeingInstalledIsNotDenied`, as this one did. That test missed an install that began and ended within one step. It now holds the disk until it has seen the install begin.
+
+**A mutant survived because its test no longer reached the rule.** Once a node took one snapshot at a time from each sender, the small shard in `TestShardIsNotHandedToANodeThatIsCatchingUp` waited behind the large one, and could not have been handed over anyway. The test now requires that the node has the small shard first.
+
+**A snapshot that did not fit was sent again every ten seconds, for ever,** and the status said that this would pass by itself. The receiver now backs off, and the status asks for room: `TestSnapshotsThatDoNotFitAreTriedLessAndLessOften`.
+The pause is a multiple of the attempt's duration, because a fixed one is nothing beside a transfer of an hour. Offering the shard's size instead was rejected: a size on disk counts garbage, so a snapshot that fits could be refused for good.
+Its test also showed that a shard lost its turn while another's snapshot filled the disk, since offers were then ignored: `TestEveryShardTriesItsSnapshotBeforeAnyTriesAgain`.
+
+**`TestConformance/repeat/typescript` failed once under load.** The test's host printed "holding" before it listened for SIGUSR2, which the test sends on reading that line, and which otherwise ends the process. A pause of 200 ms between the two reproduced it. It now listens first, as the Go host does.
 
 **A replica that could not date its loss was ignored if another loss had just been reported.** After two losses, an actor that had left between them was never told. Such a replica is now covered only by a report that reaches back to the first takeover on record. Found by review: `TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss`.
 
@@ -644,3 +653,6 @@ A voter that is below its floor now prevents that: `TestAStaleCopyIsKeptWhileAVo
 
 **A connection with a backlog of 100 MB copied 1.7 GB,** because its queue grew by a quarter at a time, and did so even for a frame that it then refused. It also encrypted the whole backlog in one step.
 Its loop stalled, so other connections timed out and sent everything again. The queue now doubles, and is encrypted in parts. Found by `TestNodesKeepToTheirMemoryBudget`.
+
+**One token could make a node on a large machine hold 4.5 GiB by never reading** (found by the attacks `unread-messages` and `unread-responses`). The shares `sends` and `sockets` grew with the budget, and HTTP responses were charged to nothing.
+The tests are `TestWhatIsNeverReadDoesNotGrowWithALargeBudget` and `TestUnreadResponsesAreBoundedForEachNamespace`.

@@ -42,6 +42,7 @@ Having the receiver take live appends during a transfer lost: it needs a second 
 
 **Snapshots** (`snapshot.go`). The receiver asks each sender for one at a time, and for at most three in all. The shard is captured only then. Four at a time was no faster than two (5.8 s against 4.4).
 The transfer outlasts elections, and the present leader confirms it before it is installed.
+Each side queues at most four chunks for its disk, and a receiver backs off from a snapshot that does not fit (`snapshotroom.go`). [bugs.md](bugs.md) says why.
 
 **Snapshots are paced** (`snapshotpace.go`), since their senders are already doing the missing node's work. A node has one rate for all that it sends, which its snapshots share chunk by chunk.
 Every 100 ms it falls by 30% if commits took over 1.4 times their usual latency plus 1 ms, and otherwise rises by 10% if a chunk had to wait. It never falls below 24 MiB/s.

@@ -32,6 +32,9 @@ var attacks = []attack{
 	{"half-messages", "A token for one key: 2,000 WebSockets each hold an unfinished 1 MiB message.", holdMessages},
 	{"half-bodies", "A token for one key: 2,000 HTTP calls each hold an unfinished 1 MiB body.", holdBodies},
 	{"half-frames", "A token for one key: 2,000 connections each hold an unfinished 2 MiB frame.", holdFrames},
+	{"unread-replies", "A token for one key: 200 connections ask for replies of 1 MiB, and read nothing.", ignoreReplies},
+	{"unread-responses", "A token for one key: 2,000 HTTP connections ask for replies of 1 MiB, and read nothing.", ignoreResponses},
+	{"unread-messages", "A token for one key: 500 WebSockets ask for messages of 256 KiB, and read nothing.", ignoreMessages},
 	{"empty-entries", "A token for one key: 8 connections send 2 MiB frames of empty entries.", sendEmptyEntries},
 	{"empty-strings", "A token for one key: 8 connections send calls with 2 MiB of empty strings.", sendEmptyStrings},
 	{"unknown-fields", "A token for one key: one connection sends calls with 2 MiB of unknown fields.", sendUnknownFields},
@@ -46,6 +49,7 @@ var attacks = []attack{
 	{"refreshes", "Valid tokens: 8 connections replace their token without pause.", floodRefreshes},
 
 	{"creates", "A token for a prefix: creates keys of 1 KiB as fast as it can.", createKeys},
+	{"unread-streams", "A token for a namespace: 2,000 HTTP connections start endless streams, and read nothing.", ignoreStreams},
 	{"heartbeats", "A host: alternates a heartbeat that says it has gone with an empty one, at 8 KB/s.", alternateHeartbeats},
 	{"reconnects", "A host: starts a session at every shard and ends it, 20 times a second.", reconnectAsHost},
 	{"heartbeat-flood", "A host: sends heartbeats as fast as it can.", floodHeartbeats},

@@ -7,6 +7,7 @@
 //
 // A request starts here, and retry.go makes each attempt at it. call.go sends a call by a route, resolve.go asks the shard,
 // and change.go asks a home for a destroy, move or reschedule. stream.go relays the parts of a streamed reply.
+// early.go sends a call on while its key is still being claimed.
 //
 // It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
 // namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go).
@@ -14,8 +15,6 @@ package gateway
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"berth.dev/berth/internal/cluster"
@@ -32,6 +31,9 @@ const (
 	patienceAbroad = 2500 * time.Millisecond
 	minBackoff     = 5 * time.Millisecond
 	maxBackoff     = 200 * time.Millisecond
+	// A host had stopped by the time that its next heartbeat should have arrived, which is over this long before a home finds
+	// it silent. So a younger attempt cannot be what stopped it, and its actor is spared a trial.
+	blamelessAge = 500 * time.Millisecond
 	// Word of a new host's names and methods has reached every shard of every datacenter by then. Until then none is unknown for good.
 	catalogLag = time.Second
 	// Leaves time for the answer to get back before the caller's own deadline.
@@ -73,10 +75,12 @@ type Gateway struct {
 	now        time.Duration
 	timers     timer.Queue
 	routes     routes
-	pending    map[uint64]*request
+	pending    pending
 	lastNumber uint64
-	lines      map[string]line // by key, for those with a call at a host
-	tickets    []uint64        // to be returned at the next Tick
+	lines      map[string]*line // by key, for those with a call at a host
+	spareLines []*line
+	burst      burstBucket // of extra places, which the lines share
+	tickets    []uint64    // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
 	valves
@@ -109,35 +113,41 @@ type request struct {
 	lastErr  *wire.Error
 	refused  int
 	standing standing
-	position int // among its key's calls at the host, when it joined them
+	line     *line // that it has places in
+	position int   // among its key's calls at the host, when it joined them
 
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
+	unreachable  uint64 // the last generation whose host this node had no connection to
 
 	attempt
-	overdue *attempt // the first at a call that went unanswered
+	lastSeq uint64       // the highest number that any attempt has had
+	early   *earlyCopies // nil unless it has been sent to a candidate
+	overdue *attempt     // the first at a call that went unanswered
 }
 
 // attempt is the message that a request is waiting on, if any.
 type attempt struct {
-	seq     uint64
-	to, via wire.Addr // zero during a backoff
-	blocked wire.Addr // the leader that there was no way to, if it is waiting for one
-	leader  wire.Addr // who was thought to lead, if it went to a leader
-	acts    bool      // it may take effect, as opposed to only finding things out
-	away    bool      // it waits for another datacenter
-	id      string    // the actor that it acts on
-	version uint64    // and that actor's binding
-	unheard uint      // of an inquest: a bit for each datacenter that has yet to answer
-	way     *way      // that a call went by
-	sent    time.Duration
+	seq      uint64
+	to, via  wire.Addr // zero during a backoff
+	blocked  wire.Addr // the leader that there was no way to, if it is waiting for one
+	missing  wire.Addr // the host that there was no connection to, during the backoff that follows
+	leader   wire.Addr // who was thought to lead, if it went to a leader
+	acts     bool      // it may take effect, as opposed to only finding things out
+	wasEarly bool      // it was sent before its actor was decided
+	away     bool      // it waits for another datacenter
+	id       string    // the actor that it acts on
+	version  uint64    // and that actor's binding
+	unheard  uint      // of an inquest: a bit for each datacenter that has yet to answer
+	way      *way      // that a call went by
+	sent     time.Duration
 }
 
 // New returns a Gateway with no routes.
 func New(cfg Config) *Gateway {
 	// Replies meant for this node's previous life must match nothing.
 	g := &Gateway{
-		Config: cfg, valves: newValves(), pending: map[uint64]*request{}, lines: map[string]line{},
+		Config: cfg, valves: newValves(), pending: pending{older: map[uint64]*request{}}, lines: map[string]*line{},
 		lastNumber: cfg.Random() >> (attemptBits + 1),
 		tenants:    tenants{byNamespace: map[string]*tenant{}, counts: map[string]*Counts{}},
 		relays:     relays{bySource: map[uint64]*relay{}, byCaller: map[hop]*relay{}},
@@ -200,9 +210,9 @@ func (g *Gateway) start(now time.Duration, m *wire.Request, caller *Caller, done
 	r := &request{Request: m, done: done, number: g.lastNumber, arrived: now, started: now, deadline: deadline, home: home, pin: m.Id}
 	r.caller, r.span, r.tenant, r.cost = caller, span, own, costOf(m)
 	r.started -= time.Duration(m.DoubtedMs) * time.Millisecond
-	r.seq = r.number << attemptBits
+	r.lastSeq = r.number << attemptBits
 	r.timer.Fire = func() { g.onTimer(r) }
-	g.pending[r.number] = r
+	g.pending.add(r)
 	g.use(own, usage{requests: 1, pendingBytes: len(m.Body), cost: r.cost})
 	g.enter(r)
 }
@@ -230,7 +240,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 		if f.From.IsHost() {
 			m.Binding = nil // only a node's word makes a decision
 		}
-		if r := g.pending[m.Seq>>attemptBits]; r != nil && g.mayAnswer(r, f.From, m) {
+		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
 			g.onReply(r, f.From, m)
 		} else if m.Opened {
 			g.cancel(hop{f.From, m.Seq})
@@ -246,7 +256,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.backlog, g.backlogAt = time.Duration(m.BacklogUs)*time.Microsecond, now
 		} else if m.Seq == 0 {
 			g.recall(m)
-		} else if r := g.pending[m.Seq>>attemptBits]; r != nil && r.awaits(m.Seq) {
+		} else if r := g.pending.get(m.Seq >> attemptBits); r != nil && r.awaits(m.Seq) {
 			g.onAnswer(r, f.From.DC(), m)
 		}
 	}
@@ -272,8 +282,8 @@ func (g *Gateway) Reconsider(now time.Duration) {
 	g.forgetWays()
 	g.breakStranded()
 	g.sockets.Reconsider()
-	for _, number := range slices.Sorted(maps.Keys(g.pending)) {
-		r := g.pending[number]
+	for _, number := range g.pending.numbers() {
+		r := g.pending.get(number)
 		if r == nil { // it was in line behind one that has just ended
 			continue
 		}
@@ -292,7 +302,7 @@ func (g *Gateway) Reconsider(now time.Duration) {
 }
 
 // Pending returns how many requests and streams are under way.
-func (g *Gateway) Pending() int { return len(g.pending) + len(g.bySource) }
+func (g *Gateway) Pending() int { return g.pending.count() + len(g.bySource) }
 
 // Bytes returns the size of the bodies of the requests under way, and about how much memory those and the streams take in all.
 func (g *Gateway) Bytes() (bodies, all int) {

@@ -16,6 +16,8 @@ const (
 	placeBytes = 4 << 10
 	maxLine    = 8 << 10
 
+	maxSpareLines = 256
+
 	// A slow disk needs more places for the same rate. A key gains them while four in five of its calls
 	// queue on the way for less than this, which is then about all that its neighbours lose.
 	harmless     = 2 * time.Millisecond
@@ -23,6 +25,13 @@ const (
 
 	// Replies come in bunches, one for each Save, so they are counted over at least this long.
 	paceSpan = 100 * time.Millisecond
+
+	// A crowd that comes once, as in a storm, would need two commits for every minPlaces calls. So each gateway has a
+	// token bucket of extra places. A key that stays hot soon empties it, and is then held to its usual places.
+	burstPlaces, burstPlacesPerSecond = 4096, 1024
+	// A key gets extra places only while its actor can run all the calls that it has been sent in this long.
+	// Calls that queued at a slow actor would be repeated after patience, and would be in doubt if they timed out there.
+	burstWork = patience / 4
 )
 
 // line is one key's calls.
@@ -30,6 +39,7 @@ type line struct {
 	places  int           // taken
 	calls   int           // that have taken them
 	each    time.Duration // how long the actor has lately taken over one
+	quick   int           // how many calls it can run in burstWork, going by its last reply; 0 until it has replied
 	pace    pace
 	gained  float64    // places, beyond minPlaces
 	waiting []*request // oldest first; some may have finished
@@ -52,9 +62,30 @@ func (p *pace) count(now time.Duration) time.Duration {
 
 func (l *line) hasRoom() bool { return l.places < minPlaces+int(l.gained) }
 
-func (l *line) seat(r *request, as standing) {
+// burstBucket is the token bucket of extra places. The zero value is full.
+type burstBucket struct {
+	fullAt time.Duration
+}
+
+const burstRefill = time.Second / burstPlacesPerSecond // for one place
+
+func (b *burstBucket) hasPlace(now time.Duration) bool { return b.fullAt-now < burstPlaces*burstRefill }
+
+func (b *burstBucket) take(now time.Duration, places int) {
+	b.fullAt = max(b.fullAt, now) + time.Duration(places)*burstRefill
+}
+
+// canSeat reports whether a line may send its host another call, in one of its own places or in an extra one.
+func (g *Gateway) canSeat(l *line) bool {
+	return l.hasRoom() || l.calls < l.quick && l.places < maxPlaces && g.burst.hasPlace(g.now)
+}
+
+func (g *Gateway) seat(l *line, r *request, as standing) {
+	if !l.hasRoom() {
+		g.burst.take(g.now, r.places())
+	}
 	l.places, l.calls = l.places+r.places(), l.calls+1
-	r.standing, r.position = as, l.calls
+	r.standing, r.line, r.position = as, l, l.calls
 }
 
 // hopeless reports whether a call would spend most of its time behind the others. If all were let
@@ -81,39 +112,64 @@ func (g *Gateway) place(r *request) bool {
 	if r.standing >= placed {
 		return true
 	}
-	l, known := g.lines[r.Key]
-	if !known {
-		l.pace.since = g.now
-	}
+	l := g.lineOf(r.Key)
 	switch {
 	case l.hopeless(r.deadline - g.now):
 		g.fail(r, g.refusal(lineFull, "too many calls are waiting for this actor"))
 		return false
-	case l.hasRoom() && len(l.waiting) == 0:
-		l.seat(r, placed)
+	case len(l.waiting) == 0 && g.canSeat(l):
+		g.seat(l, r, placed)
 	default:
 		g.next(r)
 		r.standing, r.lastErr, l.waiting = waiting, errStillInLine, append(l.waiting, r)
 		g.use(r.tenant, usage{inLine: 1, load: -r.cost})
 		g.timers.Set(&r.timer, r.deadline)
 	}
-	g.lines[r.Key] = l
 	return r.standing == placed
+}
+
+// lineOf returns a key's line, and opens one if it has none. Most last for a single call, so they are reused.
+func (g *Gateway) lineOf(key string) *line {
+	l := g.lines[key]
+	if l != nil {
+		return l
+	}
+	if last := len(g.spareLines) - 1; last >= 0 {
+		l, g.spareLines = g.spareLines[last], g.spareLines[:last]
+	} else {
+		l = new(line)
+	}
+	l.pace.since, g.lines[key] = g.now, l
+	return l
+}
+
+func (g *Gateway) closeLine(key string, l *line) {
+	delete(g.lines, key)
+	*l = line{}
+	if len(g.spareLines) < maxSpareLines {
+		g.spareLines = append(g.spareLines, l)
+	}
 }
 
 var errStillInLine = wire.Errorf(wire.CodeTimeout, "the actor's earlier calls took too long")
 
 // timeLine takes how long a call queued among other actors' calls, and then how long its actor and those ahead of it took.
-func (g *Gateway) timeLine(r *request, queued, served time.Duration) {
-	l := g.lines[r.Key]
-	switch l.each = min(served/time.Duration(r.position), l.pace.count(g.now)); {
+// A refusal shows nothing of how quick the actor is.
+func (g *Gateway) timeLine(r *request, queued, served time.Duration, refused bool) {
+	l := r.line
+	each := served / time.Duration(r.position)
+	l.each = min(each, l.pace.count(g.now))
+	l.quick = 0
+	if !refused {
+		l.quick = int(min(burstWork/max(each, 1), maxPlaces))
+	}
+	switch {
 	case r.standing != calledUp:
 	case queued < harmless:
 		l.gained = min(l.gained+gain, maxPlaces-minPlaces)
 	default:
 		l.gained = max(l.gained-damage, 0)
 	}
-	g.lines[r.Key] = l
 }
 
 // leaveLine gives a finished call's places to those that have waited longest.
@@ -129,18 +185,19 @@ func (g *Gateway) leaveLine(r *request) {
 	if was < placed {
 		return
 	}
-	l := g.lines[r.Key]
+	l := r.line
+	r.line = nil
 	l.places, l.calls = l.places-r.places(), l.calls-1
 	next := make([]*request, 0, 1)
-	for ; l.hasRoom() && len(l.waiting) > 0; l.waiting[0], l.waiting = nil, l.waiting[1:] {
+	for ; len(l.waiting) > 0 && g.canSeat(l); l.waiting[0], l.waiting = nil, l.waiting[1:] {
 		if w := l.waiting[0]; w.standing == waiting {
-			l.seat(w, calledUp)
+			g.seat(l, w, calledUp)
 			next = append(next, w)
 			g.use(w.tenant, usage{inLine: -1, load: w.cost})
 		}
 	}
-	if g.lines[r.Key] = l; l.places == 0 {
-		delete(g.lines, r.Key)
+	if l.places == 0 {
+		g.closeLine(r.Key, l)
 	}
 	for _, w := range next {
 		g.again(w)

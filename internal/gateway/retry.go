@@ -11,7 +11,7 @@ import (
 
 // try makes a request's next attempt.
 func (g *Gateway) try(r *request) {
-	if r.Op == wire.Op_CALL && r.learned == nil {
+	if r.Op == wire.Op_CALL && r.learned == nil && !r.inDoubt() {
 		if route, ok := g.routes.get(r.Key); ok && g.fits(r, &route) {
 			g.call(r, &route)
 			return
@@ -23,7 +23,8 @@ func (g *Gateway) try(r *request) {
 // next numbers a request's next attempt, and returns what to send it under.
 func (g *Gateway) next(r *request) uint64 {
 	g.leaveWay(r)
-	r.attempt = attempt{seq: r.seq + 1}
+	r.lastSeq++
+	r.attempt = attempt{seq: r.lastSeq}
 	return r.seq
 }
 
@@ -42,6 +43,9 @@ func (g *Gateway) send(r *request, to wire.Addr, m wire.Message, wait time.Durat
 		return
 	}
 	if r.via == 0 || !g.transmit(to, m) {
+		if r.via == 0 && to.IsHost() {
+			r.missing, r.unreachable = to, r.generation
+		}
 		g.routes.drop(r.Key)
 		g.backOff(r, wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", g.describe(to)))
 		return
@@ -91,12 +95,15 @@ func (g *Gateway) describe(to wire.Addr) string {
 
 // again makes the next attempt, or fails a request whose time is up. An attempt that is still unanswered may have taken
 // effect.
-func (g *Gateway) again(r *request) {
+func (g *Gateway) again(r *request) { g.repeat(r, true) }
+
+// repeat is again. If blame is set, the home is told of a host that has left the attempt unanswered.
+func (g *Gateway) repeat(r *request, blame bool) {
 	if r.to != 0 {
 		if r.acts {
 			r.mayHaveActed()
 		}
-		if r.to.IsHost() {
+		if r.to.IsHost() && blame {
 			r.unansweredBy = r.generation
 		}
 		r.lastErr = wire.Errorf(wire.CodeTimeout, "%s did not answer in time", g.describe(r.to))
@@ -110,7 +117,7 @@ func (g *Gateway) again(r *request) {
 	g.try(r)
 }
 
-// recall forgets the routes that a leader says are out of date, and repeats the calls that wait at a host which it has declared dead.
+// recall forgets the routes that a leader says are out of date, and repeats the calls that wait for a host which it has found silent or dead.
 func (g *Gateway) recall(m *wire.Answer) {
 	dead := wire.Addr(m.Host)
 	if dead == 0 {
@@ -120,19 +127,21 @@ func (g *Gateway) recall(m *wire.Answer) {
 	}
 	g.routes.dropHost(dead)
 	var stranded []uint64
-	for number, r := range g.pending {
-		if r.to == dead {
+	for number, r := range g.pending.all() {
+		if r.waitsFor(dead) {
 			stranded = append(stranded, number)
 		}
 	}
 	slices.Sort(stranded)
 	for _, number := range stranded {
-		if r := g.pending[number]; r != nil && r.to == dead {
+		if r := g.pending.get(number); r != nil && r.waitsFor(dead) {
 			g.Note("repeated a call to a dead host")
-			g.again(r)
+			g.repeat(r, g.now-r.sent >= blamelessAge)
 		}
 	}
 }
+
+func (r *request) waitsFor(host wire.Addr) bool { return r.to == host || r.missing == host }
 
 // mayHaveActed pins all later attempts to the actor that this one went to, and has any error say "maybe".
 func (r *request) mayHaveActed() {
@@ -178,6 +187,14 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 		g.backOff(r, wire.Errorf(wire.CodeUnavailable, "the actor is between hosts"))
 	case wire.CodeUnavailable, wire.CodeNoHost, wire.CodeTimeout:
 		g.backOff(r, err)
+	case wire.CodeOverloaded:
+		// A home that is behind with its creates refuses calls for which it has no route, as it has none for a candidate.
+		// The call would not have met that refusal had it waited, so it gets its ordinary attempt.
+		if r.wasEarly {
+			g.backOff(r, err)
+			return
+		}
+		g.fail(r, err)
 	case wire.CodeUnknownName, wire.CodeUnknownMethod:
 		if g.now-r.arrived >= catalogLag {
 			g.fail(r, err)
@@ -216,7 +233,7 @@ func (g *Gateway) fail(r *request, err *wire.Error) {
 
 // finish is the one way in which a request that was admitted ends.
 func (g *Gateway) finish(r *request, reply *wire.Reply) {
-	delete(g.pending, r.number)
+	g.pending.remove(r)
 	g.use(r.tenant, usage{requests: -1, pendingBytes: -len(r.Body), cost: -r.cost})
 	g.release(r)
 	g.timers.Stop(&r.timer)
@@ -226,7 +243,7 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	if r.Stream {
 		stream.Unopened(reply)
 	}
-	if reply.Error != nil && r.maybe {
+	if reply.Error != nil && (r.maybe || r.inDoubt()) {
 		reply.Error.Maybe, reply.Id = true, r.pin
 	}
 	g.account(r.Request, r.span, reply)

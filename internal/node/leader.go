@@ -17,6 +17,7 @@ import (
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/store"
+	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -79,7 +80,7 @@ type leader struct {
 	reportedLost uint32
 
 	task   loop.Task
-	alarm  *time.Timer // wakes the task when the core next has something to do
+	alarm  *wakeup.Timer // wakes the task when the core next has something to do
 	due    time.Duration
 	broken bool
 	// turn is held while the task runs, and for good once the node has stopped.
@@ -97,7 +98,7 @@ type leader struct {
 
 func newLeader(n *node, s wire.Shard) *leader {
 	l := &leader{node: n, shard: s, inbox: inbox{shard: s}, uncommitted: n.memory.commits.NewShare()}
-	l.task.Do, l.alarm = l.takeTurn, time.AfterFunc(time.Hour, l.task.Wake)
+	l.task.Do, l.alarm = l.takeTurn, wakeup.NewTimer(l.task.Wake)
 	return l
 }
 
@@ -172,10 +173,10 @@ func (l *leader) takeTurn() {
 			}
 		}
 		l.turnSize.Observe(len(letters), clock.Now()-now)
-		// An alarm that comes too early does no harm, and moving one wakes a thread.
+		// An alarm that comes too early does no harm, and moving one may take a system call.
 		if next := l.core.Settle(now); next < l.due || l.due <= now {
 			l.due = next
-			l.alarm.Reset(next - now)
+			l.alarm.Set(next)
 		}
 	}
 	l.publishWaiting()
@@ -248,6 +249,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 				l.uncommitted.Add(commitCopies * len(b))
 				n.store.Propose(l.shard, e.Term, b)
 			},
+			Expedite: func() { n.store.Expedite(l.shard) },
 			Transmit: func(f wire.Frame) { n.transmit(f) },
 			Random:   rand.Uint64, Secret: []byte(secure.Text()[:24]), Wall: time.Now, Note: l.note,
 			Aside: n.aside.add, Parallel: loop.Parallel, Refused: n.gate.CountRefusal,

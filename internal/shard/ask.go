@@ -61,11 +61,20 @@ func (a *ask) resolve() {
 }
 
 func (a *ask) query(need directory.Need, done func(directory.Result)) {
-	a.l.dir.Resolve(&directory.Query{
+	q := &directory.Query{
 		Key: a.Key, Need: need, ID: a.Id, Version: a.Version,
 		Create: a.Create, Home: a.Home, Method: a.Method,
 		Done: done, Expires: a.expires,
-	})
+	}
+	if a.WantsCandidates {
+		q.Candidates = a
+	}
+	a.l.dir.Resolve(q)
+}
+
+// OnCandidate implements directory.CandidateListener. A candidate promises nothing, so it waits for no commit.
+func (a *ask) OnCandidate(claim *wire.Binding) {
+	a.l.t.SendNow(a.from, &wire.Answer{Seq: a.Seq, Candidate: claim})
 }
 
 // ours reports whether the actor that was asked for is alive and homed here.
@@ -91,6 +100,10 @@ func (a *ask) route(r directory.Result) {
 	case !a.l.home.Hold(a.Key, a.resolve):
 		if a.UnansweredBy != 0 {
 			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
+			a.l.home.NoteOverdue(r.Binding, a.UnansweredBy, wire.HostPatience)
+		}
+		if a.Unreachable != 0 {
+			a.l.home.NoteUnreachable(r.Binding, a.Unreachable)
 		}
 		var route home.Route
 		route, r.Err = a.l.home.Wake(r.Binding, a.from)

@@ -116,6 +116,8 @@ type node struct {
 	turn      int   // the shard that proposes first
 	paced     bool  // something waits for a pacer; the driver resets it
 
+	spaceCheckedIn time.Duration // the last multiple of ampleCheckEvery before free space was measured
+
 	snapshotPace  snapshotPace
 	slots         [snapshotSlots]*incoming
 	firstToImport int // the shard that gets a free slot first
@@ -336,6 +338,10 @@ func (n *node) readiness() error {
 	}
 	if n.cramped() {
 		return fmt.Errorf("the disk has spent %v on one flush", time.Duration(n.cramping)*tickInterval)
+	}
+	// This comes before other shards' reasons, since it will not pass by itself.
+	if shard := slices.IndexFunc(n.replicas, (*replica).lacksRoomForSnapshot); shard >= 0 {
+		return fmt.Errorf("%w of shard %d, which it needs to catch up", ErrNoRoomForSnapshot, shard)
 	}
 	var first error
 	others := 0

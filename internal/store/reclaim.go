@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/wakeup"
 )
 
 // A delete frees space only once it has been flushed and compacted, and the log only once its entries have been flushed.
@@ -64,6 +65,13 @@ func (n *node) beginFlushAll() (done func()) {
 func (s *Store) reclaim(ctx context.Context) {
 	n, wasShort := s.node, false
 	for pause := tickInterval; sleep(ctx, pause); {
+		if !wasShort {
+			select {
+			case <-s.spaceShort:
+			case <-ctx.Done():
+				return
+			}
+		}
 		space := s.spaces.Load().own
 		switch {
 		case space.growRoom() <= 0:
@@ -101,10 +109,23 @@ func (s *Store) measureFiles(ctx context.Context) {
 	if s.node.MaxBytes > 0 {
 		every = tickInterval
 	}
-	for pause := every; sleep(ctx, pause); {
+	for pause := every; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wakeup.After(pause):
+		}
 		began := time.Now()
 		s.node.usedBytes.Store(s.DiskBytes())
-		pause = max(every, min(50*time.Since(began), 10*every))
+		pause = max(every, min(50*time.Since(began), 10*every)).Truncate(every)
+	}
+}
+
+// publishSpace follows each tick, and wakes reclaim if there may be work for it.
+func (s *Store) publishSpace() {
+	s.spaces.Store(s.node.spaces())
+	if s.node.space.short() && len(s.spaceShort) == 0 {
+		s.spaceShort <- struct{}{}
 	}
 }
 

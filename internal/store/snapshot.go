@@ -31,6 +31,11 @@ const (
 	// snapshotSlots is how many snapshots a node receives at once. With few, each is soon over, and needs little log and disk.
 	snapshotSlots = 3
 
+	// laneChunks is how many chunks a transfer may have queued for the disk, which is enough to keep the disk busy.
+	// That work is still done if the transfer is abandoned, and the next one waits behind it. With a whole window queued,
+	// a slow disk would make the next one time out too, and leave as much work again, so that none would ever finish.
+	laneChunks = 4
+
 	resendTicks  = 5   // without an arrival, before chunks are sent again
 	lapseTicks   = 20  // without progress, before a later leader's offer replaces a transfer
 	abandonTicks = 100 // without progress, before either side gives up
@@ -78,9 +83,9 @@ type export struct {
 	at     raftlog.Position
 
 	// Counts of chunks, each at most the one before.
-	requested, sent, received, written uint64
-	chunks                             []chunk // read, and not yet received
-	exhausted                          bool    // the last has been read
+	requested, read, sent, received, written uint64
+	chunks                                   []chunk // read, and not yet received
+	exhausted                                bool    // the last has been read
 
 	window *chunkWindow
 	resent uint64 // the chunks before this one may have been sent twice, so their receipts time nothing
@@ -90,12 +95,15 @@ type export struct {
 // incoming is a snapshot on its way here.
 type incoming struct {
 	receipt
-	from  wire.Addr
-	sink  *state.Import // nil while it waits for a slot
-	lane  lane
-	early map[uint64]chunk // that have overtaken another
+	from wire.Addr
+	sink *state.Import // nil while it waits for a slot
+	lane lane
+
+	waiting map[uint64]chunk // that have overtaken another, or wait for room on the lane
+	queued  uint64           // chunks that have been given to the lane
 
 	idle, unoffered int // ticks since it made progress, and since the last offer
+	cost            importCost
 }
 
 // transfers is a replica's part in snapshots.
@@ -103,6 +111,9 @@ type transfers struct {
 	imports    uint64 // how many it has begun
 	incoming   *incoming
 	installing bool // the replica hears nothing while its data is being replaced
+
+	backoff     snapshotBackoff
+	declinedFor int // ticks for which an offer that was declined for lack of room is taken to stand
 }
 
 func (r *replica) snapshotAt(at raftlog.Position) *pb.Snapshot {
@@ -177,7 +188,7 @@ func (r *replica) beginExport(p *peer) {
 func (r *replica) driveExport(p *peer) {
 	e := p.export
 	r.sendChunks(p)
-	for ; !e.exhausted && e.requested < e.written+r.node.snapshotChunks; e.requested++ {
+	for ; !e.exhausted && e.requested < min(e.written+r.node.snapshotChunks, e.read+laneChunks); e.requested++ {
 		c := chunk{id: e.id, at: e.at, number: e.requested}
 		r.node.start(e.lane, task{
 			run: func() (err error) {
@@ -187,6 +198,7 @@ func (r *replica) driveExport(p *peer) {
 			done: func() {
 				if p.export == e && !e.exhausted {
 					e.chunks, e.exhausted, e.idle = append(e.chunks, c), c.last, 0
+					e.read++
 					r.driveExport(p)
 				}
 			},
@@ -261,17 +273,20 @@ func (r *replica) receiveOffer(p *peer, o offer) {
 	switch {
 	case o.usable && (holds || o.held.Index <= r.commit): // in the second case, the acknowledgement was lost
 		r.acceptSnapshot(p, o)
-	case !r.node.snapshotFits(0):
-	case in == nil, holds, in.superseded(o):
-		r.endImport()
-		r.imports++
-		r.incoming = &incoming{receipt: receipt{id: transferID{o.term, r.imports}}, from: p.addr}
-		r.node.assignSlots()
-	default:
+	case in != nil && !holds && !in.superseded(o):
+		// This holds even with no room, or a shard would lose its turn whenever another's snapshot had filled the disk.
 		in.unoffered = 0
 		if in.sink != nil && (in.received > 0 || in.from == p.addr) {
 			r.tell(p.packet, receiptItem).addReceipt(in.receipt)
 		}
+	case !r.hasRoomToImport():
+		r.declinedFor = lapseTicks
+	default:
+		r.endImport()
+		r.imports++
+		r.declinedFor = 0
+		r.incoming = &incoming{receipt: receipt{id: transferID{o.term, r.imports}}, from: p.addr}
+		r.node.assignSlots()
 	}
 }
 
@@ -301,7 +316,8 @@ func (n *node) assignSlots() {
 			return
 		}
 		n.slots[slot], in.slot, in.lane = in, uint64(slot), importLane+lane(slot)
-		in.sink, in.early = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
+		in.sink, in.waiting = n.state.Import(r.shard, n.tableBytes), map[uint64]chunk{}
+		in.cost.roomAtStart = n.space.writeRoom()
 		r.sendReceipt()
 	}
 }
@@ -317,7 +333,11 @@ func (r *replica) sendReceipt() {
 
 func (r *replica) receiveChunk(from wire.Addr, c chunk) {
 	in := r.incoming
-	if in == nil || in.sink == nil || in.id != c.id || in.from != from || in.complete || !r.node.snapshotFits(int64(len(c.data))) {
+	if in == nil || in.sink == nil || in.id != c.id || in.from != from || in.complete {
+		return
+	}
+	in.cost.outOfRoom = !r.node.snapshotFits(int64(len(c.data)))
+	if in.cost.outOfRoom {
 		return
 	}
 	// A sender that has restarted may answer a delayed request with another snapshot.
@@ -326,23 +346,37 @@ func (r *replica) receiveChunk(from wire.Addr, c chunk) {
 	}
 	in.at = c.at
 	if c.number >= in.received && c.number < in.written+r.node.snapshotChunks {
-		in.early[c.number] = c
+		in.waiting[c.number] = c
 	}
-	for next, ok := in.early[in.received]; ok; next, ok = in.early[in.received] {
-		delete(in.early, in.received)
+	for in.has(in.received) {
 		in.received, in.idle = in.received+1, 0
-		r.writeChunk(in, next)
 	}
+	r.writeChunks(in)
 	r.sendReceipt()
+}
+
+func (in *incoming) has(number uint64) bool {
+	_, ok := in.waiting[number]
+	return ok
+}
+
+// writeChunks gives the lane the chunks that have arrived in order, as far as it has room.
+func (r *replica) writeChunks(in *incoming) {
+	for ; in.queued < min(in.received, in.written+laneChunks); in.queued++ {
+		r.writeChunk(in, in.waiting[in.queued])
+		delete(in.waiting, in.queued)
+	}
 }
 
 func (r *replica) writeChunk(in *incoming, c chunk) {
 	r.node.snapshots.ReceivedBytes += uint64(len(c.data))
+	in.cost.bytes += int64(len(c.data))
 	r.node.start(in.lane, task{
 		run: func() error { return in.sink.Write(c.data, c.last) },
 		done: func() {
 			if r.incoming == in {
 				in.written, in.complete, in.idle = c.number+1, c.last, 0
+				r.writeChunks(in)
 				r.sendReceipt()
 			}
 		},
@@ -384,6 +418,7 @@ func (r *replica) install(m *pb.Message) {
 				r.log.Reset(at)
 				r.persist(m)
 				r.endImport()
+				r.backoff = snapshotBackoff{}
 				r.node.snapshots.Installed++
 				r.node.Log.Info("installed a snapshot", "shard", r.shard, "entry", at.Index)
 			},
@@ -392,6 +427,8 @@ func (r *replica) install(m *pb.Message) {
 }
 
 func (r *replica) tickImport() {
+	r.backoff.tick()
+	r.declinedFor = max(0, r.declinedFor-1)
 	in := r.incoming
 	if in == nil {
 		return
@@ -399,6 +436,7 @@ func (r *replica) tickImport() {
 	in.unoffered++
 	if in.sink != nil {
 		in.idle++
+		in.cost.ticks++
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
 	switch {
@@ -406,6 +444,12 @@ func (r *replica) tickImport() {
 		r.endImport()
 	case in.idle >= abandonTicks:
 		r.node.firstToImport = int(r.shard) + 1 // or else shards that never fit would keep the slots among themselves
+		if in.cost.outOfRoom {
+			r.backoff.fail(in.cost)
+			r.declinedFor = lapseTicks
+			r.node.Log.Warn("a snapshot does not fit on the disk", "shard", r.shard, "received_bytes", in.cost.bytes,
+				"retry_in", time.Duration(r.backoff.ticksLeft)*tickInterval)
+		}
 		r.endImport()
 	case in.received > 0:
 		r.sendReceipt() // the last may have been lost

@@ -58,6 +58,7 @@ type Conn struct {
 	guest  guest
 
 	tunnelled bool // see ServeTunnel
+	eager     bool // see ReadEagerly
 
 	// These belong to the driver.
 	receive     func(wire.Frame)
@@ -91,7 +92,7 @@ type Conn struct {
 	lazySince uint64 // the sweep before the first of them, if that was lazy
 	lastPing  time.Duration
 	pingEarly time.Duration // see pingJitter
-	pinger    *time.Timer
+	pinger    pinger
 	cause     error // why it closed
 }
 
@@ -126,7 +127,8 @@ func (c *Conn) start(role wire.Hello_Role, dialled bool) (err error) {
 	} else if c.driver, err = newDriver(c); err != nil {
 		return err
 	}
-	c.pinger = time.AfterFunc(c.quiet, c.watch)
+	c.pinger = newPinger(role, c.watch)
+	c.pinger.Reset(c.quiet)
 	return nil
 }
 
@@ -202,6 +204,17 @@ func (c *Conn) takeQueue(now time.Duration) {
 	c.unsealed = c.spare
 	c.account.spare, c.account.overdrawn = cap(c.spare), false
 	c.account.settle(cap(c.queue))
+}
+
+// ReadEagerly has whatever arrives wake the process's loop at once, even between beats. It must precede Run.
+func (c *Conn) ReadEagerly() { c.eager = true }
+
+// Ping sends a ping now. Several calls in one pass of the loop send only one.
+func (c *Conn) Ping() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastPing, c.woken = clock.Now()-pingEvery, true
+	c.driver.wake()
 }
 
 // Run hands each frame to receive until the connection ends. It returns why: net.ErrClosed after
