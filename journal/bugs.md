@@ -292,7 +292,10 @@ A wiped node that was cut off also hinted that it should be created anew, which 
 which holds a copy of every descriptor until its exec. The ports could be held in the same way. Both are now given up explicitly: `TestAFolderIsFreeOnceUnlocked` and `TestAPortIsFreeOnceClosed`.
 
 **A shard with one copy left was down for 86 s while its snapshot waited for those of healthy shards** (`catch-up.json` on separate machines, when a wipe came before the last catch-up had ended).
-A sender gave its paced rate to its shards in a fixed order. Snapshots now take turns, and one that a shard needs in order to commit is not paced: `TestSnapshotsTakeTurnsAtThePace` and `TestASnapshotThatAShardNeedsInOrderToCommitIsNotPaced`.
+A sender gave its paced rate to its shards in a fixed order. Snapshots are [no longer paced](catching-up.md#why-snapshots-are-not-paced).
+
+**An overload of wakes timed out instead of being refused** (on separate machines). A leader's turn of 256 wakes outlasted the reports of its backlog, so gateways saw none.
+Turns are now bounded by time: `TestWakesThatWaitForTheDiskAreRefusedAndDoNotTimeOut`. Wakes of states over 64 KiB also waited in a line on their host that nothing counted: `TestHostsThatAreFarBehindWithLoadsGetNoMoreActors`.
 
 ## Found by reviewing the security work
 

@@ -44,9 +44,8 @@ Having the receiver take live appends during a transfer lost: it needs a second 
 The transfer outlasts elections, and the present leader confirms it before it is installed.
 Each side queues at most four chunks for its disk, and a receiver backs off from a snapshot that does not fit (`snapshotroom.go`). [bugs.md](bugs.md) says why.
 
-**Snapshots are paced** (`snapshotpace.go`), since their senders are already doing the missing node's work. A node has one rate for all that it sends, which its snapshots share chunk by chunk.
-Every 100 ms it falls by 30% if commits took over 1.4 times their usual latency plus 1 ms, and otherwise rises by 10% if a chunk had to wait. It never falls below 24 MiB/s.
-A snapshot that a shard needs in order to commit is not paced.
+**Snapshots were paced for a while,** since their senders are already doing the missing node's work. A node had one rate for all that it sent.
+Every 100 ms it fell by 30% if commits took over 1.4 times their usual latency plus 1 ms, and otherwise rose by 10% if a chunk had to wait. It never fell below 24 MiB/s. [That was removed](#why-snapshots-are-not-paced).
 
 **A leader slows down** to three quarters of a follower's rate only if that follower would never catch up, and manages at least half of the demand. It is a rate, so no commit waits for that follower.
 
@@ -83,18 +82,46 @@ The last four rows ran at scale 0.75, for about 5 GB of state on each node, with
 | `c106862` | 16,000, on 2 cores that carried 10,500 | over 270 s, over 147 s | 2.9 million |
 | `2ceda6e` | 16,000, on 2 cores that carried 14,600 | 75 s, over 148 s | 3.8 million |
 
-No run had a violation, though the last two left 12 and 4,268 reads of the sweep [unanswered](heavy-writes-on-machines.md#too-many-wakes-time-out-instead-of-being-refused). In the last five, no shard needed a second snapshot, and no node exceeded 3.0 GiB.
+No run had a violation, though the last two left 12 and 4,268 reads of the sweep [unanswered](heavy-writes-on-machines.md#too-many-wakes-timed-out-instead-of-being-refused). In the last five, no shard needed a second snapshot, and no node exceeded 3.0 GiB.
 
 **On `2e57355` the target was nearly met.** The node received about 100 MB/s, against 157 for a plain copy. The p99 of local calls was 59 ms before, 99 while the node was down, and 123 and 128 during the catch-ups: 2.1 to 2.2 times, where the target is 2.
 
 **On the later machines it was missed widely.** Three nodes were about 60% busy, at a p99 of 80 ms. Two carried the load with no failure, but at up to 75% busy and a p99 of 277 to 1,081 ms, so even snapshots at the floor caused refusals.
-We did not measure those machines' capacity, or run `2e57355` on them, so we cannot tell a slower machine from a slower build. The first catch-ups of the two builds differed twofold for a reason that the change does not explain, since each sender had only one snapshot then.
+We did not measure those machines' capacity, or run `2e57355` on them, but on one machine [the two builds behave alike](#why-snapshots-are-not-paced). The first catch-ups of the two builds differed twofold for a reason that the change does not explain, since each sender had only one snapshot then.
 
 **A slow catch-up became an outage.** When the wipe came first, a shard whose snapshot had not arrived had one copy, and could not commit. Its snapshot was still paced, and the sender served its shards in a fixed order,
-so snapshots of healthy shards took nearly the whole rate. One shard was down for 86 s, and on 2 cores four were down for 2 to 3 minutes. `2ceda6e` fixes both causes.
-Its two runs did not overlap the faults, so only the store's simulator has tested that case.
+so snapshots of healthy shards took nearly the whole rate. One shard was down for 86 s, and on 2 cores four were down for 2 to 3 minutes. `2ceda6e` fixed both causes, and both have since gone with the pacing.
+No later run has overlapped the faults.
 
-A low floor lost because the load is too much only while a node is missing. The same may be true of any pacing near saturation: the run without it failed least of those that failed. That has not been compared on one set of machines.
+A low floor lost because the load is too much only while a node is missing.
+
+## Why snapshots are not paced
+
+**The 372,000 refusals came from a lack of CPU, and pacing prolonged it.** While one node was down, the other two machines were 75 to 80% busy. While they sent snapshots they were 80 to 86% busy, about half of it in the kernel, where their tunnels run.
+Commits were always slower than usual, so the rate stayed near its floor: a shard took 10 to 25 s. The receiver's machine was more than half idle, and led nothing until its last shard arrived.
+So two nodes refused 5 to 20% of the calls for minutes, to protect a latency that was already lost.
+
+**It was not a regression, as far as one machine can show.** Between `2e57355` and `c106862` the store did not change, nor did the shares of memory at a budget of 4 GiB. The transport and admission did.
+We pinned each node of `eu-west` to a core of its own, and wiped one that held about 1.2 GB. Each pair of rows ran at the same time, once, at load averages of 25 to 100 from other cores.
+
+    jq '.population=300000 | .awake=10000 | .faults=[{at_s: 15, for_s: 1, do: "wipe", on: "server", in: ["eu-west"]}] | .phases=[
+      (.phases[0] + {duration_s: 5, rates: {call: 7000}, weights: [1,1,96,1,1], cold_share: {call: 0.15}}),
+      {name: "before", duration_s: 10}, {name: "refilling", duration_s: 35}]' workloads/catch-up.json   # cold shares of 0.09 and 0.045 at the higher rates
+
+| Calls a second | Build | Ready after | p99 before, ms | p99 in the worst 5 s | p99 of the whole run | Refused |
+|---|---|---|---|---|---|---|
+| 7,000 | `2e57355` | 15.1 s | 24 | 115 | 115 | 0 |
+| | `c106862` | 15.5 s | 26 | 99 | 95 | 0 |
+| 7,000 | Paced | 17.9 s | 15 | 86 | 72 | 0 |
+| | **Not paced** | 7.0 s | 47 | 145 | 80 | 0 |
+| 10,000 | Paced | 14.7 s | 38 | 111 | 97 | 0 |
+| | **Not paced** | 7.5 s | 39 | 188 | 109 | 0 |
+| 16,000 | Paced | 17.6 s | 92 | 2,048 | | 16,879 |
+| | **Not paced** | 8.2 s | 82 | 1,169 | | 8,533 |
+
+Pacing lowered the worst p99 by 40% when there was CPU to spare, but did not keep it within twice the usual. It doubled the time for which shards had two copies, and near saturation it doubled the refusals.
+It had also caused an outage, and needed two more rules to prevent that. So it was deleted. The window of chunks still keeps a snapshot from filling a slow link.
+**This has not been run on separate machines,** where the one run that nearly met the target for p99 was paced.
 
 ## Wrong guesses
 

@@ -21,7 +21,7 @@ None of the 121.6 million timed operations failed, at 67,542 a second and 501 µ
 
 An earlier run of `agents.json` for 4 minutes, at the same scale, carried 67,600 operations a second with no failure. Its p99 overhead was 118 ms, an operation cost 471 µs, space amplification was 2.10, and no node exceeded 1.8 GiB.
 
-## Too many wakes time out instead of being refused
+## Too many wakes timed out instead of being refused
 
 The sweep reads every written actor as fast as it is answered, and nearly all are asleep. Its reads also timed out in both runs of `catch-up.json` on nodes of 2 cores, after every node was ready again.
 To separate that from the faults, we offered those three nodes about 10,000 reads a second of sleeping actors, for 25 s, with no fault:
@@ -32,7 +32,33 @@ To separate that from the faults, we offered those three nodes about 10,000 read
       {name: "after", duration_s: 15, rates: {call: 1000}, cold_share: {call: 0}}]' workloads/catch-up.json > cold.json   # run at scale 0.75
 
 They answered 6,900 a second and refused 49,679, but **8,670 admitted calls timed out**, and answers took 8.9 s at p99. The same machines had 28 timeouts in 40 s of an overload of writes.
-Our inference, not yet proven, is that the time for which a wake waits for its state is missing from [the admission signal](../docs/architecture.md#overload).
+
+### The cause
+
+A leader took up to 256 frames in a turn, and measured and reported its backlog only between turns. A wake reads its state inside the turn, so at 0.6 ms a read or more, a turn lasted over 150 ms.
+The gauge of the inbox forgets after that long, and so does a gateway. **The further behind a leader was, the more surely its backlog read 0.** It was waiting for the disk and not for a processor, so no other signal rose.
+Asks that had waited 750 ms were dropped and repeated until their calls timed out. Those machines' shards each answered about 570 wakes a second, which fits, but we did not time their reads.
+
+A turn now has as many frames as lately took 25 ms, from 8 to 256 (`shard/turn.go`). Letting the gauge and the reports last longer was rejected: a stall would look like overload, and commits would still be heard only between long turns.
+
+Our first guess was that the wait for a state was missing from the signal. That was true only of states over one page of 64 KiB. A host loads two of those at a time for each shard, and the rest wait in a line there, which counts as time at the actor.
+Adding the home's own queue of pages to its backlog still left 697 timeouts, because that queue is never longer than the hosts' windows. A wait reported in replies would be hidden by any quick reply, since a valve goes by the least.
+So the home, which sees the line in how late the host asks for each second page, treats a host as full once that has stood for 2 s (`home/loadline.go`). Those refusals come after a trip to the leader, and are not quick.
+
+These are single runs on one machine, at load averages of 25 to 220 from other cores. Its disk is too fast to cause timeouts, so the last four rows use builds that sleep before each read of a page of state.
+
+| Cold reads offered to `eu-west` | Build | Answered a second | Refused | Timed out | p99 of answers, s |
+|---|---|---|---|---|---|
+| 12,500 a second, on 2 cores, with the page cache dropped three times a second | Before | 10,400 | 0 | 0 | 4.7 |
+| 12,500 a second, with three nodes on one core | Before [reserved wakes](waking.md) | 7,200 | 44,007 | 0 | 3.2 |
+| | Before, two runs | 8,200; 7,700 | 39,317; 41,734 | 0 | 1.8; 3.3 |
+| | Turns bounded by time | 8,100 | 41,827 | 0 | 2.1 |
+| 7,700 a second, at 2 ms a read | Before | 5,000 | 0 | 10,262 | 9.5 in the worst second |
+| | **Now** | 5,000 | 39,126 | 0 | 2.0, and 0.3 after the onset |
+| 910 a second with two pages each, at 12 ms a read | Turns bounded by time | 410 | 5,101 | 2,093 | 9.5 |
+| | **Now** | 470 | 7,697 | 0 | 5.5 |
+
+So reserved wakes refuse no more under a shortage of CPU than the build before them. None of this has been run again on separate machines, and we only infer that the sweep's timeouts had the same cause.
 
 ## Overload
 

@@ -118,7 +118,6 @@ type node struct {
 
 	spaceCheckedIn time.Duration // the last multiple of ampleCheckEvery before free space was measured
 
-	snapshotPace  snapshotPace
 	slots         [snapshotSlots]*incoming
 	firstToImport int // the shard that gets a free slot first
 	snapshots     SnapshotCounts
@@ -174,7 +173,6 @@ func (n *node) tick() {
 		p.flow.tick()
 	}
 	n.catchingUp = slices.ContainsFunc(n.replicas, (*replica).catchingUp)
-	n.snapshotPace.tick(n.sendingSnapshots())
 	n.flush()
 	n.trim()
 }
@@ -192,7 +190,6 @@ func (n *node) settle() (more bool) {
 		return false
 	}
 	n.assignSlots()
-	n.driveExports()
 	for _, p := range n.packets {
 		n.sendQueued(p)
 		n.send(p)

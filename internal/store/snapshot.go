@@ -187,7 +187,12 @@ func (r *replica) beginExport(p *peer) {
 // driveExport sends the chunks that the network has room for, and reads those that the receiver's memory has room for.
 func (r *replica) driveExport(p *peer) {
 	e := p.export
-	r.sendChunks(p)
+	for ; e.sent-e.received < min(e.window.size, uint64(len(e.chunks))); e.sent++ {
+		c := &e.chunks[e.sent-e.received]
+		c.sentAt = r.node.Now()
+		r.sendChunk(p.addr, *c)
+		r.node.snapshots.SentBytes += uint64(len(c.data))
+	}
 	for ; !e.exhausted && e.requested < min(e.written+r.node.snapshotChunks, e.read+laneChunks); e.requested++ {
 		c := chunk{id: e.id, at: e.at, number: e.requested}
 		r.node.start(e.lane, task{
@@ -204,21 +209,6 @@ func (r *replica) driveExport(p *peer) {
 			},
 		})
 	}
-}
-
-// sendable reports whether the next chunk has been read, and the network has room for it.
-func (e *export) sendable() bool {
-	return e.sent-e.received < min(e.window.size, uint64(len(e.chunks)))
-}
-
-func (r *replica) sendNextChunk(p *peer) (bytes uint64) {
-	e := p.export
-	c := &e.chunks[e.sent-e.received]
-	c.sentAt = r.node.Now()
-	r.sendChunk(p.addr, *c)
-	e.sent++
-	r.node.snapshots.SentBytes += uint64(len(c.data))
-	return uint64(len(c.data))
 }
 
 func (e *export) acknowledge(got receipt, now time.Duration, mostChunks uint64) {

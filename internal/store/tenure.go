@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"berth.dev/berth/internal/kv"
 )
@@ -25,8 +24,7 @@ type tenure struct {
 
 	waiting     []kv.Batch // of the Elected term, and not yet taken by Raft
 	waitingSize uint64
-	proposedAt  []time.Duration // of each batch that has yet to commit
-	unlogged    uint64          // bytes that Raft has taken, and has yet to hand to the log
+	unlogged    uint64 // bytes that Raft has taken, and has yet to hand to the log
 }
 
 func (r *replica) emit(kind EventKind) {
@@ -37,12 +35,6 @@ func (r *replica) emit(kind EventKind) {
 			e.LostEpochEnd = r.lostEpochEnd
 		}
 	}
-	if kind == Committed {
-		r.node.snapshotPace.noteCommit(r.node.Now() - r.proposedAt[0])
-		r.proposedAt = slices.Delete(r.proposedAt, 0, 1)
-	} else {
-		r.proposedAt = nil
-	}
 	r.node.events = append(r.node.events, e)
 }
 
@@ -50,7 +42,6 @@ func (r *replica) propose(term uint64, b kv.Batch) {
 	if r.elected == 0 || term != termNumber(r.elected) {
 		return
 	}
-	r.proposedAt = append(r.proposedAt, r.node.Now())
 	r.waiting, r.waitingSize = append(r.waiting, b), r.waitingSize+uint64(len(b))
 	if !r.node.proposals.limited { // or else it waits for its shard's turn
 		r.proposeWaiting()
