@@ -163,19 +163,23 @@ func TestAHurriedWriteGathersOnlyBehindItsLike(t *testing.T) {
 			t.Fatalf("%s: %d batches are in flight, want %d", why, len(s.proposed), inFlight)
 		}
 	}
-	write(false, 1, "there is room")
-	write(false, 2, "there is room")
-	write(false, 2, "two are ahead")
-	write(true, 3, "none ahead was hurried")
-	write(true, 4, "one ahead was hurried")
+	const n = smallInFlight
+	for i := range n {
+		write(false, i+1, "there is room")
+	}
+	write(false, n, "too many are ahead")
+	for i := range n {
+		write(true, n+i+1, "few ahead were hurried")
+	}
+	for range n {
+		s.commit()
+	}
+	write(true, n, "all ahead were hurried")
 	s.commit()
+	write(false, n, "it joins a batch that was hurried")
 	s.commit()
-	write(true, 2, "both ahead were hurried")
-	s.commit()
-	write(false, 2, "it joins a batch that was hurried")
-	s.commit()
-	write(false, 2, "there is room")
-	write(false, 2, "two are ahead, though one was hurried")
+	write(false, n, "there is room")
+	write(false, n, "too many are ahead, though some were hurried")
 }
 
 func TestALeaderReadsItsOwnWrites(t *testing.T) {
