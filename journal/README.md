@@ -61,6 +61,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
 - [The baseline](baseline.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
+- [Where a call's latency goes](latency-budget.md), with urgent frames and a share of the hosts for each node
 - [The cost of an idle cluster](idle-cost.md)
 - [Writing less, and more evenly](disk-writes.md), and then [buffers in front of Pebble](state-engine.md)
 - [Fewer round trips to a host](host-round-trips.md)

@@ -7,7 +7,8 @@
 //
 // A loop with little to do wakes for each event. A busy one wakes on a beat, as a network card's driver
 // does under load. While one worker waits for a handler or the disk another takes the next beat, and more
-// join whenever the work outlasts a beat. journal/event-loop.md has the measurements.
+// join whenever the work outlasts a beat. An eager socket wakes the loop between beats too.
+// journal/event-loop.md has the measurements.
 package loop
 
 import (

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"os"
 	"testing"
 	"time"
 )
@@ -14,9 +13,6 @@ func TestNoAttemptGoesUnansweredWithoutAFault(t *testing.T) {
 	t.Parallel()
 	for seed := *first; seed < *first+cmp.Or(*count, 100); seed++ {
 		w := newWorld(seed, nil)
-		if *replay >= 0 {
-			w.trace = os.Stdout
-		}
 		p := &w.plan
 		p.faultGap, p.quickHandlers, p.impatient, p.commitTime, p.opGap = 1000*time.Hour, true, false, time.Millisecond, 60*time.Millisecond
 		p.bigState, p.bigSurvey = false, false
@@ -26,7 +22,7 @@ func TestNoAttemptGoesUnansweredWithoutAFault(t *testing.T) {
 		w.offerWork()
 		w.runFor(p.length)
 		if n := w.notes[repeatedAttempt]; n > 0 {
-			t.Errorf("seed %d: %d attempts were repeated: %v %v", seed, n, p, p.ops)
+			t.Errorf("seed %d: %d attempts were repeated: %v", seed, n, p)
 		}
 	}
 }
