@@ -57,7 +57,7 @@ It led to two rules: a gateway sends no copies while one of its valves is shut, 
 
 `TestContestedNewKeys` adds a stream of contested keys, with destroys and moves, to the simulator's faults.
 
-The cost is about three copies for each call in a storm, and none for an uncontested create. Streams and bodies over 16 KiB are not copied, and nor are calls that create after a destroy.
+The cost is about three copies for each call in a storm, and none for an uncontested create. Streams, WebSocket connects and bodies over 16 KiB are not copied, and nor are calls that create after a destroy.
 A call that fails while its key is contested now says "maybe", where it could have said "no".
 
 ## What we did not choose

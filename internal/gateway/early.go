@@ -32,8 +32,11 @@ type earlyCopy struct {
 }
 
 // wantsCandidates reports whether a request is a small call for which nothing has happened yet.
+//
+// A WebSocket's connect is never copied. If it failed while in doubt, its error would name no actor to send the close to,
+// and the winner would list the connection for as long as this gateway had any other socket to it.
 func (r *request) wantsCandidates() bool {
-	return r.Op == wire.Op_CALL && r.creates() && !r.Stream && len(r.Body) <= maxEarlyBody &&
+	return r.Op == wire.Op_CALL && r.creates() && !r.Stream && r.Method != wire.SocketMethod && len(r.Body) <= maxEarlyBody &&
 		!r.maybe && r.learned == nil && r.Tombstone == 0 && (r.early == nil || !r.early.settled)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"berth.dev/berth/internal/sockets"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -100,6 +101,12 @@ func TestACallThatFailsBeforeTheDecisionSaysMaybe(t *testing.T) {
 	c.callerGets(outcome{code: wire.CodeNoMajority, maybe: true})
 }
 
+func TestARefusalAfterAllCandidatesLostIsASureNo(t *testing.T) {
+	c := newContest(t)
+	c.tell(&wire.Answer{Binding: claimOf(z, here), Error: &wire.Error{Code: wire.CodeOverloaded}})
+	c.callerGets(outcome{code: wire.CodeOverloaded})
+}
+
 func TestARefusedEarlyCopyIsFollowedByOneOrdinaryAttempt(t *testing.T) {
 	c := newContest(t)
 	c.reply(nodeThere, c.toX, &wire.Error{Code: wire.CodeOverloaded})
@@ -136,4 +143,23 @@ func TestAnEarlyCopyKeepsACallFromTheKeysNextActor(t *testing.T) {
 
 	c.inquestFinds(&wire.Answer{Receipt: &wire.Reply{Id: x}})
 	c.callerGets(outcome{id: x})
+}
+
+// refusedClient is a WebSocket's client that expects to be refused.
+type refusedClient struct {
+	sockets.Client
+	stage *stage
+}
+
+func (c refusedClient) Opened(r *wire.Reply) { c.stage.replies = append(c.stage.replies, r) }
+
+// A connect that may have run must be followed by a close, which needs the ID of its actor.
+func TestAConnectIsNotSentToCandidates(t *testing.T) {
+	c := contest{stage: newStage(t)}
+	c.hearAbroad()
+	c.g.Sockets(c.now).Open(&wire.Request{Key: key}, "", refusedClient{stage: c.stage})
+	c.ask = takeSent[*wire.Ask](c.stage, leader)
+	c.tell(&wire.Answer{Candidate: claimOf(x, there)})
+	c.tell(&wire.Answer{Error: &wire.Error{Code: wire.CodeNoMajority}})
+	c.callerGets(outcome{code: wire.CodeNoMajority})
 }

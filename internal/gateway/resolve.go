@@ -53,6 +53,10 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 		return
 	}
 	if m.Error != nil {
+		// The key may have been decided although its actor cannot wake. If no candidate won, the refusal is a sure "no".
+		if r.inDoubt() && m.Binding.GetVersion() == 1 && r.early.to(m.Binding.Id) == nil {
+			r.early.settled = true
+		}
 		g.onError(r, m.Error)
 		return
 	}
