@@ -48,8 +48,9 @@ It also wakes a second thread to look for work, and the monitor thread. The time
 
 A process that uses over an eighth of a core goes back to a runtime timer, and to a goroutine for each job. Under an HTTP flood, a goroutine that the poller woke would wait behind all the others, and the stall detector would take that for a pause of the process.
 
-An idle process now has few runtime timers, so the monitor thread may sleep for 500 ms. If one task then computes for a long time without a system call and without waking a goroutine, the timers wait for it, for at most that long.
-A task that waits for the disk does not have that effect.
+The runtime's monitor thread sleeps until the next runtime timer. If one task of an idle process computes for a long time without a system call and without waking a goroutine, the timerfd goes unnoticed until then.
+At first that could be 500 ms, which is enough for an election. So one runtime timer still fires every 100 ms (`wakeup/alarm_linux.go: keepMonitorAwake`).
+Side by side at a load average of 100, the cluster used 0.60, 0.58 and 0.56 cores without it, and 0.61, 0.58 and 0.56 with it.
 
 **No polling for events that can be signalled.** See the last column above. Free disk space is measured twice a second while over 4 GiB is to spare, and at every tick below that.
 The loop set its timer again for every task that was queued while its worker was waking up, which was 15 system calls for one status. It now sets it once.

@@ -31,6 +31,15 @@ func newAlarm() *alarm {
 	return a
 }
 
+// watchEvery bounds how long an idle process can go without looking at its poller.
+const watchEvery = 100 * time.Millisecond
+
+// keepMonitorAwake keeps a runtime timer pending for ever, since the runtime's monitor thread sleeps until the next one.
+//
+// The thread that the poller wakes stops polling to run the goroutine, and may wake no other to take over. If that goroutine
+// computes for long, only the monitor notices the alarm. Without it a leader could miss enough heartbeats to be deposed.
+func keepMonitorAwake() { time.AfterFunc(Until(watchEvery), keepMonitorAwake) }
+
 // set makes the alarm ring after d. One that was set before may ring too. Calls must not overlap.
 func (a *alarm) set(d time.Duration, busy bool) {
 	if busy {

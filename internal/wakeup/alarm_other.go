@@ -21,5 +21,8 @@ func (a *alarm) wait(done func() bool) {
 	}
 }
 
+// keepMonitorAwake is not needed beside a runtime timer.
+func keepMonitorAwake() {}
+
 // cpuTime is not measured here, so the process always counts as busy.
 func cpuTime() time.Duration { return clock.Now() }

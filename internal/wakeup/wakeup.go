@@ -48,6 +48,7 @@ type dispatcher struct {
 var process = sync.OnceValue(func() *dispatcher {
 	d := &dispatcher{alarm: newAlarm()}
 	go d.run()
+	keepMonitorAwake()
 	return d
 })
 
