@@ -656,3 +656,11 @@ Its loop stalled, so other connections timed out and sent everything again. The 
 
 **One token could make a node on a large machine hold 4.5 GiB by never reading** (found by the attacks `unread-messages` and `unread-responses`). The shares `sends` and `sockets` grew with the budget, and HTTP responses were charged to nothing.
 The tests are `TestWhatIsNeverReadDoesNotGrowWithALargeBudget` and `TestUnreadResponsesAreBoundedForEachNamespace`.
+
+**A WebSocket's connect to a contested new key could be left without its close** (found by review). An early copy might have run, but the error named no actor to send the close to. Connects are no longer copied: `TestAConnectIsNotSentToCandidates`.
+A call whose actor could not wake also said "maybe" although all its copies had lost: `TestARefusalAfterAllCandidatesLostIsASureNo`.
+
+**One long computation in an idle node stopped all its timers** for up to 500 ms, which is enough to lose its shards (found by review): `TestTimersFireWhileAnIdleProcessStartsALongComputation`.
+
+**A node's preference for its share of the hosts could send a whole burst to one host** (found by review), because it went only by reported loads. The last fit host of a share got 1,000 of 1,000 wakes, and now gets 238.
+After a pool grew from 2 hosts to 30, one of the two kept 512 of 1,000, and now keeps 60. A new host got four times its share of wakes, and now gets twice. The tests are in `shard/share_test.go`.

@@ -24,6 +24,8 @@ const (
 	minShare = 8
 	// It does so unless such a host has a quarter more actors than another, plus loadSlack.
 	loadSlack = 64
+
+	maxRedraws = 8
 )
 
 // hosts is those of one kind, by rising version and then by address. Every shard has them in the same order.
@@ -36,11 +38,22 @@ func (all hosts) from(version uint64) hosts {
 }
 
 func (all hosts) with(s *session) hosts {
-	i, _ := slices.BinarySearchFunc(all, s, func(a, b *session) int {
-		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.host, b.host))
-	})
+	i, _ := slices.BinarySearchFunc(all, s, compareHosts)
 	return slices.Insert(all, i, s)
 }
+
+func (all hosts) has(s *session) bool {
+	_, found := slices.BinarySearchFunc(all, s, compareHosts)
+	return found
+}
+
+func compareHosts(a, b *session) int {
+	return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.host, b.host))
+}
+
+// leaves reports whether going from one host to another would take an actor out of these. Only reported loads can justify that:
+// other nodes fill their own shares unseen, so counting this node's placements alone would scatter every burst.
+func (all hosts) leaves(from, to *session) bool { return all.has(from) && !all.has(to) }
 
 // fit reports whether a host may be given more actors.
 func (h *Home) fit(s *session) bool {
@@ -154,16 +167,23 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 	return nil, wire.Errorf(wire.CodeNoHost, "no host in %s is running %s", here, kind)
 }
 
-// choose picks a host with little load, and if it can one of this node's share. A host whose actors all belong to one node's
-// shards has one busy connection, on which acknowledgements and heartbeats share packets with calls.
+// choose picks the less loaded of two hosts drawn at random. Every shard chooses at once from the same stale figures,
+// so always taking the least loaded would send them all to one host.
+//
+// It prefers this node's share. A host whose actors all belong to one node's shards has one busy connection,
+// on which acknowledgements and heartbeats share packets with calls.
 func (h *Home) choose(kind string, among hosts, avoid *session) *session {
-	chosen := h.lessLoadedOfTwo(kind, among, avoid)
+	share := h.share(among)
+	chosen := h.drawPreferring(kind, share, among, avoid)
 	if chosen == nil {
-		return nil
+		return h.draw(kind, among, nil, nil)
 	}
-	own := h.lessLoadedOfTwo(kind, h.share(among), avoid)
-	if own != nil && own != avoid && !h.slow(own, kind) && own.load <= chosen.load+chosen.load/4+loadSlack {
-		chosen = own
+	other := h.draw(kind, among, avoid, chosen)
+	switch {
+	case other == nil || h.expectedLoad(other) >= h.expectedLoad(chosen) || h.slow(other, kind):
+	case share.leaves(chosen, other) && chosen.load <= other.load+other.load/4+loadSlack:
+	default:
+		chosen = other
 	}
 	chosen.placed++
 	return chosen
@@ -185,25 +205,33 @@ func (h *Home) share(among hosts) hosts {
 	return among[len(among)*i/len(nodes) : len(among)*(i+1)/len(nodes)]
 }
 
-// lessLoadedOfTwo draws two hosts at random. Every shard chooses at once from the same stale figures,
-// so always taking the least loaded would send them all to one host.
-func (h *Home) lessLoadedOfTwo(kind string, among hosts, avoid *session) *session {
-	first := h.draw(kind, among, avoid, nil)
-	if first == nil {
-		return h.draw(kind, among, nil, nil)
+// drawPreferring draws one host of a share, and any host if that one is unsuitable. If it looked for another in the share,
+// the last suitable one there would get all of this node's wakes until its next heartbeat.
+func (h *Home) drawPreferring(kind string, share, among hosts, not *session) *session {
+	if len(share) > 0 {
+		s := share[h.randomIndex(share)]
+		if s != not && h.suits(s, kind) {
+			return s
+		}
 	}
-	if second := h.draw(kind, among, avoid, first); second != nil && h.expectedLoad(second) < h.expectedLoad(first) && !h.slow(second, kind) {
-		first = second
-	}
-	return first
+	return h.draw(kind, among, not, nil)
 }
+
+func (h *Home) randomIndex(among hosts) int { return int(h.t.Random()>>33) % len(among) }
+
+func (h *Home) suits(s *session, kind string) bool { return h.fit(s) && !s.full && !h.slow(s, kind) }
 
 // draw returns a host that is fit and has memory to spare, other than two, or nil. It is a slow one only if there is no other.
 func (h *Home) draw(kind string, among hosts, not, nor *session) (lastResort *session) {
 	if len(among) == 0 {
 		return nil
 	}
-	start := int(h.t.Random() >> 33)
+	// Unsuitable hosts come in runs, such as an old version that drains, or a share that is full.
+	// The scan alone would give the first host after a run the draws of the whole run.
+	start := h.randomIndex(among)
+	for i := 0; i < maxRedraws && len(among) >= minShare && !h.suits(among[start], kind); i++ {
+		start = h.randomIndex(among)
+	}
 	for i := range among {
 		s := among[(start+i)%len(among)]
 		if s == not || s == nor || !h.fit(s) || s.full {

@@ -48,10 +48,7 @@ func (h *Home) reserve(b *wire.Binding, last past, s *session) bool {
 		// reservations for as long as it stayed so, and get all those actors when they wake.
 		kind := wire.KindOf(b.Key)
 		among := h.byKind[kind].from(last.hostVersion)
-		s = h.draw(kind, h.share(among), nil, nil)
-		if s == nil {
-			s = h.draw(kind, among, nil, nil)
-		}
+		s = h.drawPreferring(kind, h.share(among), among, nil)
 	}
 	// A placement bars an actor from lower versions of host. If a reservation raised its version, a rollback would
 	// strand actors that the higher version has never run.
@@ -77,23 +74,25 @@ func (h *Home) wakesPlainly(b *wire.Binding) bool {
 // The actor must go to the very host that was drawn: a fresh choice would seldom find a lone new host a second time.
 func (h *Home) reconsider(s *session, b *wire.Binding, avoid *session) *session {
 	kind := wire.KindOf(b.Key)
-	if s == avoid || !h.wakesPlainly(b) || !h.fit(s) || s.full || h.slow(s, kind) {
+	if s == avoid || !h.wakesPlainly(b) || !h.suits(s, kind) {
 		return nil
 	}
 	among := h.byKind[kind].from(s.version)
-	other := h.draw(kind, among, s, avoid)
-	load := h.expectedLoad
-	if h.share(among) != nil {
-		// Other nodes are filling their own shares meanwhile, unseen. Counting only this node's wakes would scatter every burst.
-		load = func(s *session) uint64 { return s.load }
+	share, other := h.share(among), h.draw(kind, among, s, avoid)
+	if other != nil && share.leaves(s, other) && !h.farBusier(s.load, other.load) {
+		other = h.draw(kind, share, s, avoid)
 	}
-	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
-	if other != nil && load(s) > load(other)*3/2+noise && !h.slow(other, kind) {
+	if other != nil && h.farBusier(h.expectedLoad(s), h.expectedLoad(other)) && !h.slow(other, kind) {
 		s = other
 	}
 	// Count the wake, as choose does. Otherwise a burst between two heartbeats would stay on the reserved hosts, however few.
 	s.placed++
 	return s
+}
+
+func (h *Home) farBusier(load, than uint64) bool {
+	noise := 4 * uint64(h.t.Cluster.Shards) // each choice adds to a load until the next heartbeat
+	return load > than*3/2+noise
 }
 
 // maxWithdrawals bounds Home.withdrawals, whose entries stay if a host never answers.
