@@ -19,7 +19,16 @@ import (
 // In a Renew, a kind's version takes at most newestOverhead more than its name.
 const maxNewestBytes, newestOverhead = 1 << 20, 18
 
-// hosts is those of one kind, by rising version.
+const (
+	// A node prefers its own share of a kind's hosts once there are minShare for each node. With fewer, every connection is busy anyway.
+	minShare = 8
+	// It does so unless such a host has a quarter more actors than another, plus loadSlack.
+	loadSlack = 64
+
+	maxRedraws = 8
+)
+
+// hosts is those of one kind, by rising version and then by address. Every shard has them in the same order.
 type hosts []*session
 
 // from returns those of a version or higher.
@@ -29,17 +38,30 @@ func (all hosts) from(version uint64) hosts {
 }
 
 func (all hosts) with(s *session) hosts {
-	i := len(all)
-	for i > 0 && all[i-1].version > s.version {
-		i--
-	}
+	i, _ := slices.BinarySearchFunc(all, s, compareHosts)
 	return slices.Insert(all, i, s)
 }
+
+func (all hosts) has(s *session) bool {
+	_, found := slices.BinarySearchFunc(all, s, compareHosts)
+	return found
+}
+
+func compareHosts(a, b *session) int {
+	return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.host, b.host))
+}
+
+// leaves reports whether going from one host to another would take an actor out of these. Only reported loads can justify that:
+// other nodes fill their own shares unseen, so counting this node's placements alone would scatter every burst.
+func (all hosts) leaves(from, to *session) bool { return all.has(from) && !all.has(to) }
 
 // fit reports whether a host may be given more actors.
 func (h *Home) fit(s *session) bool {
 	return !s.draining && !s.suspended() && h.t.Now-s.heardAt < doubtAfter
 }
+
+// full reports whether a host is near its memory budget, or far behind with loading the actors that it has been given.
+func (h *Home) full(s *session) bool { return s.full || s.unasked.long(h.t.Now) }
 
 // slowLimits caches health.HostLimit by kind, since that sorts all of the kind's hosts.
 type slowLimits struct {
@@ -141,6 +163,9 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 		h.t.Note("found every host short of memory")
 		return nil, wire.Errorf(wire.CodeOverloaded, "every host of %s in %s is short of memory", kind, here)
 	}
+	if slices.ContainsFunc(all.from(last.hostVersion), func(s *session) bool { return h.full(s) && h.fit(s) }) {
+		return nil, wire.Errorf(wire.CodeOverloaded, "every host of %s in %s is behind with loading its actors", kind, here)
+	}
 	if len(all) > 0 && all[0].version < last.hostVersion {
 		h.t.Note("kept an actor from an older host")
 		return nil, wire.NoNewerHost(here, kind, last.hostVersion)
@@ -148,26 +173,74 @@ func (h *Home) place(b *wire.Binding, last past, avoid *session) (*session, *wir
 	return nil, wire.Errorf(wire.CodeNoHost, "no host in %s is running %s", here, kind)
 }
 
-// choose picks the less loaded of two hosts drawn at random. Every shard chooses at once from
-// the same stale figures, so always taking the least loaded would send them all to one host.
+// choose picks the less loaded of two hosts drawn at random. Every shard chooses at once from the same stale figures,
+// so always taking the least loaded would send them all to one host.
+//
+// It prefers this node's share. A host whose actors all belong to one node's shards has one busy connection,
+// on which acknowledgements and heartbeats share packets with calls.
 func (h *Home) choose(kind string, among hosts, avoid *session) *session {
-	first := h.draw(kind, among, avoid, nil)
-	if first == nil {
+	share := h.share(among)
+	chosen := h.drawPreferring(kind, share, among, avoid)
+	if chosen == nil {
 		return h.draw(kind, among, nil, nil)
 	}
-	if second := h.draw(kind, among, avoid, first); second != nil && second.load < first.load && !h.slow(second, kind) {
-		first = second
+	other := h.draw(kind, among, avoid, chosen)
+	switch {
+	case other == nil || h.expectedLoad(other) >= h.expectedLoad(chosen) || h.slow(other, kind):
+	case share.leaves(chosen, other) && chosen.load <= other.load+other.load/4+loadSlack:
+	default:
+		chosen = other
 	}
-	first.load += uint64(h.t.Cluster.Shards) // the other shards are doing the same
-	return first
+	chosen.placed++
+	return chosen
 }
 
-// draw returns a host that is fit and has memory to spare, other than two, or nil. It is a slow one only if there is no other.
+// expectedLoad assumes that every shard has placed as many actors on a host as this one has, since the host last reported.
+func (h *Home) expectedLoad(s *session) uint64 { return s.load + s.placed*uint64(h.t.Cluster.Shards) }
+
+// share returns the hosts that this node prefers, if there are enough to divide. Nothing depends on the nodes agreeing about it.
+func (h *Home) share(among hosts) hosts {
+	if len(among) < minShare {
+		return nil
+	}
+	nodes := h.t.Roster.NodesOf(h.t.DC())
+	i := slices.Index(nodes, h.t.Self)
+	if i < 0 || len(among) < minShare*len(nodes) {
+		return nil
+	}
+	return among[len(among)*i/len(nodes) : len(among)*(i+1)/len(nodes)]
+}
+
+// drawPreferring draws one host of a share, and any host if that one is unsuitable. If it looked for another in the share,
+// the last suitable one there would get all of this node's wakes until its next heartbeat.
+func (h *Home) drawPreferring(kind string, share, among hosts, not *session) *session {
+	if len(share) > 0 {
+		s := share[h.randomIndex(share)]
+		if s != not && h.suits(s, kind) {
+			return s
+		}
+	}
+	return h.draw(kind, among, not, nil)
+}
+
+func (h *Home) randomIndex(among hosts) int { return int(h.t.Random()>>33) % len(among) }
+
+func (h *Home) suits(s *session, kind string) bool { return h.fit(s) && !h.full(s) && !h.slow(s, kind) }
+
+// draw returns a host that is fit and not full, other than two, or nil. It is a slow one only if there is no other.
 func (h *Home) draw(kind string, among hosts, not, nor *session) (lastResort *session) {
-	start := int(h.t.Random() >> 33)
+	if len(among) == 0 {
+		return nil
+	}
+	// Unsuitable hosts come in runs, such as an old version that drains, or a share that is full.
+	// The scan alone would give the first host after a run the draws of the whole run.
+	start := h.randomIndex(among)
+	for i := 0; i < maxRedraws && len(among) >= minShare && !h.suits(among[start], kind); i++ {
+		start = h.randomIndex(among)
+	}
 	for i := range among {
 		s := among[(start+i)%len(among)]
-		if s == not || s == nor || !h.fit(s) || s.full {
+		if s == not || s == nor || !h.fit(s) || h.full(s) {
 			continue
 		}
 		if !h.slow(s, kind) {

@@ -30,13 +30,15 @@ type session struct {
 	hooked    []string // the kinds that have a hook for being destroyed
 	heardAt   time.Duration
 	draining  bool
-	load      uint64
-	full      bool // it is near its memory budget
+	load      uint64 // its awake actors, as it last reported
+	placed    uint64 // by this shard, since then
+	full      bool   // it is near its memory budget
 	roundTrip health.Level
 	expiry    timer.Timer
 	actors    []*actor // those of Home.awake that are placed on it, in no order
 	used      bool     // an actor may have been placed on it, in this term or an earlier one
 	trial     trial
+	unasked   loadLine
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
@@ -137,7 +139,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 		h.noteReturn(host)
 	}
-	s.load = m.Load
+	s.load, s.placed = m.Load, 0
 	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
 	s.askedAt = m.AskedAt
