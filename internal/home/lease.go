@@ -44,7 +44,9 @@ func leaseLength(asked int64) time.Duration {
 	return min(max(time.Duration(asked), wire.ShortestLease), lead.LongestLease)
 }
 
-func (s *session) shortHorizon() time.Duration { return min(s.usualLease+horizonMargin, lead.LongestLease) }
+func (s *session) shortHorizon() time.Duration {
+	return min(s.usualLease+horizonMargin, lead.LongestLease)
+}
 
 func (h *Home) horizonOf(s *session) time.Duration {
 	if h.horizon.long {
