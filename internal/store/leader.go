@@ -71,11 +71,11 @@ func (r *replica) heardLeader(term uint64) bool {
 	if term < r.hard.Term {
 		return false
 	}
-	r.depose()
 	r.grace = 0
 	if r.wary > 0 {
 		r.grace = graceTicks
 	}
+	r.depose()
 	r.silence, r.campaignIn = 0, electionTicks+r.grace+r.rank
 	return true
 }
