@@ -72,27 +72,32 @@ func (k *key) withOldReceiptsFirst(epochs []epoch) []epoch {
 	const striking = time.Second // a fault's Start is when it was asked for
 	for i := 1; i < len(epochs); i++ {
 		struck := min(epochs[1].loss.Start+striking, epochs[1].loss.End)
+		firstAfterLoss := epochs[1].generations[0].first.Generation
 		old := func(op *Op) bool {
-			return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < struck && k.ranOnlyInEarlierGenerations(op)
+			return isCall(op) && op.Has(Write) && !op.Has(Lost) && op.Sent < struck && k.ranOnlyBefore(op, firstAfterLoss)
 		}
-		for j, g := range epochs[i].generations {
-			moved := filter(g.ops, old)
-			if len(moved) == 0 || len(moved) == len(g.ops) {
-				continue
+		var kept []generation
+		for _, g := range epochs[i].generations {
+			if moved := filter(g.ops, old); len(moved) > 0 {
+				epochs[0].generations = append(epochs[0].generations, generation{ops: moved, first: moved[0]})
+				epochs[i].oldReceipts = append(epochs[i].oldReceipts, moved...)
+				g.ops = slices.DeleteFunc(slices.Clone(g.ops), old)
 			}
-			epochs[0].generations = append(epochs[0].generations, generation{ops: moved, first: moved[0]})
-			epochs[i].oldReceipts = append(epochs[i].oldReceipts, moved...)
-			epochs[i].generations[j].ops = slices.DeleteFunc(slices.Clone(g.ops), old)
+			// A generation may have done nothing but answer from a receipt. An epoch's first always keeps the call that reported the loss.
+			if len(g.ops) > 0 {
+				kept = append(kept, g)
+			}
 		}
+		epochs[i].generations = kept
 	}
 	return epochs
 }
 
-// ranOnlyInEarlierGenerations reports whether the executions show that a call was answered from an earlier generation's receipt.
+// ranOnlyBefore reports whether the executions show that a call ran before a generation, and neither in it nor later.
 // A record without executions needs no such allowance, since its calls name the generation that ran them.
-func (k *key) ranOnlyInEarlierGenerations(op *Op) bool {
+func (k *key) ranOnlyBefore(op *Op, generation uint64) bool {
 	executions := filter(k.ops, func(e *Op) bool { return e.Kind == admitted && e.Number == op.Number })
-	return len(executions) > 0 && !slices.ContainsFunc(executions, func(e *Op) bool { return e.Generation == op.Generation })
+	return len(executions) > 0 && !slices.ContainsFunc(executions, func(e *Op) bool { return e.Generation >= generation })
 }
 
 // withoutFalseLosses joins epochs that add up only as one. An actor goes on saying that it once lost its state,

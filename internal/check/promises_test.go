@@ -199,6 +199,24 @@ func TestAWriteThatRanAfterALossHasNoOldReceipt(t *testing.T) {
 	s.breaks(t, "the actor itself named the generation", P6, P7)
 }
 
+// Generation 3 does nothing but answer a write from its receipt.
+func TestAnOldReceiptMayBeAGenerationsOnlyAnswer(t *testing.T) {
+	story := func(count uint32, executions ...any) script {
+		return script{
+			oneReplica{}, Actor{ID: a}, write(1, a, 1), write(2, a, count).until(26).gen(3), write(4, a, 3), write(5, a, 4),
+			fault(Rollback, 20, 21, usEast), read(24, a, 4).gen(2).with(Lost),
+		}.and(executions...)
+	}
+	before, after := handler(4, 2, 2.1, a, 1, false), handler(4, 23, 23.1, a, 2, false)
+	story(2, before).holds(t, "the receipt was kept")
+	story(1, before).breaks(t, "it must fit the counts before the loss", P6, P7)
+	story(2).breaks(t, "no execution shows that it is old", P6, P7)
+	story(2, after).breaks(t, "it ran after the loss", P6, P7)
+	story(2, before, after).breaks(t, "it ran again after the loss", P6, P7)
+	story(2, before).and(read(25, a, 5).gen(2).with(Lost)).breaks(t, "it counted twice", P6, P7)
+	story(2, after).and(read(27, a, 4).gen(3).with(Lost)).breaks(t, "it ran after the loss, and is not its generation's only answer", P6, P7)
+}
+
 func TestAnAbandonedAttemptMayRunAfterItsReceiptWasLost(t *testing.T) {
 	story := func(lossAt float64, count uint32) script {
 		return script{

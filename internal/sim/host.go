@@ -162,8 +162,7 @@ func (h *host) Run(c *hosting.Call) {
 		return
 	}
 	if c.Event() != nil {
-		err := h.handleSocket(c)
-		h.after(w.spread(5*time.Millisecond), func() { shard.Finish(h.clock(), c, nil, err) })
+		h.runSocketHook(c, shard)
 		return
 	}
 	op := w.ops[order.Uint32(request.Body)]

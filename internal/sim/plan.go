@@ -27,8 +27,9 @@ type plan struct {
 	impatient    bool // some callers give up early, or lose their connections
 	probing      bool // see probeHolders, whose questions also help versions along
 
-	sockets   bool
-	postBytes int // of some broadcasts
+	sockets        bool
+	postBytes      int           // of some broadcasts
+	closeHookDelay time.Duration // added to each close hook; only tests set it
 
 	faults       []faultKind // to draw from
 	faultGap     time.Duration

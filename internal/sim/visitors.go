@@ -185,7 +185,8 @@ func (w *world) unsettled() string {
 		}
 		closed := map[string]bool{}
 		for d := w.lastDeed(k.name, w.latest[k.name].GetId()); d != nil; d = d.before {
-			if closed[d.connection] = closed[d.connection] || d.kind == buried; d.kind == accepted && !closed[d.connection] && !held[d.connection] {
+			closed[d.connection] = closed[d.connection] || d.kind == buried
+			if d.kind == accepted && !closed[d.connection] && !held[d.connection] && !w.closedByOverrun(k, d.connection) {
 				return "the close hook has not run for " + d.connection
 			}
 		}

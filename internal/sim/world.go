@@ -46,16 +46,17 @@ type world struct {
 	deposesAtWakes  bool // it has wakeSeeds
 	diskWillWitness bool // a drill has kept a disk that will show a loss
 
-	history    *check.History
-	executions []check.Execution
-	savedAt    map[uint32]time.Duration // by execution: when its receipt first committed
-	firstSaves []*string                // each call's savedBy, in the order in which they were set
-	inquests   map[string]bool          // the idempotency keys that an inquest has looked for
-	decided    map[version]*wire.Binding
-	latest     map[string]*wire.Binding
-	notes      map[string]int
-	digest     uint64
-	trace      io.Writer
+	history      *check.History
+	executions   []check.Execution
+	savedAt      map[uint32]time.Duration // by execution: when its receipt first committed
+	firstSaves   []*string                // each call's savedBy, in the order in which they were set
+	inquests     map[string]bool          // the idempotency keys that an inquest has looked for
+	overranClose map[string]bool          // the connections whose last close hook used up its time limit
+	decided      map[version]*wire.Binding
+	latest       map[string]*wire.Binding
+	notes        map[string]int
+	digest       uint64
+	trace        io.Writer
 }
 
 // datacenter holds the latest process on each of its machines, running or not.
@@ -80,7 +81,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		Rand: rand.New(rand.NewPCG(seed, 0xbe57)), trace: trace,
 		hosts: map[wire.Addr]*host{}, decided: map[version]*wire.Binding{}, notes: map[string]int{},
 		savedAt: map[uint32]time.Duration{}, inquests: map[string]bool{},
-		latest: map[string]*wire.Binding{},
+		latest: map[string]*wire.Binding{}, overranClose: map[string]bool{},
 	}
 	w.plan, w.alarms.on = w.drawPlan(), seed&alarmSeeds != 0
 	if seed&wakeSeeds != 0 {
