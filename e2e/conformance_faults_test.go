@@ -61,7 +61,15 @@ func tellPause(s *story) {
 		s.Fatal("the host lost an actor that nobody called during its pause")
 	}
 	s.expectFrom(second, s.call("k", "add", "", "3"))
-	if runs := s.first.said(fmt.Sprint("add ", before.generation())); runs > 3 { // one of k, and two of its neighbour
+	// The host logs only the generation, which the neighbour may share with k.
+	allowed := 1
+	for _, a := range []answer{kept, after} {
+		if a.host() == s.first.name && a.generation() == before.generation() {
+			allowed++
+		}
+	}
+	runs := s.first.said(fmt.Sprint("add ", before.generation()))
+	if runs > allowed {
 		s.Fatal("the revoked generation ran a handler")
 	}
 }

@@ -656,3 +656,9 @@ Its loop stalled, so other connections timed out and sent everything again. The 
 
 **One token could make a node on a large machine hold 4.5 GiB by never reading** (found by the attacks `unread-messages` and `unread-responses`). The shares `sends` and `sockets` grew with the budget, and HTTP responses were charged to nothing.
 The tests are `TestWhatIsNeverReadDoesNotGrowWithALargeBudget` and `TestUnreadResponsesAreBoundedForEachNamespace`.
+
+**The checker took an old receipt for a write that counted twice** (seed 7100626). After a rollback, a generation did nothing but answer one write from its receipt. The checker moved such writes to before the loss only if their generation had answered something else too.
+It now moves them all, and requires that every execution came before the loss, where it had required only that none was in the answering generation: `TestAnOldReceiptMayBeAGenerationsOnlyAnswer`.
+
+**The simulator said that a close hook had never run, when it had overrun** (seed 4503600628170918). Its host paused for 1.7 s inside a hook whose limit was 1 s, and dropped the hook's writes as the host protocol requires. The check looked only for those writes.
+It now also accepts a hook that used up its whole limit, by the simulator's own measure, if the connection is gone from the disk: `TestACloseHookThatOverrunsHasStillRun`. The mutants `host_cuts_a_close_hook_short` and `host_keeps_a_connection_whose_close_hook_overran` show that it excuses nothing else.

@@ -152,5 +152,6 @@ In the second pair the new build also refused 90 operations as `overloaded` befo
 
 `TestWakes` has no sockets and no real store. We ran 500 seeds of each combination once, as `go test ./internal/sim -run 'TestSeeds$' -first N -seeds 500`. One of each failed, and neither failure involves a reservation.
 
-- **4503600628170918:** a host is paused for 1.7 s as a close hook starts. The hook overruns, so its writes are dropped, and the checker reports that it never ran.
-- **4538784000259651:** a node queues a snapshot's 64 reads at the end of a disk stall, and they have not finished when the run ends. It appears that the simulator charges each the stalled time, even after the stall is over.
+- **4503600628170918:** a host is paused for 1.7 s as a close hook starts. The hook overruns, so its writes are dropped, and the checker reported that it never ran. The checker was wrong: see [bugs](bugs.md).
+- **4538784000259651:** a node queued 64 reads for each snapshot during a disk stall, and later transfers timed out behind them. The simulator makes this worse than a real disk would, since work that is queued in a stall stays slow after it.
+  But the weakness was real. At most four chunks are now queued (`TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned`), and with that change alone the seed's snapshots are installed in under a second.

@@ -129,7 +129,14 @@ func (h *host) Heartbeat() { h.after(wakeTime, func() { h.beat(false, false) }) 
 
 // Send implements host.Driver.
 func (h *host) Send(f wire.Frame) {
-	if reply, ok := f.Body.(*wire.Reply); !h.inspectAgent(f.Body) && ok && reply.Error == nil && len(reply.Body) > 0 && (!h.w.plan.sockets || isResult(reply.Body)) {
+	ofAgent := h.inspectAgent(f.Body)
+	reply, isReply := f.Body.(*wire.Reply)
+	switch {
+	case ofAgent || !isReply || reply.Error != nil:
+	case len(reply.Body) == 0:
+		// An acknowledged receipt has lost its body, and so names no execution. Releasing it still takes a lease.
+		h.dc.groups[f.Shard].inspectLease(h)
+	case !h.w.plan.sockets || isResult(reply.Body):
 		h.released(reply)
 	}
 	if stopped, ok := f.Body.(*wire.Stopped); ok {
