@@ -662,3 +662,6 @@ It now moves them all, and requires that every execution came before the loss, w
 
 **The simulator said that a close hook had never run, when it had overrun** (seed 4503600628170918). Its host paused for 1.7 s inside a hook whose limit was 1 s, and dropped the hook's writes as the host protocol requires. The check looked only for those writes.
 It now also accepts a hook that used up its whole limit, by the simulator's own measure, if the connection is gone from the disk: `TestACloseHookThatOverrunsHasStillRun`. The mutants `host_cuts_a_close_hook_short` and `host_keeps_a_connection_whose_close_hook_overran` show that it excuses nothing else.
+
+**The checker let one fault explain a second loss** (seed 19791209300139). It looked for faults from the last call that the previous generation answered, and that call had been sent long before, during an outage.
+The false loss separated a write from the read that saw it, which looked like a double count. It could as well have hidden a lost edit. That time now never moves back, and executions advance it too: `TestAnOldCallDoesNotLetOneFaultExplainASecondLoss`.

@@ -217,6 +217,17 @@ func TestAnOldReceiptMayBeAGenerationsOnlyAnswer(t *testing.T) {
 	story(2, after).and(read(27, a, 4).gen(3).with(Lost)).breaks(t, "it ran after the loss, and is not its generation's only answer", P6, P7)
 }
 
+// Generation 3 answers only a read that was sent while the rollback could still explain a loss.
+func TestAnOldCallDoesNotLetOneFaultExplainASecondLoss(t *testing.T) {
+	s := script{
+		oneReplica{}, Actor{ID: a}, write(1, a, 1), fault(Rollback, 10, 11, usEast),
+		write(23, a, 1).gen(2).with(Lost), write(24, a, 2).until(28).gen(4).with(Lost),
+	}
+	s.and(read(19, a, 2).until(27).gen(3).with(Lost)).holds(t, "generation 3 ran the write that generation 4 answered")
+	s.and(read(19, a, 1).until(27).gen(3).with(Lost), read(29, a, 2).gen(4).with(Lost)).holds(t, "generation 4 ran it")
+	s[:5].and(read(19, a, 1).until(27).gen(3).with(Lost), read(29, a, 0).gen(4).with(Lost)).breaks(t, "an edit was lost again", P6, P7)
+}
+
 func TestAnAbandonedAttemptMayRunAfterItsReceiptWasLost(t *testing.T) {
 	story := func(lossAt float64, count uint32) script {
 		return script{
