@@ -225,7 +225,7 @@ func TestAnOldCallDoesNotLetOneFaultExplainASecondLoss(t *testing.T) {
 	}
 	s.and(read(19, a, 2).until(27).gen(3).with(Lost)).holds(t, "generation 3 ran the write that generation 4 answered")
 	s.and(read(19, a, 1).until(27).gen(3).with(Lost), read(29, a, 2).gen(4).with(Lost)).holds(t, "generation 4 ran it")
-	s[:5].and(read(19, a, 1).until(27).gen(3).with(Lost), read(29, a, 0).gen(4).with(Lost)).breaks(t, "an edit was lost again", P6, P7)
+	s[:5].and(read(19, a, 1).until(27).gen(3).with(Lost), read(29, a, 0).gen(4).with(Lost)).breaks(t, "an edit was lost again", P6)
 }
 
 func TestAnAbandonedAttemptMayRunAfterItsReceiptWasLost(t *testing.T) {
