@@ -664,4 +664,5 @@ It now moves them all, and requires that every execution came before the loss, w
 It now also accepts a hook that used up its whole limit, by the simulator's own measure, if the connection is gone from the disk: `TestACloseHookThatOverrunsHasStillRun`. The mutants `host_cuts_a_close_hook_short` and `host_keeps_a_connection_whose_close_hook_overran` show that it excuses nothing else.
 
 **The checker let one fault explain a second loss** (seed 19791209300139). It looked for faults from the last call that the previous generation answered, and that call had been sent long before, during an outage.
-The false loss separated a write from the read that saw it, which looked like a double count. It could as well have hidden a lost edit. That time now never moves back, and executions advance it too: `TestAnOldCallDoesNotLetOneFaultExplainASecondLoss`.
+The false loss separated a write from the read that saw it, which looked like a double count. It could as well have hidden a lost edit. That time now never moves back: `TestAnOldCallDoesNotLetOneFaultExplainASecondLoss`.
+Letting executions advance it too was wrong (seed 2251799813685258): one whose caller got no answer may already have run on the state that the loss left.

@@ -59,10 +59,10 @@ func (k *key) epochs(l *life) []epoch {
 		e.generations = append(e.generations, g)
 		if calls := filter(g.ops, isCall); len(calls) > 0 {
 			previous = calls[len(calls)-1]
+			// A generation's calls may all have been sent long before it began. If they moved this time back,
+			// a fault that was already over would excuse a second loss.
+			since = max(since, previous.Sent)
 		}
-		// A generation may answer only calls that were sent long before it began. If those moved since back,
-		// a fault that was already over would excuse a second loss.
-		since = max(since, g.last().Sent)
 	}
 	return epochs
 }
