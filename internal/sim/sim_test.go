@@ -35,6 +35,8 @@ var (
 		"copied again to a new life", "gave up a move that may have been made", "shed a message",
 		"surveyed an empty datacenter again", "erased a partial restore",
 		"erased a copy that had lost pages", "let a restore replace older state", "quarantined an actor", operatorHelped,
+		// One seed in 600 reaches this. TestNoPageLeavesAfterItsGenerationHasEnded, in package shard, always does.
+		"dropped the load of a generation that had ended",
 	}
 	// They take more frames at once than a seed makes, or hosts of several kinds. The gateway's and shard's own tests reach them.
 	neverReached = []string{
