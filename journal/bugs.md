@@ -666,3 +666,9 @@ It now also accepts a hook that used up its whole limit, by the simulator's own 
 **The checker let one fault explain a second loss** (seed 19791209300139). It looked for faults from the last call that the previous generation answered, and that call had been sent long before, during an outage.
 The false loss separated a write from the read that saw it, which looked like a double count. It could as well have hidden a lost edit. That time now never moves back: `TestAnOldCallDoesNotLetOneFaultExplainASecondLoss`.
 Letting executions advance it too was wrong (seed 2251799813685258): one whose caller got no answer may already have run on the state that the loss left.
+
+**A backup lacked an acknowledged write** (seed 18691789674561). Its datacenter had proposed a move and not heard the decision, and so copied the state that it still held, while the actor had saved more at its new home.
+The backup now follows a proposed move: `TestABackupFollowsAMoveWhoseDecisionItsHomeMissed`.
+
+**Open: the checker does not know of quarantines** (seeds 92000636 and 19792301301927). Faults killed an innocent actor's host twice or three times in a row, the last time during its trial, and it was quarantined as the guarantees say.
+The checker counts the failed calls against P5 or P3, and the simulator's operator does not end a second quarantine.

@@ -26,7 +26,9 @@ And the new home may not have heard of the move when the command asks it, so it 
 It costs six bytes in a binding for each datacenter that the actor has left, and a second copy of each actor that moved in the last day. Calls pay nothing.
 The backup of A also reports failures while B cannot be reached, if actors went there that day.
 
-One case remains inexact. If A proposed a move and was then cut off, its backup has the state as of the move, although the other datacenters may have finished the move and the actor saved more.
+An actor whose move A has proposed is read from the target too, even before A hears the decision. The other datacenters can finish the move without A, and the actor can then save more.
+At first A's backup kept the state as of the move, which broke the promise that a backup has all that was acknowledged before it began (seed 18691789674561). Since the newest file is restored first, it could also have displaced a better copy.
+The cost is that while A is cut off, its backup names such an actor as failed.
 
 ## Options that lost, on paper
 

@@ -207,6 +207,7 @@ func (r *bundleReader) add(b *wire.Binding) {
 	if !r.hasHome(b) {
 		return
 	}
+	b = r.afterProposedMove(b)
 	if b.Home != r.h.t.DC() {
 		home := r.h.t.Cluster.Datacenters[b.Home].Name
 		r.bundle.Elsewhere = append(r.bundle.Elsewhere, &wire.Location{Key: b.Key, Id: b.Id, Version: b.Version, Home: home})
@@ -234,6 +235,20 @@ func (r *bundleReader) add(b *wire.Binding) {
 			r.add(now)
 		}
 	}
+}
+
+// afterProposedMove returns the binding of a move that this datacenter has proposed for one of its actors, or else b.
+// The others can finish that move without it, and the actor can then save more. The state that is still here would lack those writes.
+func (r *bundleReader) afterProposedMove(b *wire.Binding) *wire.Binding {
+	var vote wire.Vote
+	if b.Home != r.h.t.DC() || !r.h.t.Stored(lead.Votes, b.Key, &vote) || vote.Intended {
+		return b
+	}
+	claim := vote.Claim
+	if !claim.Live() || claim.Id != b.Id || claim.Version <= b.Version || claim.Home == b.Home {
+		return b
+	}
+	return claim
 }
 
 func (r *bundleReader) storedBinding(key string) *wire.Binding {

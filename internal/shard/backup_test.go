@@ -202,6 +202,28 @@ func TestANewHomeLearnsOfAMoveFromABackup(t *testing.T) {
 	}
 }
 
+// a proposes a move, and from then on hears nothing. The others finish it, and the actor saves more at b.
+func TestABackupFollowsAMoveWhoseDecisionItsHomeMissed(t *testing.T) {
+	s := newBackupStage(t)
+	b, proposed := s.latest(), false
+	s.drops = func(f wire.Frame) bool {
+		_, isConsensus := f.Body.(*wire.Consensus)
+		proposed = proposed || isConsensus
+		return proposed && f.To.DC() == dcA
+	}
+	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+		Seq: 2, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 1,
+	}})
+	s.run(15 * time.Second)
+	if s.leaders[0].dir.Binding(savedKey).Home != 0 || s.leaders[1].dir.Binding(savedKey).Home != 1 {
+		t.Fatal("the move is not decided, or a has learned of it")
+	}
+	s.write(s.call(1), 2, 1)
+	if !s.has(0, 2, func() {}) {
+		t.Fatal("stale backup: it lacks a write that was acknowledged before it began")
+	}
+}
+
 // A move may have begun before the round, so that the old home does not cover it.
 func TestABackupHasAnActorThatIsArriving(t *testing.T) {
 	s := newBackupStage(t)
