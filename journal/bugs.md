@@ -292,7 +292,10 @@ A wiped node that was cut off also hinted that it should be created anew, which 
 which holds a copy of every descriptor until its exec. The ports could be held in the same way. Both are now given up explicitly: `TestAFolderIsFreeOnceUnlocked` and `TestAPortIsFreeOnceClosed`.
 
 **A shard with one copy left was down for 86 s while its snapshot waited for those of healthy shards** (`catch-up.json` on separate machines, when a wipe came before the last catch-up had ended).
-A sender gave its paced rate to its shards in a fixed order. Snapshots now take turns, and one that a shard needs in order to commit is not paced: `TestSnapshotsTakeTurnsAtThePace` and `TestASnapshotThatAShardNeedsInOrderToCommitIsNotPaced`.
+A sender gave its paced rate to its shards in a fixed order. Snapshots are [no longer paced](catching-up.md#why-snapshots-are-not-paced).
+
+**An overload of wakes timed out instead of being refused** (on separate machines). A leader's turn of 256 wakes outlasted the reports of its backlog, so gateways saw none.
+Turns are now bounded by time: `TestWakesThatWaitForTheDiskAreRefusedAndDoNotTimeOut`. Wakes of states over 64 KiB also waited in a line on their host that nothing counted: `TestHostsThatAreFarBehindWithLoadsGetNoMoreActors`.
 
 ## Found by reviewing the security work
 
@@ -672,3 +675,11 @@ The backup now follows a proposed move: `TestABackupFollowsAMoveWhoseDecisionIts
 
 **Open: the checker does not know of quarantines** (seeds 92000636 and 19792301301927). Faults killed an innocent actor's host twice or three times in a row, the last time during its trial, and it was quarantined as the guarantees say.
 The checker counts the failed calls against P5 or P3, and the simulator's operator does not end a second quarantine.
+
+**A WebSocket's connect to a contested new key could be left without its close** (found by review). An early copy might have run, but the error named no actor to send the close to. Connects are no longer copied: `TestAConnectIsNotSentToCandidates`.
+A call whose actor could not wake also said "maybe" although all its copies had lost: `TestARefusalAfterAllCandidatesLostIsASureNo`.
+
+**One long computation in an idle node stopped all its timers** for up to 500 ms, which is enough to lose its shards (found by review): `TestTimersFireWhileAnIdleProcessStartsALongComputation`.
+
+**A node's preference for its share of the hosts could send a whole burst to one host** (found by review), because it went only by reported loads. The last fit host of a share got 1,000 of 1,000 wakes, and now gets 238.
+After a pool grew from 2 hosts to 30, one of the two kept 512 of 1,000, and now keeps 60. A new host got four times its share of wakes, and now gets twice. The tests are in `shard/share_test.go`.
