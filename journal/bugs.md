@@ -663,6 +663,21 @@ The tests are `TestWhatIsNeverReadDoesNotGrowWithALargeBudget` and `TestUnreadRe
 **A host whose heartbeats took 1.2 s to be answered never had a lease, and one that kept pausing kept losing its actors** (found by review). A [late host](silent-hosts.md#overload) now gets the longest lease:
 `TestLeasesAreRenewedWhileHeartbeatsQueue` and `TestAHostThatPausesAgainAndAgainLosesActorsOnlyOnce`.
 **A pause of 1.3 s could quarantine an innocent actor,** if it was on trial when its host's session was ended for having over 1,024 revocations: `TestTooManyRevocationsQuarantineNobody`.
+**The checker took an old receipt for a write that counted twice** (seed 7100626). After a rollback, a generation did nothing but answer one write from its receipt. The checker moved such writes to before the loss only if their generation had answered something else too.
+It now moves them all, and requires that every execution came before the loss, where it had required only that none was in the answering generation: `TestAnOldReceiptMayBeAGenerationsOnlyAnswer`.
+
+**The simulator said that a close hook had never run, when it had overrun** (seed 4503600628170918). Its host paused for 1.7 s inside a hook whose limit was 1 s, and dropped the hook's writes as the host protocol requires. The check looked only for those writes.
+It now also accepts a hook that used up its whole limit, by the simulator's own measure, if the connection is gone from the disk: `TestACloseHookThatOverrunsHasStillRun`. The mutants `host_cuts_a_close_hook_short` and `host_keeps_a_connection_whose_close_hook_overran` show that it excuses nothing else.
+
+**The checker let one fault explain a second loss** (seed 19791209300139). It looked for faults from the last call that the previous generation answered, and that call had been sent long before, during an outage.
+The false loss separated a write from the read that saw it, which looked like a double count. It could as well have hidden a lost edit. That time now never moves back: `TestAnOldCallDoesNotLetOneFaultExplainASecondLoss`.
+Letting executions advance it too was wrong (seed 2251799813685258): one whose caller got no answer may already have run on the state that the loss left.
+
+**A backup lacked an acknowledged write** (seed 18691789674561). Its datacenter had proposed a move and not heard the decision, and so copied the state that it still held, while the actor had saved more at its new home.
+The backup now follows a proposed move: `TestABackupFollowsAMoveWhoseDecisionItsHomeMissed`.
+
+**Open: the checker does not know of quarantines** (seeds 92000636 and 19792301301927). Faults killed an innocent actor's host twice or three times in a row, the last time during its trial, and it was quarantined as the guarantees say.
+The checker counts the failed calls against P5 or P3, and the simulator's operator does not end a second quarantine.
 
 **A WebSocket's connect to a contested new key could be left without its close** (found by review). An early copy might have run, but the error named no actor to send the close to. Connects are no longer copied: `TestAConnectIsNotSentToCandidates`.
 A call whose actor could not wake also said "maybe" although all its copies had lost: `TestARefusalAfterAllCandidatesLostIsASureNo`.
