@@ -335,3 +335,21 @@ func TestAppendsThatWereNeverReadAreNeverSent(t *testing.T) {
 	s.machines[a].stall[bulkLane] = 0
 	s.converge()
 }
+
+// c's disk is replaced, and b dies before c has its snapshot.
+func TestSnapshotFinishesWhileTheShardCannotCommit(t *testing.T) {
+	s, l := settled(t)
+	l.grow(200)
+	clear(s.marks)
+	s.replaceDisk(c, nil)
+	s.machines[c].stall[importLane] = math.MaxInt
+	s.start(c)
+	s.until("a sends a snapshot", func() bool { return s.marks["sending a snapshot"] > 0 })
+	s.run(20)
+	if s.marks["installed a snapshot"] > 0 {
+		t.Fatal("the snapshot was installed before b died")
+	}
+	s.crash(b)
+	s.machines[c].stall[importLane] = 0
+	s.until("c has the snapshot", func() bool { return s.marks["installed a snapshot"] > 0 })
+}

@@ -214,6 +214,12 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 	r := newRack(t, nil, t.TempDir(), 3, 1)
 	value := strings.Repeat("a value that is easy to find ", 3)
 	leader := r.commit(0, rackEvent{}, put("key", value))
+	// If a replica has yet to join when another loses its disk, the shard rightly waits.
+	for i := range r.stores {
+		for r.stores[i].Load().Ready() != nil {
+			time.Sleep(tickInterval / 10)
+		}
+	}
 	i := leader.machine
 	must(t, r.stop(i))
 	tables, err := filepath.Glob(filepath.Join(r.configs[i].Dir, "store", "state", "*.sst"))
