@@ -38,6 +38,7 @@ That price was too high: an alarm killed a third host after 40 s, and so did a c
 | Evidence | Used? |
 |---|---|
 | How long the trial had lasted | Yes, for calls. The chance of an unrelated death grows with it, and a slow handler is running at nearly every death. An alarm is repeated with nobody asking, so it is put off either way, and its actor's calls are served. |
+| The actor has sent a Save during the trial | Yes, if the host also lived to repeat its `Trial`. Full disks keep a trial open long after its handler has returned, and two of the 150 seeds of `TestFullDisks` then locked an innocent actor out for an hour. The cost: if a busy actor's poison call takes 0.1 to 1 s to kill, sending it anew kills a third host. |
 | The same process asks for a session again | Yes. Cuts and pauses come in series, so they are the likeliest way for an innocent actor to lose two hosts. A handler that freezes its host for a while then does so three times. |
 | A node disconnected the host on an operator's word | Yes. The node tells its leaders. Reading the namespace's record at the death would miss a revoked subject, and a suspension that had already ended. |
 | Other hosts died at the same time | No. A bad deploy has many poison actors at once, and they would excuse each other. |

@@ -29,6 +29,8 @@ const (
 	shortQuarantine, shortAlarmQuarantine = 18 * time.Second, 40 * time.Second
 	// A host that dies this soon after a trial began is unlikely to have died of anything else.
 	promptDeath = time.Second
+	// Once a handler has returned, a trial may go on only because its Save is slow to commit, as when disks are full.
+	promptDeathAfterSave = 50 * time.Millisecond
 
 	alarmMethod = "$alarm"
 
@@ -62,6 +64,13 @@ type trial struct {
 	beganAt time.Duration
 	heardAt time.Duration
 	ended   bool
+	saved   bool // its actor has sent a Save meanwhile
+}
+
+// lasted reports whether the host outlived the start of the trial by so long that chance could well explain its death.
+func (t trial) lasted() bool {
+	lived := t.heardAt - t.beganAt
+	return lived > promptDeath || t.saved && lived > promptDeathAfterSave
 }
 
 func (h *Home) loadSuspects() {
@@ -110,11 +119,11 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
 		return
 	}
-	beganAt := h.t.Now
+	beganAt, saved := h.t.Now, false
 	if m.Number == s.trial.number {
-		beganAt = s.trial.beganAt
+		beganAt, saved = s.trial.beganAt, s.trial.saved
 	}
-	s.trial = trial{number: m.Number, beganAt: beganAt, heardAt: h.t.Now, ended: m.Ended}
+	s.trial = trial{number: m.Number, beganAt: beganAt, heardAt: h.t.Now, ended: m.Ended, saved: saved}
 	record := h.suspects.byKey[m.Key]
 	if record != nil {
 		// The host may be a tenant's, so it is believed only about a suspect that it runs.
@@ -200,7 +209,7 @@ func (h *Home) quarantine(a *actor, t trial) {
 	calls, alarms := long, long
 	switch {
 	case record.Quarantines > 1: // a third death is no coincidence
-	case t.method != alarmMethod && t.heardAt-t.beganAt > promptDeath:
+	case t.method != alarmMethod && t.lasted():
 		// A slow handler is likely to be running whenever its host is killed, for whatever reason.
 		calls, alarms = shortQuarantine, shortQuarantine
 	default:

@@ -224,6 +224,27 @@ func TestASlowCallWhoseHostsWereKilledIsSoonServedAgain(t *testing.T) {
 	s.wantCode(neighbour, "")
 }
 
+func TestATrialThatOnlyWaitsForItsSaveIsWeakEvidence(t *testing.T) {
+	for _, c := range []struct {
+		saves  bool
+		lives  time.Duration
+		result string
+	}{{true, 200 * time.Millisecond, ""}, {true, 0, wire.CodeUnavailable}, {false, 200 * time.Millisecond, wire.CodeUnavailable}} {
+		s := newPoisonStage(t)
+		s.hang(neighbour)
+		s.kill()
+		trial := s.try(s.hang(neighbour), "add")
+		if c.saves {
+			s.save(s.host, "1", "")
+		}
+		s.run(c.lives)
+		s.say(s.host, trial.CloneVT())
+		s.kill()
+		s.run(18 * time.Second)
+		s.wantCode(neighbour, c.result)
+	}
+}
+
 func TestAHostThatAnOperatorCutOffHasNotDied(t *testing.T) {
 	s := newPoisonStage(t)
 	s.hang(neighbour)
