@@ -121,7 +121,10 @@ We pinned each node of `eu-west` to a core of its own, and wiped one that held a
 
 Pacing lowered the worst p99 by 40% when there was CPU to spare, but did not keep it within twice the usual. It doubled the time for which shards had two copies, and near saturation it doubled the refusals.
 It had also caused an outage, and needed two more rules to prevent that. So it was deleted. The window of chunks still keeps a snapshot from filling a slow link.
-**This has not been run on separate machines,** where the one run that nearly met the target for p99 was paced.
+
+**On separate machines,** `4b6d87f` then ran `catch-up-16k.json` once, without pacing, on nodes of 4 cores that held about 7 GB each. Nothing failed.
+The nodes were ready in 57 and 53 s, with one snapshot for each shard. Their machines received 152 and 162 MB/s, live writes included, against 222 for a plain copy.
+The median of each second's p99 in `eu-west` was about 50 ms before the faults, 109 to 121 during the first catch-up, and 78 to 148 during the second. That is up to three times, where the target is two.
 
 ## Wrong guesses
 
