@@ -1,13 +1,16 @@
 # The cost of an idle cluster
 
 The target was that `berth dev`, with nobody calling, uses at most 0.2 of a core and writes at most 1 MB/s. It used 0.87 and 11.
-**The disk target is met, narrowly. The CPU target is missed: it now uses about two thirds of what it did.**
+**The disk target is met. The CPU target is missed.** On a saturated machine it uses about two thirds of what it did, but on a quiet one we measured no gain.
 
 ## How it was measured
 
 The cluster has 15 nodes, 10 hosts and the delay proxy. CPU time is from `/proc/PID/stat`, and writes are `write_bytes` from `/proc/PID/io`.
 The machine was saturated by other work, which changed the result by a third from minute to minute. So both builds ran at the same time, on the same 16 cores.
-For the same reason `/proc/diskstats` was of no use. We have no figure from a quiet machine.
+For the same reason `/proc/diskstats` was of no use.
+
+[Later, on a quiet 32-core machine](../docs/performance.md#latency-and-failover-on-one-machine), `282ff26` and `c3f3e024` each ran once, alone, and both used 0.67 of a core. We have not found out why the gain below did not show there.
+Writes fell from 11.5 to 0.51 MB/s by `write_bytes`, and from 1.18 to 0.57 by `/proc/diskstats`. The table is from the saturated machine.
 
 | Load average | Cores before: nodes + proxy + hosts | Cores after | MB/s before | MB/s after |
 |---|---|---|---|---|
