@@ -10,7 +10,7 @@ We did not know how much of that was Berth's, and how much the machines'.
 `experiments/variants/latency-budget.patch` times each queue in each process, with the kernel's timestamp for a packet's arrival. It can also change settings every 5 s within one run, so that all settings meet the same noise.
 It keeps a histogram for each stage. It does not follow single requests from one machine to the next, since those clocks differ by more than a hop takes.
 
-    git apply experiments/variants/latency-budget.patch && make build
+    git checkout a1e20077 && git apply experiments/variants/latency-budget.patch && make build
     export KNOBS='BELL=0,INFLIGHT=2,STAGES=1;STAGES=1' KNOBLOG=$PWD/knobs.log
     jq '.population = 3000000 | .phases = [.phases[0]] + [range(24) | {name: "w\(.)", duration_s: 5}]' workloads/peak.json > windows.json
     bin/berth bench windows.json --scale 0.15 --json report.json
