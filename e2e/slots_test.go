@@ -11,7 +11,7 @@ import (
 
 // The suite's wall time is the sum of its clusters' lifetimes, divided by how many run at once.
 // Under the race detector a cluster uses about three cores on average, and more while it starts.
-const coresPerCluster = 5
+const coresPerCluster = 8
 
 var (
 	firstPort = flag.Int("port", 14000, "the first of 500 ports for each cluster that runs at once")
