@@ -28,7 +28,7 @@ import (
 
 // format rises with every change that an older Berth could not read, and oldestFormat is the oldest that this one can.
 // A release reads its predecessor's, and must raise the label before it writes anything that is new.
-const format, oldestFormat = 4, 4
+const format, oldestFormat = 5, 5
 
 // The folders of a store.
 const (

@@ -1,0 +1,158 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/dev"
+)
+
+// A backup that runs on a schedule goes on running after a loss. It must not put a file without the actors in place of the one with them.
+func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
+	knownBug(t, "empty-backup-replaces-good")
+	t.Parallel()
+	restores := func(s *opsSite, to string) {
+		s.Log(s.cli("restore a.backup --dir cluster --dc " + to))
+		s.cli("restore release --dir cluster --dc " + to)
+		s.expect(1, s.counts(to, "a", "get"))
+	}
+	nightly := func(s *opsSite, line string) {
+		out, err := s.attempt(line)
+		s.Logf("berth %s: error %v\n%s\n%s", line, err, out, s.cli("backup verify a.backup"))
+	}
+	// The hold is on at all times, as docs/operations/backup-and-restore.md suggests for nodes that come back on empty disks by themselves.
+	for name, again := range map[string]bool{"control": false, "under the hold": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newOpsSite(t, 2, 1, 1, 1)
+			s.host("a")
+			s.expect(1, s.counts("a", "a", "add"))
+			s.cli("restore hold --dir cluster --dc a")
+			nightly(s, "backup a.backup --dir cluster --dc a")
+			s.wipe("a-node-1")
+			s.start("a-node-1")
+			s.awaitReady("a-node-1")
+			if again {
+				nightly(s, "backup a.backup --dir cluster --dc a")
+			}
+			restores(s, "a")
+		})
+	}
+	t.Run("from the next datacenter that answers", func(t *testing.T) {
+		s := newOpsSite(t, 2, 1, 1, 1)
+		s.host("a")
+		s.host("b")
+		s.expect(1, s.counts("a", "a", "add"))
+		s.cli("backup a.backup --dir cluster --dc a")
+		s.wipe("a-node-1")
+		nightly(s, "backup a.backup --dir cluster")
+		s.insist("restore hold --dir cluster --dc b")
+		s.insist("dc declare-lost a --yes --dir cluster")
+		restores(s, "b")
+	})
+}
+
+// opsKeepCalling reads counters until stop is called, as the callers of a lost datacenter's actors would.
+func opsKeepCalling(keys int, call func(key int)) (stop func()) {
+	var calling sync.WaitGroup
+	var done atomic.Bool
+	for key := range keys {
+		calling.Go(func() {
+			for deadline := time.Now().Add(patience); !done.Load() && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+				call(key)
+			}
+		})
+	}
+	return func() { done.Store(true); calling.Wait() }
+}
+
+// One datacenter of three is lost, and a second has restarted since. The runbook's first step is the hold.
+func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
+	knownBug(t, "hold-comes-too-late")
+	t.Parallel()
+	for name, restart := range map[string]bool{"control": false, "a survivor has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newOpsSite(t, 2, 1, 1, 1)
+			s.host("a")
+			s.host("c")
+			s.expect(1, s.counts("c", "c", "add"))
+			s.cli("backup c.backup --dir cluster --dc c")
+			s.wipe("c-node-1")
+			if restart {
+				s.kill("b-node-1")
+				s.start("b-node-1")
+			}
+			time.Sleep(5 * time.Second)
+			stop := opsKeepCalling(s.keys, func(key int) { s.ask(time.Millisecond, "a", fmt.Sprint("c-", key), "get") })
+			defer stop()
+
+			out, err := s.attempt("restore hold --dir cluster --dc a")
+			t.Logf("the hold: error %v\n%s", err, out)
+			t.Log(s.insist("dc declare-lost c --yes --dir cluster"))
+			time.Sleep(time.Second) // to type it again
+			s.insist("restore hold --dir cluster --dc a")
+			t.Log(s.insist("restore c.backup --dir cluster --dc a"))
+			s.cli("restore release --dir cluster --dc a")
+			s.expect(1, s.counts("a", "c", "get"))
+		})
+	}
+}
+
+// A datacenter is cut off while another is declared lost. The operator has set the hold first, and has been told that it is done.
+func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
+	knownBugInSoak(t, "hold-comes-too-late")
+	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1})
+	berth := func(args ...string) (out string) {
+		w.until(fmt.Sprint(args, " succeeds"), func() bool {
+			var err error
+			out, err = w.berth("", args...)
+			return err == nil
+		})
+		return strings.TrimSpace(out)
+	}
+	const keys, backlog = 24, 9000
+	w.counters(euWest)
+	w.counters(apNortheast)
+	file := t.TempDir() + "/eu-west.backup"
+	berth("backup", file, "--dc", euWest)
+
+	w.must(w.Cut(w.ctx, []string{apNortheast}, nil, false))
+	w.must(w.Lose(w.ctx, euWest))
+	var creating sync.WaitGroup
+	for worker := range 150 { // the others go on creating, as they do in any cut
+		creating.Go(func() {
+			for i := range backlog / 150 {
+				w.do(http.StatusCreated, []string{usEast, usWest, euCentral}[worker%3], "PUT", fmt.Sprintf("%0200d-%d", worker, i), "")
+			}
+		})
+	}
+	creating.Wait()
+	t.Log(berth("restore", "hold", "--dc", usEast))
+	t.Log(berth("dc", "declare-lost", euWest, "--yes"))
+
+	var afresh atomic.Int32
+	stop := opsKeepCalling(keys, func(key int) {
+		if w.once(apNortheast, "POST", fmt.Sprintf("%s-%d/call/get", euWest, key), "").Status == http.StatusOK {
+			afresh.Add(1)
+		}
+	})
+	w.must(w.Heal(w.ctx))
+	time.Sleep(10 * time.Second)
+	stop()
+	if n := afresh.Load(); n > 0 {
+		t.Errorf("under the hold, %d calls ran on actors that have lost their state", n)
+	}
+	t.Log(berth("restore", file, "--dc", usEast))
+	berth("restore", "release", "--dc", usEast)
+	var counts []int
+	for key := range keys {
+		counts = append(counts, w.do(http.StatusOK, usEast, "POST", fmt.Sprintf("%s-%d/call/get", euWest, key), "").Count)
+	}
+	if strings.Contains(fmt.Sprint(counts), "0") {
+		t.Errorf("after the restore the counters are at %v, and each is at 1 in the backup", counts)
+	}
+}

@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"strconv"
+	"testing"
+
+	"berth.dev/berth/internal/knownbug"
+)
+
+// knownBug is knownbug.Expect for a test that needs ports.
+func knownBug(t *testing.T, bug string) {
+	t.Helper()
+	if !knownbug.Showing() {
+		knownbug.Expect(t, bug, "-clusters=1", "-port="+strconv.Itoa(runInParallel(t)))
+	}
+}
+
+// knownBugInSoak is for a bug that a quicker test shows too.
+func knownBugInSoak(t *testing.T, bug string) {
+	t.Helper()
+	if !knownbug.Showing() {
+		soak(t)
+	}
+	knownBug(t, bug)
+}

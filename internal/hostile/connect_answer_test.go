@@ -1,0 +1,32 @@
+package hostile
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/wire"
+)
+
+// A gateway believes the actor's ID and home in a host's answer to a socket's connect. With an empty ID the party takes each
+// answer for its first, and changes its home while it is in another home's channel. Leaving that then uses a nil channel.
+func TestAHostsAnswerToAConnectCannotPanicAGateway(t *testing.T) {
+	knownbug.Expect(t, "connect-answer-panics")
+	w := newTenants(t)
+	w.evil.mute = true
+	var connects []*wire.Request
+	for range 2 {
+		w.home.gateway.Sockets(w.now).Open(&wire.Request{Op: wire.Op_CALL, Key: evilKey}, "", new(visitor))
+		w.settle()
+		connects = append(connects, w.evil.call)
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Fatalf("the gateway panics: %v", cause)
+		}
+	}()
+	w.evil.say(&wire.Reply{Seq: connects[0].Seq, Home: "a"})
+	w.evil.say(&wire.Reply{Seq: connects[1].Seq, Home: "b"})
+	w.settle()
+	w.evil.mute = false
+	w.check()
+}

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/wire"
+)
+
+// homeBackup is one file.
+type homeBackup struct {
+	header *wire.BackupHeader
+	bundle *wire.Bundle
+}
+
+// homeBackUp dates a backup by the stage's wall clock, as the command does.
+func (s *backupStage) homeBackUp() homeBackup {
+	taken := s.wall()
+	header, bundle := s.backUp(0, func() {})
+	header.Taken = taken
+	return homeBackup{header, bundle}
+}
+
+func (s *backupStage) homeRestore(file homeBackup, token uint64, questions int) wire.Verdict_Kind {
+	s.header, s.bundle = file.header, file.bundle
+	return s.restore(token, questions)
+}
+
+// homeFill returns the byte with which the state that the actor next wakes with was written, or 0 if it is held.
+func (s *backupStage) homeFill() byte {
+	h := s.call(0)
+	if h == nil {
+		return 0
+	}
+	return entryOf(h.woken.Entries, "u0")[0]
+}
+
+// A restore "replaces older state that disks have left only if the backup is newer than all of that".
+// The operator restores two files, newest first. The first is interrupted, and is run again after the second.
+func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
+	knownbug.Expect(t, "older-backup-prevails")
+	for name, interrupted := range map[string]bool{"the newest file first": false, "the newest file interrupted": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.run(time.Second)
+			oldest := s.homeBackUp() // has 1s
+			s.run(time.Second)
+			s.write(s.call(0), 2, savedPages)
+			s.run(3 * time.Second)
+			disks := s.copyDisk(0) // have 2s
+			s.write(s.call(0), 3, savedPages)
+			s.run(time.Second)
+			newest := s.homeBackUp() // has 3s
+			s.putBack(disks)
+
+			if got := s.homeRestore(oldest, 1, 2*savedPages); got != wire.Verdict_NEWER {
+				t.Fatalf("the oldest file alone gets %v", got)
+			}
+			if interrupted {
+				s.homeRestore(newest, 2, savedPages-1)
+				s.run(wire.MaxTimeout)
+			} else {
+				s.homeRestore(newest, 2, 2*savedPages)
+			}
+			second := s.homeRestore(oldest, 3, 2*savedPages)
+			again := s.homeRestore(newest, 4, 2*savedPages)
+			if fill := s.homeFill(); fill != 3 {
+				t.Fatalf("the actor wakes with write %d, though its disks had write 2 and a backup has write 3: the oldest file got %v, and the newest then %v",
+					fill, second, again)
+			}
+		})
+	}
+}
+
+// An actor is restored, sleeps on, and then runs and is backed up again. Its disks then go back to while it slept.
+// They have left it older state of which it has not been told, so a hold must hold it, and the newer backup must replace that.
+func TestANewerBackupReplacesRestoredStateThatDisksWentBackTo(t *testing.T) {
+	knownbug.Expect(t, "older-backup-prevails")
+	for name, woken := range map[string]bool{"it ran before the disks were copied": true, "it slept until then": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.run(time.Second)
+			first := s.homeBackUp()
+			s.wipe()
+			if got := s.homeRestore(first, 1, 2*savedPages); got != wire.Verdict_RESTORED {
+				t.Fatal(got)
+			}
+			if woken {
+				s.tell(s.call(0))
+			}
+			s.run(3 * time.Second)
+			disks := s.copyDisk(0)
+			s.tell(s.call(0))
+			s.write(s.call(0), 2, savedPages)
+			s.run(time.Second)
+			second := s.homeBackUp()
+			s.putBack(disks)
+
+			s.hold(true)
+			if s.call(0) != nil {
+				t.Error("the actor is woken under the hold, before a restore has reached it")
+			}
+			verdict := s.homeRestore(second, 2, 2*savedPages)
+			if fill := s.homeFill(); fill != 2 {
+				t.Errorf("the restore says %v, and the actor wakes with write %d, though the backup has write 2", verdict, fill)
+			}
+		})
+	}
+}

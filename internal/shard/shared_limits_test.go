@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/wire"
+)
+
+const homeOtherKind = "other/thing/"
+
+// homeOtherTenant starts a host of another namespace in the first datacenter, and wakes actors on it.
+// The host renews its lease until it is stopped, and does nothing else.
+func homeOtherTenant(s *backupStage, actors int) (keys []string, stop func()) {
+	stopped := false
+	s.homeEvery(500*time.Millisecond, func() {
+		if !stopped {
+			beat := &wire.Heartbeat{Methods: []string{homeOtherKind + "do"}, AskedAt: int64(s.now)}
+			s.deliver(wire.Frame{From: wire.HostAddr(77), To: wire.LeaderAddr(0), Body: beat}, tick)
+		}
+	})
+	s.run(time.Second)
+	for i := range actors {
+		keys = append(keys, fmt.Sprint(homeOtherKind, i))
+	}
+	homeAskAll(s.stage, keys, func(key string) wire.Frame {
+		return wire.Frame{From: wire.NodeAddr(0, 2), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key, Create: true}}
+	})
+	return keys, func() { stopped = true }
+}
+
+// A host that misbehaves "can break these promises only in its own namespace". This one never answers a STOP.
+func TestOneNamespaceCannotStopAnothersDestroys(t *testing.T) {
+	knownbug.Expect(t, "limits-shared-by-tenants")
+	for _, reschedules := range []int{1000, 1024} {
+		t.Run(fmt.Sprint(reschedules, " reschedules"), func(t *testing.T) {
+			s := newBackupStage(t)
+			keys, _ := homeOtherTenant(s, reschedules)
+			homeAskAll(s.stage, keys, func(key string) wire.Frame {
+				b := s.leaders[0].dir.Binding(key)
+				return wire.Frame{From: wire.NodeAddr(0, 2), Body: &wire.Ask{Seq: 1, Op: wire.Op_RESCHEDULE, Key: key, Id: b.Id, Version: b.Version, Token: 9}}
+			})
+			b := s.leaders[0].dir.Binding(savedKey)
+			answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: savedKey, Id: b.Id, Version: b.Version, Token: 7}).(*wire.Answer)
+			if answer.Error != nil {
+				t.Fatalf("another namespace's destroy fails: %v", answer.Error)
+			}
+		})
+	}
+}
+
+// A call "is given up after it has killed or frozen two hosts", whatever has happened to another namespace's host before.
+func TestOneNamespaceCannotSwitchOffAnothersQuarantine(t *testing.T) {
+	knownbug.Expect(t, "limits-shared-by-tenants")
+	for _, unanswered := range []int{8000, 8192} {
+		t.Run(fmt.Sprint(unanswered, " unanswered calls"), func(t *testing.T) {
+			s := newPoisonStage(t)
+			keys, stop := homeOtherTenant(s.backupStage, unanswered)
+			stop()
+			homeAskAll(s.stage, keys, func(key string) wire.Frame {
+				return wire.Frame{From: wire.NodeAddr(0, 2), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key, UnansweredBy: 1}}
+			})
+			s.run(4 * time.Second)
+
+			for killed := 0; s.route(poison, 0).Error == nil; killed++ {
+				if killed == 6 {
+					t.Fatalf("the call has killed %d hosts, and its actor is woken again", killed)
+				}
+				if a := s.hang(poison); a.Crashes > 0 { // a host holds a trial only for a suspect
+					s.try(a, "add")
+				}
+				s.kill()
+			}
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/balance"
+	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/wire"
+)
+
+// storeBalance does at each tick what every node's balancer does. A node is fit if its store is willing, as in node.fit.
+func storeBalance(s *sim, dead int) {
+	s.afterStep = func() {
+		if s.now%stepsPerTick != 0 {
+			return
+		}
+		var nodes []balance.Node
+		for _, m := range s.machines {
+			node := balance.Node{Addr: addr(m.index), Health: balance.Unfit}
+			if m.index == dead {
+				node.Health = balance.Dead
+			} else if m.node.willing() {
+				node.Health = balance.Fit
+			}
+			nodes = append(nodes, node)
+		}
+		led := func(shard wire.Shard) bool { return s.ledgers[shard].leader() >= 0 }
+		for _, m := range s.machines {
+			if m.node == nil {
+				continue
+			}
+			if move, ok := balance.Next(nodes, m.node.members(), led); ok {
+				m.node.reseat(move.Shard, move.Members)
+			}
+		}
+	}
+}
+
+// A dead node's "replicas are rebuilt on whichever other nodes have room". Here e has room, and d has too little for a snapshot.
+func TestADeadNodesReplicaIsRebuiltOnANodeThatHasRoom(t *testing.T) {
+	knownbug.Expect(t, "replica-move-never-ends")
+	for name, free := range map[string]uint64{"control: d is full": minFree - 1, "d has 250 MiB": 250 << 20} {
+		t.Run(name, func(t *testing.T) {
+			s, l := withSpares(t, 5)
+			for s.machines[a].node.log.Newest() < 3*tinyLimits.retainSegments {
+				l.write(10)
+			}
+			s.setFree(d, free)
+			s.crash(c)
+			s.run(100)
+			storeBalance(s, c)
+			s.run(6000)
+			if m := s.members(0); !m.Votes(addr(e)) {
+				t.Errorf("after ten minutes the voters are %v and the learner is %v, which says: %v", m.Voting(), m.Learner, s.machines[d].node.readiness())
+			}
+		})
+	}
+}
+
+// c's replica is being moved to d. A slow leader hands the shard to c, the only fast voter, and c hands it back, since it is to go.
+func TestAMoveFinishesWhileAVoterIsSlow(t *testing.T) {
+	knownbug.Expect(t, "replica-move-never-ends")
+	for name, story := range map[string]struct {
+		slow []wire.Addr
+		full bool // b's disk
+	}{
+		"control: one node is slow":     {slow: []wire.Addr{addr(a)}},
+		"two of five are slow":          {slow: []wire.Addr{addr(a), addr(b)}},
+		"one is slow, and another full": {slow: []wire.Addr{addr(a)}, full: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, l := withSpares(t, 5)
+			for _, m := range s.machines {
+				m.node.slowNodes = story.slow
+			}
+			if story.full {
+				s.setFree(b, minFree-1)
+			}
+			s.run(50)
+			elections := l.elections
+			l.reseat(l.terms[0], addr(c), addr(d))
+			s.run(600)
+			if m := s.members(0); m.Has(addr(c)) || l.elections > elections+10 {
+				t.Errorf("after a minute the voters are %v and the learner is %v, and the shard has had %d leaders", m.Voting(), m.Learner, l.elections-elections)
+			}
+		})
+	}
+}

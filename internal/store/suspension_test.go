@@ -1,0 +1,122 @@
+package store
+
+import (
+	"math"
+	"testing"
+
+	"berth.dev/berth/internal/knownbug"
+)
+
+// storeWantCommit requires a line to commit within 30 s, three times the longest recovery that P7 names.
+func storeWantCommit(s *sim, l *ledger) {
+	s.t.Helper()
+	want := len(l.lines) + 1
+	for began := s.now; len(l.lines) < want; s.step() {
+		for _, t := range l.terms {
+			if len(t.pending) == 0 {
+				l.propose(t, false)
+			}
+		}
+		if s.now-began > 300*stepsPerTick {
+			for _, m := range s.machines {
+				members := m.node.replicas[0].hard.Members
+				s.t.Logf("machine %d: voters %v, learner %v; it says: %v", m.index, members.Voting(), members.Learner, m.node.readiness())
+			}
+			s.t.Fatal("nothing has committed for 30 s, though two of the three nodes are well")
+		}
+	}
+}
+
+// "If one node is much fuller than its peers, it drops out and they go on." One of those peers is then rebooted.
+func TestAShardWithOneFullDiskOutlivesARebootOfAnotherNode(t *testing.T) {
+	knownbug.Expect(t, "full-disk-and-reboot")
+	for name, downTicks := range map[string]int{"control: down for 3 s": 30, "down for 7 s": 70} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			s.reach = always
+			s.machines[b].fs.TestingSetDiskUsage(fullDisk)
+			s.run(100)
+			l.write(5) // on a and c
+
+			s.crash(c)
+			s.run(downTicks)
+			s.start(c)
+			s.run(100)
+			storeWantCommit(s, l)
+		})
+	}
+}
+
+// The same, where one node has some room, but not enough for the snapshot that it needs.
+func TestAShardWithOneReplicaThatCannotCatchUpOutlivesARebootOfAnotherNode(t *testing.T) {
+	knownbug.Expect(t, "full-disk-and-reboot")
+	for name, downTicks := range map[string]int{"control: down for 3 s": 30, "down for 7 s": 70} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			s.reach = always
+			for s.machines[a].node.log.Newest() < 3*tinyLimits.retainSegments {
+				l.write(10)
+			}
+			s.replaceDisk(b, nil)
+			s.setFree(b, resumeFree+1<<20)
+			s.start(b)
+			s.until("b has no room for its snapshot", s.machines[b].node.replicas[0].lacksRoomForSnapshot)
+
+			s.crash(c)
+			s.run(downTicks)
+			s.start(c)
+			s.run(100)
+			storeWantCommit(s, l)
+		})
+	}
+}
+
+// P7: a node whose disk is nearly full, or hangs, steps aside. Here that happens to a follower while the third node is away.
+// TestVoterWhoseDiskHangsIsLeftOut has the same story for a leader's disk.
+func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) {
+	knownbug.Expect(t, "full-disk-and-reboot")
+	var (
+		fill = func(s *sim) { s.machines[b].fs.TestingSetDiskUsage(fullDisk) }
+		hang = func(s *sim) { s.machines[b].stall[logLane] = math.MaxInt }
+		die  = func(s *sim) { s.powerOff(b) }
+	)
+	for name, story := range map[string]struct {
+		awayTicks int
+		fault     func(*sim)
+	}{
+		"control: the follower dies":        {100, die},
+		"its disk fills":                    {100, fill},
+		"its disk hangs":                    {100, hang},
+		"its disk hangs in a quick restart": {5, hang},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			s.reach = always
+			s.powerOff(c)
+			s.run(story.awayTicks)
+			story.fault(s)
+			s.run(2)
+			l.propose(l.terms[0], false)
+			s.run(2)
+			s.start(c)
+			storeWantCommit(s, l)
+		})
+	}
+}
+
+// P7: after a power cut a shard serves within 10 s, even if one machine never returns. Here all return, but two cannot hear each other.
+func TestAPowerCutHealsWithOneLinkDown(t *testing.T) {
+	knownbug.Expect(t, "dead-link-blocks-takeover")
+	for name, link := range map[string][2]int{"a and b": {a, b}, "a and c": {a, c}, "b and c": {b, c}} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			s.reach = always
+			s.cut[link], s.cut[[2]int{link[1], link[0]}] = true, true
+			s.run(100)
+			storeWantCommit(s, l) // the dead link by itself costs nothing
+			s.powerOff(a, b, c)
+			s.startAll(a, b, c)
+			storeWantCommit(s, l)
+		})
+	}
+}

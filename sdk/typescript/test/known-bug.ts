@@ -1,0 +1,18 @@
+import { type TestContext, test } from "node:test";
+
+/**
+ * Defines a test that is expected to fail, because it shows a bug that is still open.
+ * It is reported as skipped if it fails, and fails if it passes. With BERTH_KNOWN_BUGS=show it is an ordinary test.
+ */
+export function knownBug(bug: string, name: string, body: (t: TestContext) => unknown): void {
+  test(name, async (t) => {
+    try {
+      await body(t);
+    } catch (error) {
+      if (process.env.BERTH_KNOWN_BUGS === "show") throw error;
+      return t.skip(`known bug: ${bug}`);
+    }
+    if (process.env.BERTH_KNOWN_BUGS === "show") return;
+    throw new Error(`the test no longer shows the bug ${bug}. If that is fixed, remove this mark and its known issue.`);
+  });
+}

@@ -1,0 +1,39 @@
+// What is saved must read back as it is, or be refused.
+
+import { equal } from "node:assert/strict";
+import { test } from "node:test";
+import { actor } from "../src/index.js";
+import { TestCluster } from "../src/testing/index.js";
+import { knownBug } from "./known-bug.js";
+
+const quiet = { info() {}, warn() {}, error() {} };
+
+type Settings = Record<string, Record<string, string>>;
+
+function set(byUser: Settings, user: string, name: string, value: string): void {
+  byUser[user] ??= {};
+  byUser[user][name] = value;
+}
+
+const polluted = () => ({}) as Record<string, unknown>;
+
+test("control: outside Berth, a dictionary with no prototype takes any key", () => {
+  set(Object.create(null), "__proto__", "sdkAdmin", "yes");
+  equal(polluted().sdkAdmin, undefined);
+});
+
+// A Map is refused, and Object.create(null) is the other usual way to take keys from strangers.
+knownBug("prototype-pollution", "a dictionary with no prototype does not come back with one", async (t) => {
+  t.after(() => delete (Object.prototype as Record<string, unknown>).sdkAdmin);
+  const settings = actor({
+    name: "settings",
+    state: { byUser: Object.create(null) as Settings },
+    methods: { set: (c, input: [string, string, string]) => set(c.state.byUser, ...input) },
+  });
+  try {
+    await new TestCluster([settings], { log: quiet }).actor(settings, "k").call.set(["__proto__", "sdkAdmin", "yes"]);
+  } catch {
+    // Refusing the kind or the call is as good.
+  }
+  equal(polluted().sdkAdmin, undefined, "one call has given every object of the host a property");
+});
