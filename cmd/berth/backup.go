@@ -26,6 +26,10 @@ type backupCmd struct {
 	Verify struct {
 		File string `arg:"" help:"The backup, or - for the standard input."`
 	} `cmd:"" help:"Check that a backup is whole, and say what it holds."`
+	Salvage struct {
+		Folders []string `arg:"" name:"folder" help:"One that a node has set aside, or the data folder of a node that is stopped."`
+		To      string   `required:"" placeholder:"DIR" help:"Where to write the backups, one for each shard."`
+	} `cmd:"" help:"Make backups from a node's files, with no cluster."`
 }
 
 func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
@@ -33,6 +37,8 @@ func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
 	switch {
 	case command.Selected().Name == "verify":
 		return s.Verify(c.Verify.File)
+	case command.Selected().Name == "salvage":
+		return s.Salvage(c.Salvage.Folders, c.Salvage.To)
 	case c.Take.Rate <= 0:
 		return errNoRate
 	case c.Take.Round < 0 || c.Take.Round > maxRound:

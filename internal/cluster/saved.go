@@ -1,11 +1,15 @@
 package cluster
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -42,19 +46,60 @@ func (c *Cluster) SaveRoster(data string) error {
 	return SaveFile(filepath.Join(data, rosterFile), c.Roster())
 }
 
+// ErrDamaged is wrapped by an error from LoadFile if the file is not as SaveFile wrote it.
+var ErrDamaged = errors.New("the file is damaged")
+
 // LoadFile reads what SaveFile wrote into m. It leaves m empty if there is no such file.
 func LoadFile(path string, m proto.Message) error {
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = protojson.Unmarshal(text, m)
+	content, err := readChecked(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s, which may be deleted, since the node can learn the same again: %w", path, err)
+	if err == nil {
+		err = protojson.Unmarshal(content, m)
+	}
+	if err != nil {
+		return fmt.Errorf("%s, which may be deleted if this is its datacenter's only node: %w", path, err)
 	}
 	return nil
 }
 
 // SaveFile keeps a message beside a node's store. A crash leaves the old one or the new.
 func SaveFile(path string, m proto.Message) error {
-	return durable.WriteFile(path, []byte(protojson.Format(m)), 0o644)
+	return durable.WriteFile(path, withChecksum(bytes.TrimSpace([]byte(protojson.Format(m)))), 0o644)
+}
+
+// RemoveDamaged deletes the roster in a disk folder if it is damaged, and likewise any others that SaveFile keeps there.
+func RemoveDamaged(data string, others ...string) error {
+	var errs []error
+	for _, name := range append(others, rosterFile) {
+		path := filepath.Join(data, name)
+		if _, err := readChecked(path); errors.Is(err, ErrDamaged) {
+			errs = append(errs, os.Remove(path))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// withChecksum keeps a node from telling its peers, which believe it, something that a flipped bit has made up.
+func withChecksum(content []byte) []byte {
+	return fmt.Appendf(nil, "{\"checksum\": %d, \"content\": %s}\n", crc32.ChecksumIEEE(content), content)
+}
+
+func readChecked(path string) (content []byte, _ error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var file struct {
+		Checksum uint32          `json:"checksum"`
+		Content  json.RawMessage `json:"content"`
+	}
+	if json.Unmarshal(text, &file) != nil || len(file.Content) == 0 || file.Checksum != crc32.ChecksumIEEE(file.Content) {
+		return nil, ErrDamaged
+	}
+	return file.Content, nil
 }

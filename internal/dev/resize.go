@@ -152,6 +152,9 @@ func (f *folder) recallRoster(l *layout) error {
 			continue
 		}
 		r, err := cluster.LoadRoster(provision.DataPath(f.nodes(), folder.Name()))
+		if errors.Is(err, cluster.ErrDamaged) {
+			continue // its node learns it again
+		}
 		if err != nil {
 			return err
 		}

@@ -79,11 +79,12 @@ func (n *node) leastSpace() (least *wire.Space) {
 
 func (n *node) reportOmens() *wire.Omens {
 	free, _ := n.store.FreeBytes()
+	setAside, corrupt := n.store.SetAside()
 	o := &n.omens
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r := &wire.Omens{
-		NowUnixMs: time.Now().UnixMilli(), DiskFreeBytes: free,
+		NowUnixMs: time.Now().UnixMilli(), DiskFreeBytes: free, SetAside: setAside, Corrupt: corrupt,
 		CertificateExpiresUnixMs: n.credentials.Expires().UnixMilli(),
 	}
 	if own := n.store.OwnSpace(); own != nil {

@@ -71,6 +71,7 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 			continue
 		}
 		a.diagnoseMachine(node, omens)
+		a.diagnoseSetAside(node, omens)
 		for _, cause := range omens.Overloads {
 			refusing[cause] = append(refusing[cause], a.cluster.Node(node).Name)
 		}

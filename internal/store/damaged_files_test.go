@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/kv"
 )
 
@@ -81,7 +80,6 @@ func storeOpenAndRead(cfg Config) (err error) {
 
 // P7: a corrupt store is set aside and refilled. node.Run does that only for an error that wraps ErrCorrupt.
 func TestEveryDamagedFileIsReportedAsCorruption(t *testing.T) {
-	knownbug.Expect(t, "damaged-file-crash-loop")
 	var (
 		cutShort  = storeRewrite(func(data []byte) []byte { return data[:len(data)/2] })
 		flipLast  = storeRewrite(func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
@@ -117,7 +115,6 @@ func TestEveryDamagedFileIsReportedAsCorruption(t *testing.T) {
 // Pebble rewrites a blob file once a quarter of it is garbage, on a goroutine of its own. A panic there ends the
 // process, so the store runs in a child.
 func TestABadBlockThatABlobRewriteFindsIsReportedAsCorruption(t *testing.T) {
-	knownbug.Expect(t, "damaged-file-crash-loop")
 	const variable = "BERTH_TEST_BLOB_REWRITE_DIR"
 	dir := os.Getenv(variable)
 	if dir == "" {
@@ -155,7 +152,6 @@ func TestABadBlockThatABlobRewriteFindsIsReportedAsCorruption(t *testing.T) {
 // P6: state that is merely older is kept. P7: a corrupt store is moved aside, and not refilled if it was the only replica.
 // Here the data is whole, and only the end of the log is gone.
 func TestAnOnlyReplicaIsNotErasedWhenTheEndOfItsLogIsLost(t *testing.T) {
-	knownbug.Expect(t, "only-replica-erases-itself")
 	for name, damage := range map[string]func(path string) error{
 		"control: no damage":            func(string) error { return nil },
 		"the newest segment is missing": os.Remove,
@@ -188,7 +184,6 @@ func TestAnOnlyReplicaIsNotErasedWhenTheEndOfItsLogIsLost(t *testing.T) {
 
 // Discard refuses to touch an only replica, "of which an operator might yet save something". Open must not destroy it first.
 func TestOpeningADamagedStoreDeletesNoData(t *testing.T) {
-	knownbug.Expect(t, "only-replica-erases-itself")
 	r := storeStoppedWithValues(t, t.TempDir())
 	data := append(storeFiles(t, r, "state/*.sst"), storeFiles(t, r, "state/*.blob")...)
 	must(t, os.Remove(storeFiles(t, r, "state/marker.manifest.*")[0])) // an empty file, which names the manifest

@@ -13,13 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
 // Run "returns early if the disk fails", and the node then ends, to be restarted or rebuilt.
 func TestAStoreWhoseFlushFailsEnds(t *testing.T) {
-	knownbug.Expect(t, "failed-flush-hangs")
 	for _, c := range []struct {
 		name     string
 		suffix   string // of the files that cannot be written

@@ -156,7 +156,7 @@ func (r *replica) tickOutsider() {
 			r.drop()
 		}
 	}
-	if r.silence >= lingerTicks && r.stuck == 0 && r.log.End().Index > 0 {
+	if r.silence >= lingerTicks && r.stuck == 0 && r.lacksRoom == 0 && r.log.End().Index > 0 {
 		r.drop()
 	}
 }
@@ -171,6 +171,7 @@ func (r *replica) drop() {
 	}
 	r.held, r.touched, r.answering = nil, false, nil
 	r.installing, r.applied, r.commit, r.hard.Commit, r.everywhere = true, state.Mark{}, 0, 0, 0
+	r.hard.Dropping = true
 	r.log.SetHard(r.hard)
 	// The log goes first: data without a log is a snapshot, but a log without its data is corruption.
 	r.log.Reset(raftlog.Position{})
@@ -179,6 +180,8 @@ func (r *replica) drop() {
 			run: func() error { return r.node.state.Erase(r.shard) },
 			done: func() {
 				r.installing, r.flushed, r.leader, r.weighed = false, 0, 0, false
+				r.hard.Dropping = false
+				r.log.SetHard(r.hard)
 				r.node.check(r.startRaft())
 				r.node.Log.Info("dropped a replica", "shard", r.shard)
 			},

@@ -28,21 +28,22 @@ func Create(cfg Config) error {
 	return disk.Create(cfg.FS, cfg.Dir, cfg.owner())
 }
 
-// CorruptFolder is where, inside Config.Dir, the last store to be discarded is kept.
+// CorruptFolder is where, inside Config.Dir, the first store to be discarded is kept. Later ones get a number.
 const CorruptFolder = disk.Corrupt
 
-// Discard moves a closed store to CorruptFolder, so that the next Open rejoins as a wiped node.
+// Discard moves a closed store to the folder that it returns, so that the next Open rejoins as a wiped node.
 //
 // A node may do this by itself on ErrCorrupt: it is no worse than the loss of that disk, and
 // if a second disk is lost meanwhile the shard is reported Suspect. It refuses to discard a
 // shard's only replica, of which an operator might yet save something.
-func Discard(cfg Config) error {
+func Discard(cfg Config) (folder string, _ error) {
 	if err := cfg.complete(); err != nil {
-		return err
+		return "", err
 	}
 	for shard, nodes := range cfg.Replicas {
 		if len(nodes) == 1 && nodes[0] == cfg.Self {
-			return fmt.Errorf("%s holds the only replica of shard %d: restore it, or empty it by hand", cfg.Dir, shard)
+			return "", fmt.Errorf("%s holds the only replica of shard %d, and has been left as it is: "+
+				"`berth backup salvage` reads what it can of it. Move it away to start with an empty one", cfg.Dir, shard)
 		}
 	}
 	return disk.Discard(cfg.FS, cfg.Dir, cfg.owner())
@@ -107,7 +108,7 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 	}
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, n.close(false))
+			err = errors.Join(disk.UnreadableIsCorrupt(err), n.close(false))
 		}
 	}()
 	defer disk.Recover(&err)
@@ -115,12 +116,16 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 	if n.disk, err = disk.Open(cfg.FS, cfg.Dir, cfg.owner()); err != nil {
 		return nil, err
 	}
-	if n.state, err = state.Open(n.disk, state.Config{
-		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: cmp.Or(cfg.BufferBytes, lim.bufferBytes()), Log: cfg.Log, Fail: env.fail,
-	}); err != nil {
+	if n.log, err = raftlog.Open(n.disk, len(cfg.Replicas), lim.segmentBytes); err != nil {
 		return nil, err
 	}
-	if n.log, err = raftlog.Open(n.disk, len(cfg.Replicas), lim.segmentBytes); err != nil {
+	data := state.Config{
+		Shards: len(cfg.Replicas), CacheBytes: cfg.CacheBytes, BufferBytes: cmp.Or(cfg.BufferBytes, lim.bufferBytes()), Log: cfg.Log, Fail: env.fail,
+	}
+	if err := n.checkData(data); err != nil {
+		return nil, err
+	}
+	if n.state, err = state.Open(n.disk, data); err != nil {
 		return nil, err
 	}
 	for shard, nodes := range cfg.Replicas {
@@ -131,6 +136,36 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		n.replicas = append(n.replicas, r)
 	}
 	return n, nil
+}
+
+// checkData returns ErrCorrupt unless the data goes with the log. It must come before Pebble is opened for writing,
+// which deletes every file that a missing or shortened manifest does not name.
+func (n *node) checkData(cfg state.Config) (err error) {
+	if n.log.Durable() == 0 {
+		return nil // Pebble may have yet to be created
+	}
+	data, err := state.Inspect(n.disk, cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, data.Close()) }()
+	for shard := range cfg.Shards {
+		mark, err := data.Mark(wire.Shard(shard))
+		if err == nil {
+			err = checkMark(n.log.Shard(wire.Shard(shard)), mark)
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+func checkMark(log *raftlog.Shard, mark state.Mark) error {
+	if hard := log.Hard(); !hard.Dropping && epochOf(mark.Term) > epochOf(hard.Members.At.Term) {
+		return disk.Corruptf("the end of the log is missing: the data is from a later epoch")
+	}
+	return log.Check(mark.Position)
 }
 
 // close releases whatever was opened. No task may be running.

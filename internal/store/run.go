@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,8 +11,12 @@ import (
 	"berth.dev/berth/internal/wakeup"
 )
 
-// sizeEvery is how often the shards' sizes are estimated.
-const sizeEvery = 2 * time.Second
+const (
+	// sizeEvery is how often the shards' sizes are estimated.
+	sizeEvery = 2 * time.Second
+	// failedStopTimeout is how long a store whose disk has failed may take to stop, before it ends the process.
+	failedStopTimeout = time.Minute
+)
 
 // Run drives the store until ctx ends, and then calls HandOver. It returns early if the disk fails.
 // Either way every term has been Deposed by then. Call it once.
@@ -37,6 +42,11 @@ func (s *Store) Run(ctx context.Context) error {
 	s.mu.Unlock()
 	s.ready.Store(new(errors.New("the store has stopped")))
 	err := s.err()
+	if err != nil {
+		// Work that waits for the failed disk cannot be interrupted. It must not keep a node alive that serves nothing.
+		giveUp := time.AfterFunc(failedStopTimeout, func() { panic(fmt.Sprintf("store: the disk failed, and its work does not end: %v", err)) })
+		defer giveUp.Stop()
+	}
 	s.workers.Wait()
 	return err
 }

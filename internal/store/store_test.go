@@ -232,15 +232,19 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 	if _, err := Open(r.configs[i]); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Open returned %v", err)
 	}
-	aside := filepath.Join(r.configs[i].Dir, CorruptFolder)
-	must(t, os.MkdirAll(filepath.Join(aside, "earlier"), 0o700))
-	must(t, Discard(r.configs[i]))
+	earlier := filepath.Join(r.configs[i].Dir, CorruptFolder, "earlier")
+	must(t, os.MkdirAll(earlier, 0o700))
+	aside, err := Discard(r.configs[i])
+	must(t, err)
 	r.start(i)
 	if kept, err := os.ReadFile(filepath.Join(aside, "state", filepath.Base(tables[0]))); !bytes.Equal(kept, data) {
 		t.Errorf("the corrupt table was not set aside: %v", err)
 	}
-	if _, err := os.Stat(filepath.Join(aside, "earlier")); err == nil {
-		t.Error("an earlier corrupt store was not replaced")
+	if _, err := os.Stat(earlier); err != nil {
+		t.Errorf("an earlier corrupt store was deleted: %v", err)
+	}
+	if _, listed := r.stores[i].Load().SetAside(); len(listed) != 2 || listed[1] != aside {
+		t.Errorf("the store lists %q as corrupt", listed)
 	}
 	for leader = r.commit(0, leader, nil); leader.machine != i; {
 		leader = r.commit(0, leader, nil) // until it has caught up, and been given its shard back
@@ -272,7 +276,7 @@ func TestReaderThatFailsStopsTheStore(t *testing.T) {
 		if err := r.stop(0); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("Run returned %v", err)
 		}
-		if Discard(r.configs[0]) == nil {
+		if _, err := Discard(r.configs[0]); err == nil {
 			t.Error("the only replica was discarded")
 		}
 	}()
@@ -294,7 +298,8 @@ func TestDiskBelongsToOneNode(t *testing.T) {
 		other := cfg
 		change(&other)
 		_, err := Open(other)
-		for _, err := range []error{err, Discard(other)} {
+		_, discarding := Discard(other)
+		for _, err := range []error{err, discarding} {
 			if err == nil || !strings.Contains(err.Error(), words) || errors.Is(err, ErrCorrupt) {
 				t.Errorf("got %v; want %q", err, words)
 			}

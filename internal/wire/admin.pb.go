@@ -1320,7 +1320,11 @@ type Omens struct {
 	// The free space that it keeps for compactions and deletes.
 	DiskReserveBytes uint64 `protobuf:"varint,65,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
 	// Why a shard that it leads refuses to create or grow actors, if one does.
-	DiskRefusal   string `protobuf:"bytes,66,opt,name=disk_refusal,json=diskRefusal,proto3" json:"disk_refusal,omitempty"`
+	DiskRefusal string `protobuf:"bytes,66,opt,name=disk_refusal,json=diskRefusal,proto3" json:"disk_refusal,omitempty"`
+	// The folders to which it has copied replicas with entries that their shards went on without.
+	SetAside []string `protobuf:"bytes,80,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// The folders to which it has moved corrupt stores.
+	Corrupt       []string `protobuf:"bytes,81,rep,name=corrupt,proto3" json:"corrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1409,6 +1413,20 @@ func (x *Omens) GetDiskRefusal() string {
 		return x.DiskRefusal
 	}
 	return ""
+}
+
+func (x *Omens) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+func (x *Omens) GetCorrupt() []string {
+	if x != nil {
+		return x.Corrupt
+	}
+	return nil
 }
 
 var File_berth_v1_admin_proto protoreflect.FileDescriptor
@@ -1523,7 +1541,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x1e\n" +
 	"\vwait_sum_us\x18\x03 \x01(\x04R\twaitSumUs\x12\x14\n" +
-	"\x05waits\x18\x04 \x03(\x04R\x05waits\"\xc3\x02\n" +
+	"\x05waits\x18\x04 \x03(\x04R\x05waits\"\xfa\x02\n" +
 	"\x05Omens\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x02 \x01(\x04R\rdiskFreeBytes\x12=\n" +
@@ -1532,7 +1550,9 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\toverloads\x18\x06 \x03(\tR\toverloads\x12\x17\n" +
 	"\ano_host\x18\a \x01(\tR\x06noHost\x12,\n" +
 	"\x12disk_reserve_bytes\x18A \x01(\x04R\x10diskReserveBytes\x12!\n" +
-	"\fdisk_refusal\x18B \x01(\tR\vdiskRefusalJ\x04\b\x04\x10\x05B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\fdisk_refusal\x18B \x01(\tR\vdiskRefusal\x12\x1b\n" +
+	"\tset_aside\x18P \x03(\tR\bsetAside\x12\x18\n" +
+	"\acorrupt\x18Q \x03(\tR\acorruptJ\x04\b\x04\x10\x05B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_admin_proto_rawDescOnce sync.Once

@@ -1,13 +1,14 @@
 // Package disk owns a store's folder: whose it is, where things go in it, and how it
 // is made and emptied. After a crash a folder holds a whole store or none.
 //
-//	lock             held while the store is open
-//	store/label      the format and the owner, with a checksum
-//	store/log/       package raftlog
-//	store/state/     package state
-//	store/incoming/  snapshots that are still arriving
-//	scratch/         a store that is being made
-//	corrupt/         the last store that was discarded, for an operator to salvage or delete
+//	lock                held while the store is open
+//	store/label         the format and the owner, with a checksum
+//	store/log/          package raftlog
+//	store/state/        package state
+//	store/incoming/     snapshots that are still arriving
+//	scratch/            a store that is being made
+//	corrupt/            a store that was discarded, for an operator to salvage or delete
+//	set-aside-shard-N/  likewise, a replica with entries that its shard went on without
 package disk
 
 import (
@@ -37,8 +38,7 @@ const (
 	Incoming = "incoming"
 )
 
-// Corrupt is the folder, beside the store, to which Discard moves it.
-const Corrupt = "corrupt"
+const storeFolder = "store"
 
 // Owner is the one node that may use a disk.
 type Owner struct {
@@ -56,6 +56,8 @@ type Label struct {
 	Founder bool `json:"founder"`
 	// Salt keeps stored values from passing for parts of the log.
 	Salt uint32 `json:"salt"`
+	// OnlyShard is set in a copy of one replica. Its files may also hold parts of other shards, which must not be read.
+	OnlyShard *wire.Shard `json:"only_shard,omitempty"`
 }
 
 // Disk is a locked folder.
@@ -63,6 +65,7 @@ type Disk struct {
 	Label
 	FS   vfs.FS
 	dir  string
+	root string // of the store
 	lock io.Closer
 }
 
@@ -96,30 +99,6 @@ func Open(fsys vfs.FS, dir string, owner Owner) (*Disk, error) {
 	return d, nil
 }
 
-// Discard sets the store aside, in place of any earlier one, unless its label says that it is someone else's.
-// It is not deleted, since a bug could make every replica look corrupt at once.
-func Discard(fsys vfs.FS, dir string, owner Owner) (err error) {
-	d, used, err := lock(fsys, dir)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, d.Close()) }()
-	if !used {
-		return nil
-	}
-	if err := d.check(owner); err != nil && !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	aside := fsys.PathJoin(dir, Corrupt)
-	if err := fsys.RemoveAll(aside); err != nil {
-		return err
-	}
-	if err := fsys.Rename(d.Path(), aside); err != nil {
-		return err
-	}
-	return SyncDir(fsys, dir)
-}
-
 // MarkUsed durably notes that the log has been written to.
 func (d *Disk) MarkUsed() error {
 	if err := writeFile(d.FS, d.Path("used"), nil); err != nil {
@@ -136,7 +115,7 @@ func (d *Disk) Used() bool {
 
 // Path names something inside the store.
 func (d *Disk) Path(parts ...string) string {
-	return d.FS.PathJoin(append([]string{d.dir, "store"}, parts...)...)
+	return d.FS.PathJoin(append([]string{d.root}, parts...)...)
 }
 
 // Free returns the bytes that can still be written, if the file system says.
@@ -154,7 +133,7 @@ func lock(fsys vfs.FS, dir string) (d *Disk, used bool, err error) {
 	if err := makeDir(fsys, dir); err != nil {
 		return nil, false, err
 	}
-	d = &Disk{FS: fsys, dir: dir}
+	d = &Disk{FS: fsys, dir: dir, root: fsys.PathJoin(dir, storeFolder)}
 	if d.lock, err = fsys.Lock(fsys.PathJoin(dir, "lock")); err != nil {
 		return nil, false, fmt.Errorf("cannot lock %s; is another node using it? %w", dir, err)
 	}
@@ -162,24 +141,12 @@ func lock(fsys vfs.FS, dir string) (d *Disk, used bool, err error) {
 	if err = errors.Join(err, fsys.RemoveAll(d.scratch())); err != nil {
 		return nil, false, errors.Join(err, d.Close())
 	}
-	return d, slices.Contains(names, "store"), nil
+	return d, slices.Contains(names, storeFolder), nil
 }
 
 func (d *Disk) format(owner Owner, founder bool) error {
 	d.Label = Label{Format: format, Owner: owner, Founder: founder, Salt: rand.Uint32()}
-	text, err := json.Marshal(d.Label)
-	if err != nil {
-		return err
-	}
-	for _, name := range []string{Log, State, Incoming} {
-		if err := d.FS.MkdirAll(d.FS.PathJoin(d.scratch(), name), 0o700); err != nil {
-			return err
-		}
-	}
-	if err := writeFile(d.FS, d.FS.PathJoin(d.scratch(), "label"), seal(text)); err != nil {
-		return err
-	}
-	if err := SyncDir(d.FS, d.scratch()); err != nil {
+	if err := d.layOut(Log, State, Incoming); err != nil {
 		return err
 	}
 	if err := d.FS.Rename(d.scratch(), d.Path()); err != nil {
@@ -188,11 +155,28 @@ func (d *Disk) format(owner Owner, founder bool) error {
 	return SyncDir(d.FS, d.dir)
 }
 
+// layOut durably puts the label and some empty folders in the scratch folder.
+func (d *Disk) layOut(folders ...string) error {
+	text, err := json.Marshal(d.Label)
+	if err != nil {
+		return err
+	}
+	for _, name := range folders {
+		if err := d.FS.MkdirAll(d.FS.PathJoin(d.scratch(), name), 0o700); err != nil {
+			return err
+		}
+	}
+	if err := writeFile(d.FS, d.FS.PathJoin(d.scratch(), "label"), seal(text)); err != nil {
+		return err
+	}
+	return SyncDir(d.FS, d.scratch())
+}
+
 func seal(text []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", text, crc32.ChecksumIEEE(text))
 }
 
-func (d *Disk) check(owner Owner) error {
+func (d *Disk) readLabel() error {
 	sealed, err := ReadFile(d.FS, d.Path("label"))
 	if err != nil {
 		return missingIsCorrupt(err)
@@ -211,6 +195,17 @@ func (d *Disk) check(owner Owner) error {
 			d.dir, d.Format, oldestFormat)
 	case err != nil:
 		return fmt.Errorf("%s: %w", d.Path("label"), err)
+	}
+	return nil
+}
+
+func (d *Disk) check(owner Owner) error {
+	if err := d.readLabel(); err != nil {
+		return err
+	}
+	switch {
+	case d.OnlyShard != nil:
+		return fmt.Errorf("%s is a copy of one shard that was set aside, and no node can run on it: `berth backup salvage` reads it", d.root)
 	case d.Cluster != owner.Cluster:
 		return fmt.Errorf("%s belongs to cluster %q, not %q", d.dir, d.Cluster, owner.Cluster)
 	case d.Node != owner.Node:

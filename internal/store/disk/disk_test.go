@@ -21,7 +21,7 @@ func TestAnotherFormatIsRefusedAndKept(t *testing.T) {
 		if _, err := Open(fsys, "data", owner); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", label, err)
 		}
-		if Discard(fsys, "data", owner) == nil {
+		if _, err := Discard(fsys, "data", owner); err == nil {
 			t.Errorf("%s is discarded", label)
 		}
 	}

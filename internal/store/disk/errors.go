@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"syscall"
 )
 
 // ErrCorrupt means that the disk holds data that must not be served.
@@ -11,6 +13,16 @@ var ErrCorrupt = errors.New("the store is corrupt")
 // Corruptf returns an ErrCorrupt that says what is wrong.
 func Corruptf(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, args...))
+}
+
+// UnreadableIsCorrupt marks an error that says that part of a file cannot be read, as at a bad sector.
+// Every later start would meet it again, while a rebuild writes other sectors.
+func UnreadableIsCorrupt(err error) error {
+	failure, ok := errors.AsType[*fs.PathError](err)
+	if ok && failure.Op == "read" && errors.Is(failure, syscall.EIO) && !errors.Is(err, ErrCorrupt) {
+		return Corruptf("%w", err)
+	}
+	return err
 }
 
 // ReadError is the panic of a read that has failed and has no way to say so.

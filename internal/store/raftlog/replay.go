@@ -123,7 +123,7 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 			s.hard = Hard{
 				Term: field(), Vote: field(), Commit: field(), Loss: field(),
 				Base: Position{Term: field(), Index: field()}, Floor: Position{Term: field(), Index: field()},
-				Members: ReadMembers(field),
+				Members: ReadMembers(field), Dropping: field() != 0,
 			}
 		case basesRecord:
 			s.earlierBases = nil
@@ -147,13 +147,23 @@ func (s *Shard) replayEntry(index uint64, p place) {
 	s.add(p)
 }
 
-// Resume fits the log to the position that the shard's data has durably reached.
-func (s *Shard) Resume(applied Position) error {
+// Check returns ErrCorrupt if the log cannot go with data that has durably reached a position.
+func (s *Shard) Check(applied Position) error {
 	switch {
 	case s.base.Index > applied.Index:
 		return disk.Corruptf("the data ends at entry %d, and the log starts after %d", applied.Index, s.base.Index)
 	case applied.Index > 0 && s.hard == Hard{}:
 		return disk.Corruptf("the data ends at entry %d, and there is no log", applied.Index)
+	}
+	return nil
+}
+
+// Resume fits the log to the position that the shard's data has durably reached.
+func (s *Shard) Resume(applied Position) error {
+	if err := s.Check(applied); err != nil {
+		return err
+	}
+	switch {
 	case s.base.Term == 0 && s.base.Index == applied.Index:
 		s.base = applied
 	case s.base.Term == 0 && s.base.Index > 0:

@@ -36,6 +36,7 @@ type Hard struct {
 	Base       Position // the end of the log from which the present epoch began
 	Floor      Position // its log may lack entries that it once acknowledged, until it gets this far; then zero
 	Members    Members  // the newest that it has heard of
+	Dropping   bool     // its log has been emptied on purpose, and its data has yet to be erased
 }
 
 // Shard is one shard's entries and hard state. Changes show at once, and are durable when the log's Durable reaches Written.
@@ -77,6 +78,11 @@ func (s *Shard) recordHard() {
 	h := &s.hard
 	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index, h.Floor.Term, h.Floor.Index)
 	s.log.frame = h.Members.Append(s.log.frame)
+	var dropping byte
+	if h.Dropping {
+		dropping = 1
+	}
+	s.log.frame = append(s.log.frame, dropping)
 }
 
 // EarlierBases returns what Hard.Base was in the epochs that led to the present one, oldest first. The caller must not change it.

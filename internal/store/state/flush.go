@@ -102,7 +102,7 @@ func (db *DB) flush(shards []wire.Shard) error {
 	if err == nil {
 		select {
 		case <-flushed:
-		case err = <-db.noRoom:
+		case err = <-db.givenUp:
 		}
 	}
 	db.measure()

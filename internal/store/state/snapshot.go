@@ -150,6 +150,17 @@ func (db *DB) Erase(shard wire.Shard) error {
 	return classify(db.pebble.Excise(context.Background(), keyRange(shard)))
 }
 
+// CopyTo gives an empty store the shard's data. It links the files if it can, and Pebble never changes one that it has written.
+func (db *DB) CopyTo(d *disk.Disk, shard wire.Shard) error {
+	relax := db.fs.hurry()
+	defer relax()
+	if err := db.Flush(shard); err != nil {
+		return err
+	}
+	keys := keyRange(shard)
+	return classify(db.pebble.Checkpoint(d.Path(disk.State), pebble.WithRestrictToSpans([]pebble.CheckpointSpan{{Start: keys.Start, End: keys.End}})))
+}
+
 // Close deletes whatever was not installed.
 func (im *Import) Close() error {
 	im.relax()

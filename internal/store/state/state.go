@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -65,7 +64,7 @@ type Config struct {
 	Fail func(error)
 }
 
-// DB is the data of all shards. Flush, Erase and an Import's Install must be called one at a time.
+// DB is the data of all shards. Flush, Erase, CopyTo and an Import's Install must be called one at a time.
 type DB struct {
 	disk    *disk.Disk
 	options *pebble.Options
@@ -84,7 +83,7 @@ type DB struct {
 	imports atomic.Uint64
 
 	stopping  atomic.Bool
-	noRoom    chan error // a write has found the disk full, and the node is stopping
+	givenUp   chan error // why Flush must not wait for Pebble, which repeats a failed flush for ever
 	closing   chan struct{}
 	regulator sync.WaitGroup
 }
@@ -119,25 +118,25 @@ func Open(d *disk.Disk, cfg Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	return openPebble(d, cfg, false)
+}
+
+// Inspect opens the data without changing its files. Batches may be applied, but not flushed.
+func Inspect(d *disk.Disk, cfg Config) (*DB, error) { return openPebble(d, cfg, true) }
+
+func openPebble(d *disk.Disk, cfg Config, readOnly bool) (_ *DB, err error) {
 	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
-	db.noRoom, db.closing = make(chan error, 1), make(chan struct{})
-	db.fs = newPacedFS(d.FS, db.behind)
+	db.givenUp, db.closing = make(chan error, 1), make(chan struct{})
+	db.fs = newPacedFS(checkedFS{d.FS}, db.behind)
 	db.options = db.tune(cfg)
+	db.options.ReadOnly = readOnly
 	db.garbage.govern(db.options)
 	if db.pebble, err = pebble.Open(d.Path(disk.State), db.options); err != nil {
-		return nil, classify(err)
+		return nil, classifyOpen(err)
 	}
 	db.measure()
 	db.regulator.Go(func() { db.fs.regulate(db.pebble, db.closing) })
 	return db, nil
-}
-
-// classify marks the errors that mean the files are damaged.
-func classify(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
-		return disk.Corruptf("%w", err)
-	}
-	return err
 }
 
 // Mark reads a shard's mark, as of its last Flush.
@@ -186,13 +185,15 @@ func (db *DB) Hurry() {
 func (db *DB) backgroundError(err error) {
 	switch {
 	case errors.Is(err, pebble.ErrCancelledCompaction):
+		return
 	case !errors.Is(err, syscall.ENOSPC):
 		db.fail(classify(err))
-	case db.stopping.Load():
-		select {
-		case db.noRoom <- err:
-		default:
-		}
+	case !db.stopping.Load():
+		return
+	}
+	select {
+	case db.givenUp <- err:
+	default:
 	}
 }
 

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"berth.dev/berth/internal/backup"
+	"berth.dev/berth/internal/home"
+	"berth.dev/berth/internal/store"
+	"berth.dev/berth/internal/wire"
+)
+
+// Salvaged describes one file that Salvage wrote.
+type Salvaged struct {
+	File string `json:"file"`
+	Contents
+}
+
+// Salvage writes a backup of each shard in some folders that nodes have set aside. It needs no cluster, and replaces no file.
+// Each shard has a file to itself, since each has its own date, and damage to one must not cost the others.
+func (s *Session) Salvage(folders []string, to string) error {
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	var errs []error
+	files, text := []Salvaged{}, ""
+	for _, folder := range folders {
+		err := store.Salvage(nil, folder, func(shard store.Salvaged) error {
+			file, err := salvageShard(shard, to)
+			if err == nil {
+				files, text = append(files, file), text+fmt.Sprintf("%s has %v.\n", file.File, file.Contents)
+			}
+			return err
+		})
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", folder, err))
+		}
+	}
+	return errors.Join(append(errs, s.report(files, "%sWrote %d files for `berth restore`.", text, len(files)))...)
+}
+
+func salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
+	source := home.NewSalvage(shard.Data, shard.Node.DC(), shard.Shard)
+	// A disk knows its datacenter only by number. A restore goes by each actor's binding, and not by this name.
+	header := &wire.BackupHeader{
+		Cluster: shard.Cluster, Datacenter: fmt.Sprint("dc", shard.Node.DC()), Taken: source.WrittenUntil(), Shards: uint32(shard.Shards),
+	}
+	var tally backup.Tally
+	path, err := unusedName(filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard)))
+	if err != nil {
+		return Salvaged{}, err
+	}
+	_, err = writeFile(path, func(out io.Writer) error { return writeSalvage(out, header, source, &tally) }, func() bool { return true })
+	return Salvaged{path, contentsOf(header, tally)}, err
+}
+
+// writeSalvage puts small actors together, since a restore asks one question for each Bundle.
+func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage, tally *backup.Tally) error {
+	buffered := bufio.NewWriterSize(out, wire.PageBytes)
+	file, err := backup.NewWriter(buffered, header)
+	if err != nil {
+		return err
+	}
+	write := func(b *wire.Bundle) error {
+		if len(b.Actors) == 0 {
+			return nil
+		}
+		tally.Count(b)
+		return file.Add(wire.Marshal(b))
+	}
+	small, size := new(wire.Bundle), 0
+	err = source.Each(func(b *wire.Bundle) error {
+		if a := b.Actors[0]; a.More || a.Part > 0 {
+			return write(b)
+		}
+		small.Shard, small.Actors, size = b.Shard, append(small.Actors, b.Actors[0]), size+b.SizeVT()
+		if !wire.BundleFull(len(small.Actors), size) {
+			return nil
+		}
+		full := small
+		small, size = new(wire.Bundle), 0
+		return write(full)
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(small), file.End(), buffered.Flush())
+}
+
+func unusedName(stem string) (string, error) {
+	path := stem + ".backup"
+	for number := 2; ; number++ {
+		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+			return path, nil
+		} else if err != nil {
+			return "", err
+		}
+		path = fmt.Sprintf("%s.%d.backup", stem, number)
+	}
+}

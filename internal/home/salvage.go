@@ -1,0 +1,66 @@
+package home
+
+import (
+	"errors"
+
+	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Salvage reads a backup from a copy of a shard's data, with no leader and no cluster.
+type Salvage struct {
+	h *Home // only for the methods that may run aside
+	// dc is the datacenter that the copy is from.
+	dc       wire.DC
+	progress wire.Progress
+}
+
+// NewSalvage is given the copy, and the datacenter that it is from.
+func NewSalvage(data kv.Reader, dc wire.DC, shard wire.Shard) *Salvage {
+	s := &Salvage{h: &Home{t: &lead.Term{Config: lead.Config{Reader: data, Shard: shard}}}, dc: dc}
+	s.h.t.Stored(lead.Progress, "", &s.progress)
+	return s
+}
+
+// WrittenUntil returns the last date on the copy, in milliseconds since 1970.
+func (s *Salvage) WrittenUntil() uint64 { return s.progress.WrittenUntil }
+
+// Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter.
+// Whether an actor still exists, and where, is for the restore to find out.
+func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
+	s.h.t.Scan(lead.Bindings, "", nil, func(key, value []byte) bool {
+		var r wire.Record
+		lead.Decode(value, &r)
+		if b := r.Binding; b.Live() && b.Home == s.dc {
+			b.Key = string(key)
+			err = s.read(b, add)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
+	r := &reading{state: &wire.ActorState{Key: b.Key, Id: b.Id}}
+	r.state.HostVersion, r.state.Awake = s.h.writerOf(b)
+	r.cursor, r.prefixLength = s.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
+	defer r.cursor.Close()
+	r.readPart(0)
+	if r.state.Entries == nil {
+		return nil
+	}
+	// The copy may lack what was acknowledged after its last proof of leadership, so it is marked as after a loss.
+	incomplete := &wire.Loss{CompleteUntil: s.progress.CompleteUntil, WrittenUntil: s.progress.WrittenUntil}
+	r.state.Entries = withMark(r.state.Entries, mergeLosses(s.h.storedUnmarkedLoss(b), incomplete))
+	for {
+		part := r.state
+		if err := add(&wire.Bundle{Shard: uint32(s.h.t.Shard), Actors: []*wire.ActorState{part}}); err != nil || !part.More {
+			return err
+		}
+		r.readPart(part.Part + 1)
+		if r.state == part {
+			return errors.New("writing the backup took so long that the store closed its cursor")
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/store/disk"
+	"berth.dev/berth/internal/store/raftlog"
+	"berth.dev/berth/internal/store/state"
+	"berth.dev/berth/internal/wire"
+)
+
+const salvageBytes = 16 << 20 // of the cache, and of each read of the log
+
+// Salvaged is one shard's data, as a folder has it.
+type Salvaged struct {
+	disk.Owner
+	Shard wire.Shard
+	// Data has every entry of the log applied, committed or not: the replica cannot know of its last ones.
+	Data kv.Reader
+}
+
+// Salvage visits each shard in a folder that was set aside, or in the data folder of a node that has stopped. It changes no data.
+// It goes on after damage as far as it can, and returns what went wrong. If fs is nil, it is the real file system.
+func Salvage(fs vfs.FS, folder string, visit func(Salvaged) error) error {
+	if fs == nil {
+		fs = vfs.Default
+	}
+	d, err := disk.Inspect(fs, folder)
+	if err != nil {
+		return err
+	}
+	data, err := state.Inspect(d, state.Config{Shards: d.Shards, CacheBytes: salvageBytes, Log: slog.New(slog.DiscardHandler), Fail: func(error) {}})
+	if err != nil {
+		return err
+	}
+	var errs []error
+	log, err := raftlog.Open(d, d.Shards, defaultLimits.segmentBytes)
+	if err != nil {
+		log, errs = nil, append(errs, fmt.Errorf("the latest writes are left out, since the log cannot be read: %w", err))
+	}
+	for i := range d.Shards {
+		if shard := wire.Shard(i); d.OnlyShard == nil || *d.OnlyShard == shard {
+			if err := salvageShard(d, data, log, shard, visit); err != nil {
+				errs = append(errs, fmt.Errorf("shard %d: %w", shard, err))
+			}
+		}
+	}
+	return errors.Join(append(errs, data.Close())...)
+}
+
+func salvageShard(d *disk.Disk, data *state.DB, log *raftlog.Log, shard wire.Shard, visit func(Salvaged) error) (err error) {
+	defer disk.Recover(&err)
+	mark, err := data.Mark(shard)
+	if err != nil {
+		return err
+	}
+	var unread error
+	if log != nil {
+		mark, unread = applyLog(data, log.Shard(shard), shard, mark)
+	}
+	if unread != nil {
+		unread = fmt.Errorf("the latest writes are left out: %w", unread)
+	}
+	if mark.Index == 0 {
+		return unread
+	}
+	return errors.Join(unread, visit(Salvaged{d.Owner, shard, data.Reader(shard)}))
+}
+
+// applyLog applies, in memory, all the entries after a mark. It returns how far it got.
+func applyLog(data *state.DB, log *raftlog.Shard, shard wire.Shard, mark state.Mark) (state.Mark, error) {
+	if err := log.Resume(mark.Position); err != nil {
+		return mark, err
+	}
+	for end := log.End().Index; mark.Index < end; {
+		entries, err := log.Entries(mark.Index+1, end+1, salvageBytes)
+		if err != nil {
+			return mark, err
+		}
+		for _, e := range entries {
+			mark.Position = raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+			if len(e.Data) == 0 || e.Data[0] == 0 { // the store's own entries start with a zero
+				continue
+			}
+			if err := data.Apply(shard, mark, e.Data); err != nil {
+				return mark, err
+			}
+		}
+	}
+	return mark, nil
+}
