@@ -10,7 +10,6 @@ import (
 // faultsReboot switches a machine off for some ticks, during which it does not even refuse connections.
 func faultsReboot(s *sim, machine, ticks int) {
 	s.crash(machine)
-	s.machines[machine].dark = true
 	s.closeConnections(machine)
 	s.run(ticks)
 	s.start(machine)

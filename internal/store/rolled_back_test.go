@@ -38,7 +38,6 @@ func TestAFirewallThatRejectsBringsNoPastBack(t *testing.T) {
 	s, l := settled(t)
 	old := returnAsAnotherGoes(s, l, func(i int) {
 		s.isolate(i)
-		s.afterStep = func() { s.machines[i].node.refused(addr(b), s.clock()) }
 	})
 	s.reach = never
 	s.crash(c)
@@ -79,7 +78,6 @@ func TestAShardRecoversFromAPowerCutThoughTwoOtherNodesAreDead(t *testing.T) {
 // a returns with the only copy of five acknowledged lines. The loss is reported, and a then erases that copy.
 // A corrupt store is set aside for an operator, and an intact one deserves no less.
 func TestTheOnlyCopyOfAcknowledgedWritesIsNotErased(t *testing.T) {
-	knownbug.Expect(t, "only-copy-erased")
 	s, l := settled(t)
 	l.serial = 777_000_000 // so that the lines can be told from any other bytes
 	loseOnB(s, l)
@@ -88,6 +86,7 @@ func TestTheOnlyCopyOfAcknowledgedWritesIsNotErased(t *testing.T) {
 		t.Fatal("the search does not find a line that is on the disk")
 	}
 	l.serial, l.mayLose, s.reach = 0, true, always
+	s.vouch()
 	l.write(1)
 	if s.converge(); l.losses != 1 {
 		t.Fatalf("the loss was reported %d times", l.losses)

@@ -32,8 +32,9 @@ func (db *DB) tune(cfg Config) *pebble.Options {
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
 		Logger:                      logger{cfg.Log},
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { cfg.Fail(disk.Corruptf("%s: %w", info.Path, info.Details)) },
-			BackgroundError: db.backgroundError,
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { cfg.Fail(disk.Corruptf("%s: %w", info.Path, info.Details)) },
+			BackgroundError:      db.backgroundError,
+			BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { db.rewriting.Store(new(db.blobPath(info.Input.DiskFileNum))) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				cfg.Log.Warn("compactions are behind: writes wait", "because", info.Reason)
 			},

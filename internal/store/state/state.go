@@ -78,9 +78,10 @@ type DB struct {
 	dataBytes   atomic.Int64 // in tables and blobs, as of the last flush
 	broken      error        // why a flush failed, after which another would leave a hole
 
-	garbage garbageLimit
-	cursors sync.Map // those that are open, as keys
-	imports atomic.Uint64
+	garbage   garbageLimit
+	cursors   sync.Map // those that are open, as keys
+	imports   atomic.Uint64
+	rewriting atomic.Pointer[string] // see checkedFS
 
 	stopping  atomic.Bool
 	givenUp   chan error // why Flush must not wait for Pebble, which repeats a failed flush for ever
@@ -127,12 +128,15 @@ func Inspect(d *disk.Disk, cfg Config) (*DB, error) { return openPebble(d, cfg, 
 func openPebble(d *disk.Disk, cfg Config, readOnly bool) (_ *DB, err error) {
 	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
 	db.givenUp, db.closing = make(chan error, 1), make(chan struct{})
-	db.fs = newPacedFS(checkedFS{d.FS}, db.behind)
+	db.fs = newPacedFS(checkedFS{d.FS, &db.rewriting}, db.behind)
 	db.options = db.tune(cfg)
 	db.options.ReadOnly = readOnly
 	db.garbage.govern(db.options)
 	if db.pebble, err = pebble.Open(d.Path(disk.State), db.options); err != nil {
 		return nil, classifyOpen(err)
+	}
+	if err := db.findBlobs(); err != nil {
+		return nil, errors.Join(err, db.pebble.Close())
 	}
 	db.measure()
 	db.regulator.Go(func() { db.fs.regulate(db.pebble, db.closing) })
