@@ -35,6 +35,11 @@ func (db *DB) tune(cfg Config) *pebble.Options {
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { cfg.Fail(disk.Corruptf("%s: %w", info.Path, info.Details)) },
 			BackgroundError:      db.backgroundError,
 			BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { db.rewriting.Store(new(db.blobPath(info.Input.DiskFileNum))) },
+			BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+				if info.Err != nil { // Pebble reports it nowhere else, and tries again at once
+					db.backgroundError(info.Err)
+				}
+			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				cfg.Log.Warn("compactions are behind: writes wait", "because", info.Reason)
 			},
