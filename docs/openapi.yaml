@@ -367,13 +367,27 @@ paths:
   /v1/admin/vouch:
     post:
       operationId: vouch
-      summary: Vouch for the disks of this node's datacenter
+      summary: Vouch that nodes of this node's datacenter are off, or that none of its disks is an old copy
       tags: [operator]
       description: |
-        The operator promises that no disk of the datacenter is an old copy, and that its nodes which do not answer are off.
-        Shards that wait because nothing else can vouch for their disks then serve their own actors, even while the datacenter is cut off.
+        Each of the two ends one kind of wait, and the status says which is needed.
         The node passes this on to the others of its datacenter, and it holds for about 15 s. The status shows when the shards serve.
-      requestBody: {$ref: "#/components/requestBodies/Confirmation"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string, description: Of the datacenter.}
+                "off":
+                  type: array
+                  items: {type: string}
+                  description: Nodes that are off. Shards go on without them. A node that still answers is a bad request.
+                cut_off:
+                  type: boolean
+                  description: No disk is an old copy, so shards serve their own actors even while the datacenter is cut off. It is implied if no node is named.
       responses:
         "200":
           description: Every node that answered has taken the operator's word.

@@ -134,7 +134,7 @@ var storeTallies = actor.Spec[storeTally]{
 // P6: answered state survives the loss of any one machine, and a power cut. One disk is lost here. Another, which has every
 // write, is only slower to come back than the third, which had been down for a while.
 func TestOneLostDiskAndASlowBootLoseNoWrites(t *testing.T) {
-	knownBugInSoak(t, "one-bad-disk")
+	soak(t)
 	w, _, nodes := startSmall(t)
 	whole, wiped, stale := nodes[0], nodes[1], nodes[2]
 	w.host(usEast, storeTallies)
@@ -173,7 +173,7 @@ func TestOneLostDiskAndASlowBootLoseNoWrites(t *testing.T) {
 
 // "If one node is much fuller than its peers, it drops out and they go on." One of those peers is then down for 8 s, as in a reboot.
 func TestADatacenterWithOneFullDiskOutlivesARebootOfAnotherNode(t *testing.T) {
-	knownBugInSoak(t, "full-disk-and-reboot")
+	soak(t)
 	w, c, nodes := startSmall(t)
 	full, rebooted := nodes[1], nodes[2]
 	path := filepath.Join(full.Data, "..", "node.json")

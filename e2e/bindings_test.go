@@ -60,7 +60,6 @@ func TestADatacenterWithARunningNodeIsNotDeclaredLost(t *testing.T) {
 
 // Both of the operator's promises are true: no disk is an old copy, and the node that does not answer is off.
 func TestATrueVouchBringsBackNoBinding(t *testing.T) {
-	knownBug(t, "true-vouch-revives-bindings")
 	w := start(t, 3)
 	nodes := w.processes("node", usEast)
 	destroyed, moved := w.add(usEast, "destroyed", 1), w.add(usEast, "moved", 1)
@@ -79,7 +78,7 @@ func TestATrueVouchBringsBackNoBinding(t *testing.T) {
 	w.each(w.Wipe, nodes[1])
 	w.each(w.Start, nodes[1], nodes[2])
 	w.untilReported(usEast, saysVouch)
-	out, err := w.berth("", "dc", "vouch", usEast, "--yes")
+	out, err := w.berth("", "dc", "vouch", usEast, "--off", nodes[0].Name, "--cut-off", "--yes")
 	t.Logf("vouch: %v: %s", err, out)
 
 	// The shards may go on refusing, as retryable. They must not serve what was destroyed or has moved.

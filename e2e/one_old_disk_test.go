@@ -33,7 +33,7 @@ var oneOldDiskKind = actor.Spec[oneOldDiskState]{
 // One node misses a write, which the other two acknowledge. One of those comes back on an older copy of its disk, and the
 // other is away for a while. The shards may wait for it. They must not answer without the write, then or afterwards.
 func TestOneOldDiskAndOneAbsentNodeLoseNoWrite(t *testing.T) {
-	knownBugInSoak(t, "one-bad-disk")
+	soak(t)
 	w, _, nodes := startSmall(t)
 	whole, old, behind := nodes[0], nodes[1], nodes[2]
 	w.host(usEast, oneOldDiskKind)

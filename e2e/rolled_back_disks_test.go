@@ -142,7 +142,7 @@ func promisesAnswering(w *world, ids map[string]string) map[string]answer {
 
 // "After its acknowledgement, nothing executes against the old ID", and "not even a disk that comes back old" changes that.
 func TestADestroyIsFinalThoughTwoDisksGoBack(t *testing.T) {
-	knownBugInSoak(t, "two-old-disks")
+	soak(t)
 	w, destroyed := promisesChangeAndRollBack(t, "DELETE", "", "")
 	if served := promisesAnswering(w, destroyed); len(served) > 0 {
 		t.Errorf("%d of %d actors whose destroy was acknowledged took a write afterwards", len(served), len(destroyed))
@@ -151,7 +151,7 @@ func TestADestroyIsFinalThoughTwoDisksGoBack(t *testing.T) {
 
 // "Two copies of one whiteboard never wake … whatever has failed."
 func TestAMovedActorHasOneCopyThoughTwoDisksGoBack(t *testing.T) {
-	knownBugInSoak(t, "two-old-disks")
+	soak(t)
 	w, moved := promisesChangeAndRollBack(t, "POST", "/move", `{"home":"us-west"}`)
 	for key, old := range promisesAnswering(w, moved) {
 		if there := w.once(usWest, "POST", key+"/call/add", "", "Berth-Actor-Id", old.ID); there.Status == http.StatusOK {
@@ -195,7 +195,7 @@ func TestWritesMadeInACutAreKeptOrTheirLossIsTold(t *testing.T) {
 
 // One disk is replaced and one machine is slow to boot. It has every write, but the others serve without waiting for it or telling anybody.
 func TestNoActorRunsUntoldWhileTheBestDiskIsAway(t *testing.T) {
-	knownBugInSoak(t, "one-bad-disk")
+	soak(t)
 	w, c, nodes := startSmall(t)
 	best, emptied, behind := nodes[0], nodes[1], nodes[2]
 	w.isolate(usEast)

@@ -77,7 +77,7 @@ func TestAMachineThatWasOffDoesNotEraseTwoCurrentDisks(t *testing.T) {
 	s.wipe(nodes[1:]...)
 	s.insist("restore hold --dir cluster --dc b")
 	s.start(nodes[1:]...)
-	s.insist("dc vouch a --yes --dir cluster")
+	s.insist("dc vouch a --off a-node-1 --yes --dir cluster")
 	s.cli("restore a.backup --dir cluster --dc a")
 	s.cli("restore release --dir cluster --dc a")
 	for want := 2; want <= 10; want++ {

@@ -9,13 +9,14 @@ import (
 	"strings"
 
 	"berth.dev/berth/internal/cli"
+	"berth.dev/berth/internal/httpapi"
 )
 
 // An operator can vouch for what no node can know. Each of these commands does harm if they are wrong.
 
 type dcCmd struct {
 	DeclareLost declareLostCmd `cmd:"" help:"Vouch that a datacenter is off for good, so that others take over its actors."`
-	Vouch       vouchCmd       `cmd:"" help:"Vouch for a datacenter's disks, so that it serves when nothing else can vouch for them."`
+	Vouch       vouchCmd       `cmd:"" help:"Vouch that some nodes are off, or that no disk is an old copy, so that shards which wait can serve."`
 }
 
 // vouchFlags say which node to tell, and whether to ask first.
@@ -43,33 +44,39 @@ If you have a backup, run "berth restore hold" first, or its actors may start af
 }
 
 type vouchCmd struct {
-	DC string `arg:"" name:"dc" help:"The datacenter whose shards wait."`
+	DC     string   `arg:"" name:"dc" help:"The datacenter whose shards wait."`
+	Off    []string `placeholder:"NODE" help:"These nodes are off: go on without them."`
+	CutOff bool     `help:"No disk is an old copy: serve although the datacenter is cut off. This is the default without --off."`
 	vouchFlags
 }
 
 func (*vouchCmd) Help() string {
-	return `A disk cannot tell whether it is an old copy. After a restart, a node that kept running or the other datacenters
-vouch for it. If neither can, as after a power cut during a partition, the shards wait, and "berth status" says so.
-This command gives your word instead. It asks a node of that datacenter, which tells the others there, so it works
-while the datacenter is cut off. It returns once every shard serves, or says what still blocks one.`
+	return `A disk cannot tell whether it is an old copy, and a node cannot tell whether a silent one is off. So after a power cut
+a shard waits for each of its voters, and for the other datacenters. "berth status" says what it waits for, and prints the
+command that gives your word instead. This asks a node of that datacenter, which tells the others there, so it works while
+the datacenter is cut off. It returns once every shard serves, or says what still blocks one.`
 }
 
 func (c *vouchCmd) Run(ctx context.Context) error {
-	const risk = `You promise two things that Berth cannot check:
-
-  1. No disk of %[1]s is an old copy, such as a snapshot or a backup that was put back.
-  2. Every node of %[1]s that does not answer is off, and is not running out of reach.
-
-If either is false, %[1]s may serve the past: destroyed actors may answer, an actor may run in two
-places, and acknowledged writes may be lost. That can be found out only after the links are restored
-or the missing nodes return.
-
-Even if both are true, writes that only the missing nodes have are lost for good. If the other disks
-are empty, that is all the state. If you can restore the links or start those nodes, do that instead.`
-	if err := c.confirm(c.DC, risk); err != nil {
+	const offRisk = `You promise that the nodes named with --off are off, and are not running out of reach.
+The shards of %[1]s then go on from the disks that are there, and lose nothing that those have.
+If one of those disks is old or empty, the last writes may be only on the nodes that are off, and
+the actors will go on without them. If you can start those nodes, do that instead.`
+	const cutOffRisk = `You promise that no disk of %[1]s is an old copy, such as a snapshot or a backup that was put back.
+If that is false, %[1]s may serve the past: destroyed actors may answer, an actor may run in two
+places, and acknowledged writes may be lost. That can be found out only after the links are restored.
+If you can restore them, do that instead.`
+	var risks []string
+	if len(c.Off) > 0 {
+		risks = append(risks, offRisk)
+	}
+	if c.CutOff || len(c.Off) == 0 {
+		risks = append(risks, cutOffRisk)
+	}
+	if err := c.confirm(c.DC, strings.Join(risks, "\n\n")); err != nil {
 		return err
 	}
-	return c.session().Vouch(ctx, c.DC)
+	return c.session().Vouch(ctx, httpapi.Vouch{Name: c.DC, Off: c.Off, CutOff: c.CutOff})
 }
 
 // confirm says what the risk is, and has the operator type the name that it is about.

@@ -43,8 +43,8 @@ type Config struct {
 	Submit func(*wire.Request, func(*wire.Reply))
 	// Report describes the node. It may take a moment.
 	Report func() *wire.Report
-	// Vouch gives the node's store and leaders an operator's word for their disks. It does not block.
-	Vouch func()
+	// Vouch gives the node's store and leaders an operator's word. It does not block.
+	Vouch func(*wire.Vouch)
 }
 
 // Admin is safe for concurrent use.
@@ -83,8 +83,8 @@ func Takes(m wire.Message) bool {
 func (a *Admin) Receive(f wire.Frame) {
 	if _, ok := f.Body.(*wire.Poll); ok {
 		offer(a.polls, f)
-	} else if _, ok := f.Body.(*wire.Vouch); ok {
-		a.onVouch(f)
+	} else if v, ok := f.Body.(*wire.Vouch); ok {
+		a.onVouch(f, v)
 	} else if m, ok := f.Body.(*wire.Namespaces); ok && m.Seq == 0 {
 		a.cfg.Namespaces.Learn(m.Namespaces...)
 	} else if answers, ok := a.asked.Load(f.Body.(answer).GetSeq()); ok {

@@ -12,10 +12,10 @@ import (
 const vouchTimeout = 2 * time.Second
 
 // Vouch gives an operator's word to this node and to every other of its datacenter. It returns the names of those that did not answer.
-func (a *Admin) Vouch(ctx context.Context) (missing []string) {
+func (a *Admin) Vouch(ctx context.Context, v *wire.Vouch) (missing []string) {
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
-	a.cfg.Vouch()
+	a.cfg.Vouch(v)
 
 	c := a.cfg.View().Cluster()
 	nodes := c.NodesOf(a.cfg.Self.DC())
@@ -23,7 +23,8 @@ func (a *Admin) Vouch(ctx context.Context) (missing []string) {
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
-			answered[i] = node == a.cfg.Self || ask[*wire.Report](ctx, a, node, 0, func(seq uint64) wire.Message { return &wire.Vouch{Seq: seq} }) != nil
+			question := func(seq uint64) wire.Message { return &wire.Vouch{Seq: seq, Off: v.Off, CutOff: v.CutOff} }
+			answered[i] = node == a.cfg.Self || ask[*wire.Report](ctx, a, node, 0, question) != nil
 		})
 	}
 	asking.Wait()
@@ -36,10 +37,10 @@ func (a *Admin) Vouch(ctx context.Context) (missing []string) {
 }
 
 // onVouch takes the word that another node passes on. No other datacenter is trusted to speak for this one's disks.
-func (a *Admin) onVouch(f wire.Frame) {
+func (a *Admin) onVouch(f wire.Frame, v *wire.Vouch) {
 	if f.From.DC() != a.cfg.Self.DC() {
 		return
 	}
-	a.cfg.Vouch()
+	a.cfg.Vouch(v)
 	offer(a.polls, f)
 }

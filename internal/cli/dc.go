@@ -37,12 +37,13 @@ func (s *Session) DeclareLost(ctx context.Context, dc string) error {
 	return s.report(confirmation, "%s is declared lost.", dc)
 }
 
-// Vouch gives an operator's word for a datacenter's disks, and waits until that datacenter serves. Only its own nodes can be asked.
-func (s *Session) Vouch(ctx context.Context, dc string) error {
+// Vouch gives an operator's word about a datacenter, and waits until that datacenter serves. Only its own nodes can be asked.
+func (s *Session) Vouch(ctx context.Context, word httpapi.Vouch) error {
+	dc := word.Name
 	if s.url() == "" {
 		s.DC = dc
 	}
-	body, err := json.Marshal(httpapi.Confirmation{Name: dc})
+	body, err := json.Marshal(word)
 	if err != nil {
 		return err
 	}
@@ -51,8 +52,8 @@ func (s *Session) Vouch(ctx context.Context, dc string) error {
 	if err != nil {
 		return err
 	}
-	if len(vouched.Missing) > 0 {
-		fmt.Fprintf(s.Notes, "These nodes did not answer, and are taken to be off: %s.\n", strings.Join(vouched.Missing, ", "))
+	if others := slices.DeleteFunc(slices.Clone(vouched.Missing), func(name string) bool { return slices.Contains(word.Off, name) }); len(others) > 0 {
+		fmt.Fprintf(s.Notes, "These nodes did not answer, and --off does not name them, so shards may wait for them: %s.\n", strings.Join(others, ", "))
 	}
 	if err := s.awaitServing(ctx, dc, vouchWait); err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// The operator's routes. The two that change something are each a POST with a Confirmation.
+// The operator's routes. The two that change something are each a POST that names a datacenter.
 const (
 	StatusPath      = "/v1/admin/status"
 	DeclareLostPath = "/v1/admin/declare-lost"
@@ -17,9 +17,18 @@ const (
 	consolePath = "/console"
 )
 
-// Confirmation names the datacenter that an operator declares lost, or whose disks they vouch for.
+// Confirmation names the datacenter that an operator declares lost.
 type Confirmation struct {
 	Name string `json:"name"`
+}
+
+// Vouch is an operator's word about a datacenter.
+type Vouch struct {
+	Name string `json:"name"`
+	// Off names nodes that are off, so that shards may go on without them.
+	Off []string `json:"off,omitempty"`
+	// CutOff says that no disk is an old copy, so that shards may serve while the datacenter is cut off. It is implied if Off is empty.
+	CutOff bool `json:"cut_off,omitempty"`
 }
 
 // Vouched is the answer to a vouch.
@@ -42,11 +51,11 @@ func (h *handler) serveDeclareLost(w http.ResponseWriter, r *http.Request, _ tar
 }
 
 func (h *handler) serveVouch(w http.ResponseWriter, r *http.Request, _ target) {
-	var c Confirmation
+	var v Vouch
 	var missing []string
-	err := readOptions(w, r, &c)
+	err := readOptions(w, r, &v)
 	if err == nil {
-		missing, err = h.backend.Vouch(r.Context(), c.Name)
+		missing, err = h.backend.Vouch(r.Context(), v)
 	}
 	if err != nil {
 		refuse(w, err)

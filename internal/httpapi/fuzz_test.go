@@ -42,7 +42,7 @@ func (b *hostileBackend) Neighbours() []cluster.Node {
 }
 func (b *hostileBackend) Slow() bool     { return false }
 func (b *hostileBackend) Advice() string { return "" }
-func (b *hostileBackend) Vouch(context.Context, string) ([]string, *wire.Error) {
+func (b *hostileBackend) Vouch(context.Context, Vouch) ([]string, *wire.Error) {
 	return nil, b.refuse(operated)
 }
 func (b *hostileBackend) Hold(context.Context, bool) *wire.Error { return b.refuse(operated) }

@@ -37,9 +37,9 @@ type Backend interface {
 	Slow() bool
 	// Advice says what an operator can do while the node is not Ready.
 	Advice() string
-	// Vouch gives an operator's word for the disks of a datacenter, which must be the node's own, to each of that datacenter's
+	// Vouch gives an operator's word about a datacenter, which must be the node's own, to each of that datacenter's
 	// nodes. It returns those that did not answer.
-	Vouch(ctx context.Context, dc string) (missing []string, _ *wire.Error)
+	Vouch(ctx context.Context, v Vouch) (missing []string, _ *wire.Error)
 
 	// Namespaces returns those that the node knows of.
 	Namespaces() *namespace.Set

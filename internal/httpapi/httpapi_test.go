@@ -56,7 +56,7 @@ func (b *backend) Slow() bool { return false }
 
 func (b *backend) Advice() string { return "Wait." }
 
-func (b *backend) Vouch(context.Context, string) ([]string, *wire.Error) { return nil, nil }
+func (b *backend) Vouch(context.Context, Vouch) ([]string, *wire.Error) { return nil, nil }
 
 func (b *backend) Submit(req *wire.Request, done func(*wire.Reply)) {
 	b.got = req

@@ -6,26 +6,44 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/httpapi"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
 
 // Vouch implements httpapi.Backend.
-func (n *node) Vouch(ctx context.Context, dc string) (missing []string, _ *wire.Error) {
+func (n *node) Vouch(ctx context.Context, v httpapi.Vouch) (missing []string, _ *wire.Error) {
 	own := n.cluster.Datacenters[n.self.DC()].Name
-	if dc != own {
-		return nil, wire.Errorf(wire.CodeBadRequest, "this node is in %s: ask a node of %.64q", own, dc)
+	if v.Name != own {
+		return nil, wire.Errorf(wire.CodeBadRequest, "this node is in %s: ask a node of %.64q", own, v.Name)
 	}
-	return n.admin.Vouch(ctx), nil
+	word := &wire.Vouch{CutOff: v.CutOff || len(v.Off) == 0}
+	for _, name := range v.Off {
+		node, known := n.nodes().Find(name)
+		switch {
+		case !known || node.DC() != n.self.DC():
+			return nil, wire.Errorf(wire.CodeBadRequest, "%s has no node named %.64q", own, name)
+		case node == n.self || n.view.Load().Via(node) != 0:
+			return nil, wire.Errorf(wire.CodeBadRequest, "%s is not off: it still answers", name)
+		}
+		word.Off = append(word.Off, uint32(node))
+	}
+	return n.admin.Vouch(ctx, word), nil
 }
 
-// takeVouch lets the store start its shards on the disks that are here, and lets their leaders serve before they have rejoined.
-func (n *node) takeVouch() {
-	n.log.Warn("an operator has vouched for this datacenter's disks")
-	n.vouchedUntil.Store(int64(clock.Now() + store.VouchLasts))
-	n.store.Vouch()
-	for _, l := range n.leaders {
-		l.task.Wake()
+// takeVouch passes an operator's word to the store. Only the word that no disk is old lets leaders serve before they have rejoined.
+func (n *node) takeVouch(v *wire.Vouch) {
+	var off []string
+	for _, node := range v.Off {
+		off = append(off, n.name(wire.Addr(node)))
+	}
+	n.log.Warn("an operator has vouched for this datacenter", "off", off, "cut_off", v.CutOff)
+	n.store.Vouch(v)
+	if v.CutOff {
+		n.vouchedUntil.Store(int64(clock.Now() + store.VouchLasts))
+		for _, l := range n.leaders {
+			l.task.Wake()
+		}
 	}
 }
 
@@ -44,8 +62,8 @@ func (n *node) Advice() string {
 		stuck = stuck || view.Leaderless(n.self.DC(), l.shard) || l.waiting.Load() != nil
 	}
 	if own := n.cluster.Datacenters[n.self.DC()].Name; stuck && reached < n.cluster.Majority() {
-		return fmt.Sprintf("%s is cut off. Start any of its nodes that are down, and restore its links. If that cannot be done and no disk is an old copy, "+
-			"run `berth dc vouch %s`.", own, own)
+		return fmt.Sprintf("%s is cut off. Start any of its nodes that are down, and restore its links. If that cannot be done, "+
+			"`berth status` says whether `berth dc vouch %s` can help, and with which flags.", own, own)
 	}
 	return "If this lasts, `berth status` says what to do."
 }

@@ -94,7 +94,6 @@ func knownIgnoreTheDead(p *process) {
 // P6: "A loss is reported whenever a witness saw any of what was lost", and a running host whose save was lost is a witness.
 // Here the host has heard of the commit, and no link between datacenters is cut.
 func TestALostWriteIsReportedWhileItsHostRuns(t *testing.T) {
-	knownbug.Expect(t, "two-old-disks")
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			knownStory(t, seed, func(w *world, dc *datacenter, k *key) {
@@ -125,7 +124,6 @@ func TestALostWriteIsReportedWhileItsHostRuns(t *testing.T) {
 // P4 and P7: "Bindings are recovered from the other datacenters", and "Disks never vouch for themselves".
 // The datacenter is cut off as the two nodes restart, so it may refuse the call.
 func TestADestroyedActorStaysDestroyedThoughTwoDisksGoBack(t *testing.T) {
-	knownbug.Expect(t, "two-old-disks")
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			knownStory(t, seed, func(w *world, dc *datacenter, k *key) {
@@ -150,7 +148,6 @@ func TestADestroyedActorStaysDestroyedThoughTwoDisksGoBack(t *testing.T) {
 
 // P1: a key has one live actor. Here the old home forgets a move, and both homes then take writes.
 func TestAMovedActorHasOneCopyThoughTwoDisksGoBack(t *testing.T) {
-	knownbug.Expect(t, "two-old-disks")
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			knownStory(t, seed, func(w *world, dc *datacenter, k *key) {

@@ -163,7 +163,7 @@ func (a *assembly) waitingAdvice(dc wire.DC, why string) string {
 	}
 	advice := fmt.Sprintf("Bring %s back. Only a datacenter that is off for good may be declared lost instead.", list(awaited))
 	if strings.HasPrefix(why, "may have lost data") { // nobody can vouch for disks that are known to have
-		advice += " " + a.vouchAdvice(dc)
+		advice += " " + a.vouchAdvice(dc, nil, true)
 	}
 	return advice
 }
@@ -178,8 +178,9 @@ func (a *assembly) whyLeaderless(dc wire.DC, replicas []wire.Addr) (why, advice 
 	if len(missing) > len(replicas)/2 {
 		a.blame(missing...)
 		advice = fmt.Sprintf("Start %s, each on its own disk if it has one, or mend the network in between. Wipe no disk.", list(missing))
-		if answering := len(nodes) - len(a.missing(nodes)); answering >= 2 { // one node cannot go on alone, whoever vouches for it
-			advice += " " + a.vouchAdvice(dc)
+		if off := a.names(a.missing(nodes)); len(nodes)-len(off) >= 2 { // one node cannot go on alone, whoever vouches for it
+			// With most of its voters missing, a shard needs the other datacenters whatever the operator says.
+			advice += " " + a.vouchAdvice(dc, off, false) + " Writes that only they have are lost, and the actors are told so."
 		}
 		return fmt.Sprintf("waits for %s, which %s down, frozen or cut off, since a leader needs most of the %d replicas", list(missing), are(missing), len(replicas)), advice
 	}
@@ -190,7 +191,7 @@ func (a *assembly) whyLeaderless(dc wire.DC, replicas []wire.Addr) (why, advice 
 		if why := a.whyUnvouched(node); why != "" {
 			a.blame(a.names(a.missing(nodes))...)
 			a.blame(a.cluster.Node(node).Name)
-			return why, a.unvouchedAdvice(dc)
+			return why, a.unvouchedAdvice(dc, why)
 		}
 	}
 	return "is electing a leader", passes
@@ -210,9 +211,10 @@ func (a *assembly) whyUnvouched(node wire.Addr) string {
 }
 
 // unvouchedAdvice is for shards whose disks nothing vouches for. It names the remedies that risk nothing first.
-func (a *assembly) unvouchedAdvice(dc wire.DC) string {
+func (a *assembly) unvouchedAdvice(dc wire.DC, why string) string {
 	var remedies []string
-	if missing := a.names(a.missing(a.cluster.NodesOf(dc))); len(missing) > 0 {
+	missing := a.names(a.missing(a.cluster.NodesOf(dc)))
+	if len(missing) > 0 {
 		remedies = append(remedies, fmt.Sprintf("Start %s, on the same disk if there still is one.", list(missing)))
 	}
 	reached := 0
@@ -221,18 +223,33 @@ func (a *assembly) unvouchedAdvice(dc wire.DC) string {
 			reached++
 		}
 	}
-	if reached < a.cluster.Majority() {
-		remedies = append(remedies, "Restore the links to the other datacenters, which can vouch for the disks: the shards then serve by themselves.")
+	cutOff := reached < a.cluster.Majority()
+	if cutOff {
+		remedies = append(remedies, "Restore the links to the other datacenters, which can vouch for the disks.")
 	}
 	if len(remedies) == 0 {
 		return passes
 	}
-	return strings.Join(append(remedies, a.vouchAdvice(dc)), " ")
+	// No operator's word can make up for commits that the disks may lack.
+	if cutOff = cutOff && !strings.Contains(why, "may lack commits"); cutOff || len(missing) > 0 {
+		remedies = append(remedies, a.vouchAdvice(dc, missing, cutOff))
+	}
+	return strings.Join(remedies, " ")
 }
 
-func (a *assembly) vouchAdvice(dc wire.DC) string {
-	return fmt.Sprintf("If that must wait, `berth dc vouch %[1]s` lets %[1]s serve its own actors from the disks that are there. "+
-		"It is safe only if none of them is an old copy, and every node that does not answer is off. Writes that only such nodes have are lost.", a.dcName(dc))
+// vouchAdvice gives the one command that ends a wait, and says what the operator promises by it.
+func (a *assembly) vouchAdvice(dc wire.DC, off []string, cutOff bool) string {
+	command, outcome := "berth dc vouch "+a.dcName(dc), "go on from the disks that are there"
+	var promises []string
+	if len(off) > 0 {
+		command += " --off " + strings.Join(off, ",")
+		promises = append(promises, fmt.Sprintf("%s %s off", list(off), are(off)))
+	}
+	if cutOff {
+		command, outcome = command+" --cut-off", "serve its own actors from the disks that are there"
+		promises = append(promises, "no disk is an old copy")
+	}
+	return fmt.Sprintf("If that must wait, `%s` lets %s %s. It is safe only if %s.", command, a.dcName(dc), outcome, strings.Join(promises, ", and "))
 }
 
 func (a *assembly) blame(nodes ...string) {

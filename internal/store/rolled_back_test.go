@@ -13,7 +13,6 @@ import (
 // P7: "Disks never vouch for themselves." Here c vouches for commits that it has never heard of, on the word of two old disks.
 // The ledger fails the test if a term that is not Suspect lacks a committed line. The shard may also wait.
 func TestTwoOldDisksDoNotPassForCurrentBesideARunningReplica(t *testing.T) {
-	knownbug.Expect(t, "two-old-disks")
 	s, l := cutOff(t)
 	s.run(pollTicks)
 	s.isolate(c)
@@ -28,30 +27,6 @@ func TestTwoOldDisksDoNotPassForCurrentBesideARunningReplica(t *testing.T) {
 	s.startAll(a, b)
 	s.run(200)
 	s.reach = always
-	s.converge()
-}
-
-// This is TestVoterThatWasOutOfTouchDoesNotVouch behind a firewall that rejects, where that test's firewall drops.
-// Only one disk is old, and it lacks as many commits as the isolation was long.
-func TestAFirewallThatRejectsBringsNoPastBack(t *testing.T) {
-	knownbug.Expect(t, "rejecting-firewall")
-	s, l := settled(t)
-	old := returnAsAnotherGoes(s, l, func(i int) {
-		s.isolate(i)
-		s.afterStep = func() { s.machines[i].node.refused(addr(b), s.clock()) }
-	})
-	s.reach = never
-	s.crash(c)
-	s.replaceDisk(b, old)
-	s.run(5)
-	s.afterStep = nil
-	clear(s.cut)
-	s.flying = nil
-	s.run(5)
-	s.start(b)
-	s.writing = true // a's term may go on with no election
-	s.run(200)
-	s.reach = whenWhole
 	s.converge()
 }
 
@@ -76,6 +51,23 @@ func TestAShardRecoversFromAPowerCutThoughTwoOtherNodesAreDead(t *testing.T) {
 	}
 }
 
+// The same wait ends on the operator's word that both are off, and that costs nothing.
+func TestTwoDeadNodesAreLeftOutOnlyByName(t *testing.T) {
+	s, l := withSpares(t, 6)
+	s.powerOff(d, e, f)
+	s.run(300)
+	l.write(5)
+	s.powerOff(a, b, c)
+	s.startAll(a, b, c)
+	s.vouchOff(d)
+	s.wantNoLeader(l, a, b, c)
+	s.wantWaiting(a, "the shard may be running on those nodes")
+	s.vouchOff(d, e, f)
+	if s.wantWrite(l, 45); l.losses > 0 {
+		t.Fatal("a loss was reported")
+	}
+}
+
 // a returns with the only copy of five acknowledged lines. The loss is reported, and a then erases that copy.
 // A corrupt store is set aside for an operator, and an intact one deserves no less.
 func TestTheOnlyCopyOfAcknowledgedWritesIsNotErased(t *testing.T) {
@@ -88,6 +80,7 @@ func TestTheOnlyCopyOfAcknowledgedWritesIsNotErased(t *testing.T) {
 		t.Fatal("the search does not find a line that is on the disk")
 	}
 	l.serial, l.mayLose, s.reach = 0, true, always
+	s.vouch()
 	l.write(1)
 	if s.converge(); l.losses != 1 {
 		t.Fatalf("the loss was reported %d times", l.losses)

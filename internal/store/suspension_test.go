@@ -29,7 +29,6 @@ func storeWantCommit(s *sim, l *ledger) {
 
 // "If one node is much fuller than its peers, it drops out and they go on." One of those peers is then rebooted.
 func TestAShardWithOneFullDiskOutlivesARebootOfAnotherNode(t *testing.T) {
-	knownbug.Expect(t, "full-disk-and-reboot")
 	for name, downTicks := range map[string]int{"control: down for 3 s": 30, "down for 7 s": 70} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -49,7 +48,6 @@ func TestAShardWithOneFullDiskOutlivesARebootOfAnotherNode(t *testing.T) {
 
 // The same, where one node has some room, but not enough for the snapshot that it needs.
 func TestAShardWithOneReplicaThatCannotCatchUpOutlivesARebootOfAnotherNode(t *testing.T) {
-	knownbug.Expect(t, "full-disk-and-reboot")
 	for name, downTicks := range map[string]int{"control: down for 3 s": 30, "down for 7 s": 70} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -71,10 +69,9 @@ func TestAShardWithOneReplicaThatCannotCatchUpOutlivesARebootOfAnotherNode(t *te
 	}
 }
 
-// P7: a node whose disk is nearly full, or hangs, steps aside. Here that happens to a follower while the third node is away.
-// TestVoterWhoseDiskHangsIsLeftOut has the same story for a leader's disk.
+// A follower's disk fails while the third node is away. A full one still answers, so the third takes its place.
+// One that is dead or hung is missing: the shard waits for an operator's word, and then goes on with nothing lost.
 func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) {
-	knownbug.Expect(t, "full-disk-and-reboot")
 	var (
 		fill = func(s *sim) { s.machines[b].fs.TestingSetDiskUsage(fullDisk) }
 		hang = func(s *sim) { s.machines[b].stall[logLane] = math.MaxInt }
@@ -83,11 +80,12 @@ func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) 
 	for name, story := range map[string]struct {
 		awayTicks int
 		fault     func(*sim)
+		waits     bool
 	}{
-		"control: the follower dies":        {100, die},
-		"its disk fills":                    {100, fill},
-		"its disk hangs":                    {100, hang},
-		"its disk hangs in a quick restart": {5, hang},
+		"the follower dies":                 {100, die, true},
+		"its disk fills":                    {100, fill, false},
+		"its disk hangs":                    {100, hang, true},
+		"its disk hangs in a quick restart": {5, hang, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -99,7 +97,14 @@ func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) 
 			l.propose(l.terms[0], false)
 			s.run(2)
 			s.start(c)
-			storeWantCommit(s, l)
+			if story.waits {
+				s.wantNoLeader(l, a, b, c)
+				s.powerOff(b)
+				s.vouchOff(b)
+			}
+			if storeWantCommit(s, l); l.losses > 0 {
+				t.Fatal("a loss was reported")
+			}
 		})
 	}
 }

@@ -3,8 +3,6 @@ package store
 import (
 	"fmt"
 	"testing"
-
-	"berth.dev/berth/internal/knownbug"
 )
 
 // storeWantLinesKept lets every node run again, and requires all the lines that were committed.
@@ -36,7 +34,6 @@ func storeLeaveBehind(s *sim, l *ledger) []string {
 
 // P6: answered state survives the loss of any one machine, and a power cut. Only b's disk is lost. a is slow to boot.
 func TestOneLostDiskAndASlowBootLoseNothing(t *testing.T) {
-	knownbug.Expect(t, "one-bad-disk")
 	for name, lateTicks := range map[string]int{"control: a boots with the others": 0, "a boots 10 s later": 100} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -53,7 +50,6 @@ func TestOneLostDiskAndASlowBootLoseNothing(t *testing.T) {
 // Here the two nodes that take over have proof that they lack commits: b has a floor on its disk that neither log reaches,
 // and c knows that it is suspended. The node that has the commits is only frozen.
 func TestATakeoverWaitsWhenItKnowsThatItLacksCommits(t *testing.T) {
-	knownbug.Expect(t, "one-bad-disk")
 	for name, frozenTicks := range map[string]int{"control: a pauses for 2 s": 20, "a pauses for 7 s": 70} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -72,10 +68,8 @@ func TestATakeoverWaitsWhenItKnowsThatItLacksCommits(t *testing.T) {
 	}
 }
 
-// This is TestOneDiskAtATime with empty disks only, and with the other datacenters in reach, as they normally are.
-// That test tells the stores that they are in reach only while every node runs, so no takeover there leaves a node out.
+// This is TestOneDiskAtATime with empty disks only. Some of these seeds lost lines while a takeover could leave a voter out.
 func TestOneEmptyDiskAtATimeLosesNothing(t *testing.T) {
-	knownbug.Expect(t, "one-bad-disk")
 	t.Parallel()
 	for seed := uint64(400); seed < 550; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

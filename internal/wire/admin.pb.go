@@ -477,11 +477,14 @@ func (x *Poll) GetSeq() uint64 {
 	return 0
 }
 
-// Vouch passes on an operator's word that no disk of the datacenter is an old copy, and that the nodes which do not answer are off.
-// A node takes it only from a node of its own datacenter, and answers with a Report.
+// Vouch passes on an operator's word. A node takes it only from a node of its own datacenter, and answers with a Report.
 type Vouch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// These nodes are off, so shards may go on without them.
+	Off []uint32 `protobuf:"varint,2,rep,packed,name=off,proto3" json:"off,omitempty"`
+	// No disk is an old copy, so shards may serve before they have heard from the other datacenters.
+	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +524,20 @@ func (x *Vouch) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *Vouch) GetOff() []uint32 {
+	if x != nil {
+		return x.Off
+	}
+	return nil
+}
+
+func (x *Vouch) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 // Report is what one node knows at first hand.
@@ -1453,9 +1470,11 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	" \x01(\fR\x04next\x12\x1e\n" +
 	"\vstate_as_of\x18( \x01(\x04R\tstateAsOf\"\x18\n" +
 	"\x04Poll\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x19\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"D\n" +
 	"\x05Vouch\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\xd5\x05\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
+	"\x03off\x18\x02 \x03(\rR\x03off\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xd5\x05\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
