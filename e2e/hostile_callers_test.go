@@ -207,6 +207,8 @@ func TestReplacingTheAuthorityShutsOutAStolenKey(t *testing.T) {
 	p.sh("for n in a b c; do berth cert issue $n-node-1 --ca-cert next/ca.pem --ca-key next/ca-key.pem; done")
 	reloaded(2)
 
+	process := p.processOf("c-node-1", "b-node-1")
+
 	// A thief who shakes hands once a second always has such a connection. It needs no knowledge of when step 3 comes.
 	early, err := handshake()
 	p.must(err)
@@ -219,6 +221,7 @@ func TestReplacingTheAuthorityShutsOutAStolenKey(t *testing.T) {
 	a, c := wire.NodeAddr(0, 0), wire.NodeAddr(2, 0)
 	hello := func(conn *tls.Conn) error {
 		m := &wire.Hello{Protocol: wire.Protocol, Role: wire.Hello_NODE, Addr: uint64(c), Cluster: config.Cluster.ID, Bulk: true, SentAt: int64(clock.Now())}
+		m.Process = process
 		if _, err := conn.Write(wire.Frame{Body: m}.Append(nil)); err != nil {
 			return err
 		}

@@ -94,16 +94,32 @@ func (p *plant) whatCannotBeParsedGetsAProblem() {
 	}
 }
 
+// processOf returns the number of a node's process, which it tells to any other node. A thief needs it to be given a link.
+func (p *plant) processOf(name, asker string) uint64 {
+	config, err := cluster.LoadConfig(provision.ConfigPath(filepath.Join(p.dir, "cluster"), asker))
+	p.must(err)
+	credentials, err := node.Credentials(config)
+	p.must(err)
+	c := &config.Cluster
+	from, _ := c.Find(asker)
+	to, _ := c.Find(name)
+	conn, welcome, err := transport.Dial(p.ctx, c.Node(to).Address, credentials.Dial(pki.Identity{Datacenter: c.Datacenters[to.DC()].Name, Node: name}),
+		&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(from), Cluster: c.ID, Roster: c.Roster()})
+	p.must(err)
+	conn.Close()
+	return welcome.Process
+}
+
 // noNodeSpeaksForAnother has whoever stole c's key go to b.
 func (p *plant) noNodeSpeaksForAnother() {
 	config, err := cluster.LoadConfig(provision.ConfigPath(filepath.Join(p.dir, "cluster"), "c-node-1"))
 	p.must(err)
 	stolen, err := node.Credentials(config)
 	p.must(err)
-	a, c := wire.NodeAddr(0, 0), wire.NodeAddr(2, 0)
+	a, c, process := wire.NodeAddr(0, 0), wire.NodeAddr(2, 0), p.processOf("c-node-1", "b-node-1")
 	dial := func(as wire.Addr) (*transport.Conn, error) {
 		conn, _, err := transport.Dial(p.ctx, p.manifest.Processes[1].Address, stolen.Dial(pki.Identity{Datacenter: "b", Node: "b-node-1"}),
-			&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: config.Cluster.ID, Bulk: true})
+			&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: config.Cluster.ID, Bulk: true, Process: process})
 		return conn, err
 	}
 	p.until("the thief is refused as a", func() bool {

@@ -111,7 +111,6 @@ func (w *opsWriters) check(s *opsSite) {
 // "A new machine that takes over the address is the same case" as a lost disk, says docs/operations.md.
 // The old machine is repaired later, and boots with its unit still enabled.
 func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
-	knownBug(t, "replaced-machine-returns")
 	s := newOpsSite(t, 6, 3, 1, 1)
 	s.host("a")
 	s.expect(1, s.counts("a", "a", "add"))
@@ -137,7 +136,7 @@ func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
 // The old machine and the new one each make a majority with a different peer. Left alone they get there by chance, as their
 // links displace each other. Here pauses choose the moment. No disk is lost or put back after the new machine is ready.
 func TestAReplacedMachineMakesNoSecondMajority(t *testing.T) {
-	knownBugInSoak(t, "replaced-machine-returns")
+	soak(t)
 	t.Parallel()
 	for name, boots := range map[string]bool{"control": false, "the old machine boots": true} {
 		t.Run(name, func(t *testing.T) {
@@ -181,7 +180,7 @@ func TestAReplacedMachineMakesNoSecondMajority(t *testing.T) {
 
 // "An old node that is started beside the replacement's nodes exits, and says why. Neither costs the replacement anything."
 func TestAnOldNodeCostsTheReplacementNothing(t *testing.T) {
-	knownBugInSoak(t, "replaced-machine-returns")
+	soak(t)
 	t.Parallel()
 	for _, name := range []string{"a-node-1", "a-node-3"} { // the last dials no node of its own datacenter
 		t.Run(name, func(t *testing.T) {

@@ -29,6 +29,7 @@ const ExitCodes = `Exit codes:
   5   not done, and trying again may succeed
   6   it may have taken effect, or may yet
   7   the status has an error (a warning alone gives 0)
+  8   the node was removed or replaced, and must not be started again as it is
   80  the command line is wrong`
 
 // Problem is a request's failure, as the node gave it if one did.

@@ -21,6 +21,7 @@ type link struct {
 	bulkNeeded chan struct{}
 	needBulk   func()                      // closes that
 	status     atomic.Pointer[wire.Status] // the other's last
+	occupancy
 
 	life context.Context // ends when the other is removed
 	end  context.CancelFunc
@@ -71,28 +72,31 @@ func (l *link) send(f wire.Frame) bool {
 }
 
 // serveNode reads one of the connections to another node until it ends.
-func (n *node) serveNode(conn *transport.Conn, other wire.Addr, bulk bool) {
+func (n *node) serveNode(conn *transport.Conn, other wire.Addr, process uint64, bulk bool) {
 	l := n.links()[other]
 	if l == nil {
 		return
 	}
 	defer context.AfterFunc(l.life, conn.Close)()
 	if other.DC() == n.self.DC() {
-		conn.Send(wire.Frame{Body: n.origins.Load()}) // before the store can send anything
+		// This goes before the store can send anything.
+		conn.Send(wire.Frame{Body: &wire.Origins{Shards: n.origins.Load().Shards, Superseded: n.supersededHere()}})
 	}
 	conn.ChargeQueueTo(n.memory.links.NewShare())
 	if bulk {
 		conn.ReadEagerly() // see node.send
 	}
-	slot := l.slot(bulk)
-	if old := slot.Swap(conn); old != nil {
-		old.Close()
+	if !l.install(conn, process, bulk) {
+		return
 	}
 	compatible := false
 	err := conn.Run(func(f wire.Frame) {
 		switch m := f.Body.(type) {
 		case *wire.Origins:
-			compatible = other.DC() == n.self.DC() && n.compareOrigins(other, m)
+			if other.DC() == n.self.DC() {
+				n.learnSuperseded(m.Superseded)
+				compatible = n.compareOrigins(other, m)
+			}
 		case *wire.Replication:
 			if compatible {
 				n.store.Receive(other, m)
@@ -106,7 +110,7 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, bulk bool) {
 			n.takeOver(other, f)
 		}
 	})
-	slot.CompareAndSwap(conn, nil)
+	l.slot(bulk).CompareAndSwap(conn, nil)
 	if !bulk {
 		if !n.stopping.Load() {
 			n.log.Info("lost a link", "peer", n.name(other), "error", err)

@@ -10,7 +10,7 @@
 //   - Coming in: serve.go for hosts and clients, backend.go for HTTP, sockets.go for WebSockets, links.go for other nodes.
 //     access.go checks tokens, and trust.go other nodes' frames. heartbeat.go takes hosts' heartbeats.
 //   - A request's way: lane.go, forward.go, inbox.go, leader.go. Slow reads go to aside.go.
-//   - The other nodes: dial.go, roster.go, reach.go, balance.go, health.go. clients.go tells clients who leads.
+//   - The other nodes: dial.go, occupant.go, roster.go, reach.go, balance.go, health.go. clients.go tells clients who leads.
 //   - What an operator sees: metrics.go, scrape.go and vitals.go for /metrics; report.go and omens.go for the status;
 //     traffic.go for who is busiest; chronicle.go for the log. operator.go has the advice of /readyz, and takes an operator's vouch.
 package node
@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,8 +62,9 @@ type node struct {
 	store   *store.Store
 	memory  *budget
 
-	origins  atomic.Pointer[wire.Origins] // of its disk; what it points to never changes
-	replaced atomic.Bool                  // a link has shown that its disk is a lost datacenter's
+	origins   atomic.Pointer[wire.Origins] // of its disk; what it points to never changes
+	process   uint64                       // see occupant.go
+	dismissal atomic.Pointer[finalError]   // why a peer has shown that this node must stop
 
 	credentials *pki.Credentials
 	tenants     *limit.Tenants
@@ -104,6 +106,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n := &node{cluster: &cfg.Cluster, log: log, aside: make(aside, maxAside), web: newWebListener()}
 	n.credentials, n.forgeries.Interval = credentials, time.Minute
 	n.self, _ = n.cluster.Find(cfg.Name)
+	n.process = rand.Uint64() | 1
 	n.namespaces = namespace.NewSet(n.cluster.Namespaces)
 	n.tenants = limit.NewTenants(cfg.MaxConnections, n.limitsOf)
 	n.memory = newBudget(max(cfg.Memory, memory.MinNode))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"time"
 
@@ -26,7 +25,7 @@ const (
 	saveOriginsEvery = 200 * time.Millisecond
 )
 
-var errReplaced = errors.New("this node's disk is from before its datacenter was declared lost and replaced: " +
+var errReplaced = finalError("this node's disk is from before its datacenter was declared lost and replaced: " +
 	"empty its folder, and start it again")
 
 // loadOrigins must come before the first link.
@@ -34,7 +33,7 @@ func (n *node) loadOrigins(dir string) error {
 	return cluster.LoadFile(filepath.Join(dir, originsFile), n.origins.Load())
 }
 
-// keepOrigins saves the origins whenever they change, and quits once a link has shown that this node was replaced.
+// keepOrigins saves the origins whenever they change, and quits once a peer has shown that this node was replaced or superseded.
 func (n *node) keepOrigins(ctx context.Context, dir string, quit func(error)) {
 	defer func() {
 		switch cause := recover().(type) {
@@ -50,8 +49,8 @@ func (n *node) keepOrigins(ctx context.Context, dir string, quit func(error)) {
 			return
 		case <-tick:
 		}
-		if n.replaced.Load() {
-			quit(errReplaced)
+		if why := n.dismissal.Load(); why != nil {
+			quit(*why)
 			return
 		}
 		n.origins.Store(n.readOrigins())
@@ -84,7 +83,7 @@ func (n *node) compareOrigins(other wire.Addr, theirs *wire.Origins) bool {
 	ours := n.origins.Load()
 	switch {
 	case replaces(theirs, ours):
-		n.replaced.Store(true)
+		n.dismissal.CompareAndSwap(nil, &errReplaced)
 		return false
 	case replaces(ours, theirs):
 		n.log.Error("ignoring a node whose disk is from before this datacenter was declared lost", "peer", n.name(other))

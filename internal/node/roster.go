@@ -16,7 +16,7 @@ import (
 var (
 	// errLeft ends a node that was asked to leave, once it holds nothing.
 	errLeft    = errors.New("this node has left the cluster")
-	errRemoved = errors.New("this node has been removed from the cluster, and holds nothing that the cluster needs: " +
+	errRemoved = finalError("this node has been removed from the cluster, and holds nothing that the cluster needs: " +
 		"delete its folder; to use the machine again, `berth node add` it under a new name")
 )
 

@@ -47,8 +47,9 @@ func (n *node) admit(hello *wire.Hello, state tls.ConnectionState) (*wire.Welcom
 func (n *node) serve(conn *transport.Conn, hello *wire.Hello) {
 	switch addr := wire.Addr(hello.Addr); hello.Role {
 	case wire.Hello_NODE:
-		if hello.Roster == nil {
-			n.serveNode(conn, addr, hello.Bulk)
+		// One that only greets is checked too, since the last node dials no link, and would never be told that it was superseded.
+		if n.confirm(addr, hello.Process) && hello.Roster == nil {
+			n.serveNode(conn, addr, hello.Process, hello.Bulk)
 		}
 	case wire.Hello_WEB:
 		n.web.add(webConn{conn.Stream(), conn.GreetedAt()})

@@ -93,6 +93,8 @@ type Hello struct {
 	Bulk    bool   `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// Nodes only: the dialler wants no link, only to swap rosters. It may be new to the other, or removed and not know it.
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Nodes only: a number that the dialler drew when its process started. See internal/node/occupant.go.
+	Process uint64 `protobuf:"fixed64,91,opt,name=process,proto3" json:"process,omitempty"`
 	// Clients and hosts: see docs/security.md. Without one, only open namespaces can be used.
 	Token string `protobuf:"bytes,70,opt,name=token,proto3" json:"token,omitempty"`
 	// As in Ping, so that the deadlines in the first frames can be translated.
@@ -180,6 +182,13 @@ func (x *Hello) GetRoster() *Roster {
 	return nil
 }
 
+func (x *Hello) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
 func (x *Hello) GetToken() string {
 	if x != nil {
 		return x.Token
@@ -206,6 +215,8 @@ type Welcome struct {
 	Nodes []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// In answer to a Hello with one.
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
+	// To a node: as in Hello.
+	Process uint64 `protobuf:"fixed64,91,opt,name=process,proto3" json:"process,omitempty"`
 	// With an error that is about a token: one of the codes in internal/wire/errors.go.
 	Code string `protobuf:"bytes,70,opt,name=code,proto3" json:"code,omitempty"`
 	// The newest protocol that both speak. Neither sends anything of a later one.
@@ -288,6 +299,13 @@ func (x *Welcome) GetRoster() *Roster {
 	return nil
 }
 
+func (x *Welcome) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
 func (x *Welcome) GetCode() string {
 	if x != nil {
 		return x.Code
@@ -313,7 +331,9 @@ func (x *Welcome) GetSentAt() int64 {
 type Origins struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only those that the disk has had data of, from a time when they served.
-	Shards        map[uint32]*Origin `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Shards map[uint32]*Origin `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Processes of this datacenter's nodes that the sender has seen superseded. These are not saved.
+	Superseded    []*Process `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +375,66 @@ func (x *Origins) GetShards() map[uint32]*Origin {
 	return nil
 }
 
+func (x *Origins) GetSuperseded() []*Process {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
+// Process is one run of a node. See Hello.
+type Process struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_berth_v1_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Process) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Process) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last in which the shard served. See Seat.
@@ -367,7 +447,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_berth_v1_link_proto_msgTypes[3]
+	mi := &file_berth_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +459,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[3]
+	mi := &file_berth_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +472,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Origin) GetLife() uint32 {
@@ -422,7 +502,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_berth_v1_link_proto_msgTypes[4]
+	mi := &file_berth_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +514,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[4]
+	mi := &file_berth_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +527,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -495,7 +575,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_berth_v1_link_proto_msgTypes[5]
+	mi := &file_berth_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +587,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[5]
+	mi := &file_berth_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +600,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Status) GetHears() []uint32 {
@@ -586,7 +666,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_berth_v1_link_proto_msgTypes[6]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +678,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[6]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +691,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Health) GetSlow() bool {
@@ -652,7 +732,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_berth_v1_link_proto_msgTypes[7]
+	mi := &file_berth_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +744,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[7]
+	mi := &file_berth_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +757,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sealed) GetFrame() []byte {
@@ -728,7 +808,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +820,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +833,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Replication) GetData() []byte {
@@ -781,7 +861,7 @@ var File_berth_v1_link_proto protoreflect.FileDescriptor
 
 const file_berth_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xd8\x02\n" +
+	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xf2\x02\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12'\n" +
 	"\x0foldest_protocol\x18P \x01(\rR\x0eoldestProtocol\x12(\n" +
@@ -789,7 +869,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04addr\x18\x03 \x01(\x06R\x04addr\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12(\n" +
-	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x14\n" +
+	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
+	"\aprocess\x18[ \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05token\x18F \x01(\tR\x05token\x12\x17\n" +
 	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"E\n" +
 	"\x04Role\x12\x14\n" +
@@ -798,7 +879,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x01\x12\b\n" +
 	"\x04HOST\x10\x02\x12\b\n" +
 	"\x04NODE\x10\x03\x12\a\n" +
-	"\x03WEB\x10\x1e\"\xf4\x01\n" +
+	"\x03WEB\x10\x1e\"\x8e\x02\n" +
 	"\aWelcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\x06R\x04addr\x12\x1e\n" +
@@ -807,15 +888,22 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12(\n" +
-	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x12\n" +
+	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
+	"\aprocess\x18[ \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04code\x18F \x01(\tR\x04code\x12\x1a\n" +
 	"\bprotocol\x18P \x01(\rR\bprotocol\x12\x17\n" +
-	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"\x8d\x01\n" +
+	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"\xc0\x01\n" +
 	"\aOrigins\x125\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1d.berth.v1.Origins.ShardsEntryR\x06shards\x1aK\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1d.berth.v1.Origins.ShardsEntryR\x06shards\x121\n" +
+	"\n" +
+	"superseded\x18\x02 \x03(\v2\x11.berth.v1.ProcessR\n" +
+	"superseded\x1aK\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.berth.v1.OriginR\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.berth.v1.OriginR\x05value:\x028\x01\"5\n" +
+	"\aProcess\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"8\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\rR\breplaces\"G\n" +
@@ -859,33 +947,35 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
 	(*Welcome)(nil),     // 2: berth.v1.Welcome
 	(*Origins)(nil),     // 3: berth.v1.Origins
-	(*Origin)(nil),      // 4: berth.v1.Origin
-	(*Ping)(nil),        // 5: berth.v1.Ping
-	(*Status)(nil),      // 6: berth.v1.Status
-	(*Health)(nil),      // 7: berth.v1.Health
-	(*Sealed)(nil),      // 8: berth.v1.Sealed
-	(*Replication)(nil), // 9: berth.v1.Replication
-	nil,                 // 10: berth.v1.Origins.ShardsEntry
-	(*Roster)(nil),      // 11: berth.v1.Roster
+	(*Process)(nil),     // 4: berth.v1.Process
+	(*Origin)(nil),      // 5: berth.v1.Origin
+	(*Ping)(nil),        // 6: berth.v1.Ping
+	(*Status)(nil),      // 7: berth.v1.Status
+	(*Health)(nil),      // 8: berth.v1.Health
+	(*Sealed)(nil),      // 9: berth.v1.Sealed
+	(*Replication)(nil), // 10: berth.v1.Replication
+	nil,                 // 11: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 12: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	11, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
-	11, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
-	10, // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
-	7,  // 4: berth.v1.Status.health:type_name -> berth.v1.Health
-	4,  // 5: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	12, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	11, // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	4,  // 4: berth.v1.Origins.superseded:type_name -> berth.v1.Process
+	8,  // 5: berth.v1.Status.health:type_name -> berth.v1.Health
+	5,  // 6: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
@@ -900,7 +990,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
