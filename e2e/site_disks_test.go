@@ -37,7 +37,6 @@ func opsLoseOnlyTheDisks(t *testing.T, earlierPowerCuts int) (s *opsSite, nodes 
 
 // After a power cut, one machine mounts its disk of before the loss. The other two run, and have every write.
 func TestOneOldDiskDoesNotEraseTwoCurrentOnes(t *testing.T) {
-	knownBug(t, "old-epoch-wins")
 	t.Parallel()
 	for name, powerCuts := range map[string]int{"control": 0, "the old disk has seen two power cuts": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -61,7 +60,7 @@ func TestOneOldDiskDoesNotEraseTwoCurrentOnes(t *testing.T) {
 // No disk is put back here. One machine is off when the other two lose their disks, so the operator vouches and restores, as
 // "Two lost nodes in one datacenter" says. That machine boots with all the others when the power returns after a later cut.
 func TestAMachineThatWasOffDoesNotEraseTwoCurrentDisks(t *testing.T) {
-	knownBugInSoak(t, "old-epoch-wins")
+	soak(t)
 	s := newOpsSite(t, 2, 3, 1, 1)
 	nodes := s.in("a")
 	s.host("a")
@@ -93,7 +92,6 @@ func TestAMachineThatWasOffDoesNotEraseTwoCurrentDisks(t *testing.T) {
 
 // The old disk shows nothing but the loss that has been reported, restored from, and told to each actor already.
 func TestAnOldDiskDoesNotReportAMendedLossAgain(t *testing.T) {
-	knownBug(t, "loss-reported-twice")
 	t.Parallel()
 	for name, powerCut := range map[string]bool{"control": false, "after a power cut": true} {
 		t.Run(name, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 // OriginOf reads which life a replica's data is from. It returns nil if the shard had not served as of that data.
 // It needs no leader, so that a node can tell that its disk is a lost datacenter's before the store makes any use of it.
 func OriginOf(replica kv.Reader, dc wire.DC) *wire.Origin {
-	value, ok := replica.Get([]byte{byte(lead.Progress)})
+	value, ok := replica.Get(LivesKey)
 	if !ok {
 		return nil
 	}
@@ -25,4 +25,19 @@ func OriginOf(replica kv.Reader, dc wire.DC) *wire.Origin {
 		origin.Replaces = first
 	}
 	return origin
+}
+
+// LivesKey is where a shard's store finds the value for ReadLives.
+var LivesKey = []byte{byte(lead.Progress)}
+
+// ReadLives returns the function by which a datacenter's stores read a shard's lives. See store.Lives.
+func ReadLives(dc wire.DC) func(value []byte) (first, last, epoch uint64) {
+	return func(value []byte) (first, last, epoch uint64) {
+		var progress wire.Progress
+		lead.Decode(value, &progress)
+		if n := len(progress.Rejoins); n > 0 {
+			epoch = progress.Rejoins[n-1].Epoch
+		}
+		return uint64(progress.EmptyUntilLife), uint64(lifeOf(progress.Seats[dc].Beat)), epoch
+	}
 }

@@ -64,6 +64,8 @@ type leader struct {
 	node  *node
 	shard wire.Shard
 	core  *shard.Leader // nil unless this node leads
+	// incomplete is that of the present term's store.Event. No operator's word makes such a shard serve.
+	incomplete bool
 	// waiting says why a shard that this node leads does not serve yet.
 	waiting atomic.Pointer[error]
 	term    atomic.Uint64 // 0 unless this node leads
@@ -160,7 +162,7 @@ func (l *leader) takeTurn() {
 	}
 	if l.core != nil {
 		l.core.Regroup(l.node.nodes())
-		if l.node.vouched(now) {
+		if l.node.vouched(now) && !l.incomplete {
 			l.core.Vouch()
 		}
 		if more || len(letters) >= backlog {
@@ -241,6 +243,7 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 	case store.Elected:
 		n.log.Info("leading", "shard", l.shard, "term", e.Term)
 		n.metrics.elections.Inc()
+		l.incomplete = e.Incomplete
 		l.core = shard.Lead(lead.Config{
 			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, LostEpochEnd: e.LostEpochEnd, Epoch: e.Epoch,
 			Reader: n.store.Reader(l.shard),

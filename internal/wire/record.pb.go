@@ -816,6 +816,8 @@ type Progress struct {
 	Rejoins []*Rejoin `protobuf:"bytes,48,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/directory/founding.go.
 	Founded bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
+	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
+	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
 	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1018,6 +1020,13 @@ func (x *Progress) GetFounded() bool {
 		return x.Founded
 	}
 	return false
+}
+
+func (x *Progress) GetEmptyUntilLife() uint32 {
+	if x != nil {
+		return x.EmptyUntilLife
+	}
+	return 0
 }
 
 func (x *Progress) GetLongHorizon() bool {
@@ -1384,7 +1393,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xdd\x06\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x87\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1410,7 +1419,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x15missing_earliest_life\x18. \x01(\rR\x13missingEarliestLife\x12.\n" +
 	"\x13missing_latest_life\x18/ \x01(\rR\x11missingLatestLife\x12*\n" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
-	"\afounded\x181 \x01(\bR\afounded\x12!\n" +
+	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
+	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"Y\n" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -245,6 +245,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.MissingEarliestLife = m.MissingEarliestLife
 	r.MissingLatestLife = m.MissingLatestLife
 	r.Founded = m.Founded
+	r.EmptyUntilLife = m.EmptyUntilLife
 	r.LongHorizon = m.LongHorizon
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
@@ -1019,6 +1020,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptyUntilLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyUntilLife))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LongHorizon {
 		i--
@@ -1819,6 +1827,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.LongHorizon {
 		n += 3
+	}
+	if m.EmptyUntilLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyUntilLife))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4097,6 +4108,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LongHorizon = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyUntilLife", wireType)
+			}
+			m.EmptyUntilLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyUntilLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,6 +123,7 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 			s.hard = Hard{
 				Term: field(), Vote: field(), Commit: field(), Loss: field(),
 				Base: Position{Term: field(), Index: field()}, Floor: Position{Term: field(), Index: field()},
+				Lives:   Lives{First: field(), Last: field(), Epoch: field()},
 				Members: ReadMembers(field),
 			}
 		case basesRecord:

@@ -36,6 +36,13 @@ type Hard struct {
 	Base       Position // the end of the log from which the present epoch began
 	Floor      Position // its log may lack entries that it once acknowledged, until it gets this far; then zero
 	Members    Members  // the newest that it has heard of
+	Lives      Lives
+}
+
+// Lives says where a replica's data and log stand among all the histories that its shard has had.
+type Lives struct {
+	First, Last uint64 // as its caller counts them
+	Epoch       uint64 // in which the last began
 }
 
 // Shard is one shard's entries and hard state. Changes show at once, and are durable when the log's Durable reaches Written.
@@ -75,7 +82,8 @@ func (s *Shard) SetHard(h Hard) {
 
 func (s *Shard) recordHard() {
 	h := &s.hard
-	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index, h.Floor.Term, h.Floor.Index)
+	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index, h.Floor.Term, h.Floor.Index,
+		h.Lives.First, h.Lives.Last, h.Lives.Epoch)
 	s.log.frame = h.Members.Append(s.log.frame)
 }
 
