@@ -19,6 +19,19 @@ import (
 type Salvaged struct {
 	File string `json:"file"`
 	Contents
+	// LostWrites has the keys of the actors that were written by entries which the shard went on without. It is nil if that is not known.
+	LostWrites []string `json:"lost_writes"`
+}
+
+func (s Salvaged) describe() string {
+	text := fmt.Sprintf("%s has %v.\n", s.File, s.Contents)
+	if s.LostWrites != nil && len(s.LostWrites) == 0 {
+		text += "  None of them has a write that the shard went on without.\n"
+	}
+	for _, key := range s.LostWrites {
+		text += fmt.Sprintf("  The shard went on without a write to %q\n", key)
+	}
+	return text
 }
 
 // Salvage writes a backup of each shard in some folders that nodes have set aside. It needs no cluster, and replaces no file.
@@ -33,7 +46,7 @@ func (s *Session) Salvage(folders []string, to string) error {
 		err := store.Salvage(nil, folder, func(shard store.Salvaged) error {
 			file, err := salvageShard(shard, to)
 			if err == nil {
-				files, text = append(files, file), text+fmt.Sprintf("%s has %v.\n", file.File, file.Contents)
+				files, text = append(files, file), text+file.describe()
 			}
 			return err
 		})
@@ -50,17 +63,35 @@ func salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
 	header := &wire.BackupHeader{
 		Cluster: shard.Cluster, Datacenter: fmt.Sprint("dc", shard.Node.DC()), Taken: source.WrittenUntil(), Shards: uint32(shard.Shards),
 	}
-	var tally backup.Tally
+	var (
+		tally backup.Tally
+		lost  []string
+	)
+	written := map[string]bool{} // by ID
+	if shard.LostKeys != nil {
+		lost = []string{}
+		if err := shard.LostKeys(func(key []byte) { written[home.ActorOfKey(key)] = true }); err != nil {
+			return Salvaged{}, err
+		}
+	}
+	note := func(b *wire.Bundle) {
+		tally.Count(b)
+		for _, a := range b.Actors {
+			if written[a.Id] && a.Part == 0 {
+				lost = append(lost, a.Key)
+			}
+		}
+	}
 	path, err := unusedName(filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard)))
 	if err != nil {
 		return Salvaged{}, err
 	}
-	_, err = writeFile(path, func(out io.Writer) error { return writeSalvage(out, header, source, &tally) }, func() bool { return true })
-	return Salvaged{path, contentsOf(header, tally)}, err
+	_, err = writeFile(path, func(out io.Writer) error { return writeSalvage(out, header, source, note) }, func() bool { return true })
+	return Salvaged{path, contentsOf(header, tally), lost}, err
 }
 
 // writeSalvage puts small actors together, since a restore asks one question for each Bundle.
-func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage, tally *backup.Tally) error {
+func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage, note func(*wire.Bundle)) error {
 	buffered := bufio.NewWriterSize(out, wire.PageBytes)
 	file, err := backup.NewWriter(buffered, header)
 	if err != nil {
@@ -70,7 +101,7 @@ func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage
 		if len(b.Actors) == 0 {
 			return nil
 		}
-		tally.Count(b)
+		note(b)
 		return file.Add(wire.Marshal(b))
 	}
 	small, size := new(wire.Bundle), 0

@@ -26,6 +26,14 @@ func NewSalvage(data kv.Reader, dc wire.DC, shard wire.Shard) *Salvage {
 // WrittenUntil returns the last date on the copy, in milliseconds since 1970.
 func (s *Salvage) WrittenUntil() uint64 { return s.progress.WrittenUntil }
 
+// ActorOfKey returns the ID of the actor whose state a key of the store is in, or nothing.
+func ActorOfKey(key []byte) (id string) {
+	if len(key) <= wire.IDLength || lead.Table(key[0]) != lead.States {
+		return ""
+	}
+	return string(key[1 : 1+wire.IDLength])
+}
+
 // Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter.
 // Whether an actor still exists, and where, is for the restore to find out.
 func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {

@@ -164,6 +164,9 @@ func (n *node) trim() {
 		end := r.log.End().Index
 		r.log.Forget(min(r.flushed, end-min(end, n.retainEntries)))
 		needed = min(needed, r.log.SegmentAfter(r.flushed))
+		if r.copying {
+			needed = 0 // the copy reads segments that would otherwise be reused
+		}
 		wanted = min(wanted, r.log.SegmentAfter(r.everywhere))
 		pinned = min(pinned, r.log.SegmentAfter(r.pinned()))
 		size += r.size

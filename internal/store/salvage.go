@@ -22,6 +22,8 @@ type Salvaged struct {
 	Shard wire.Shard
 	// Data has every entry of the log applied, committed or not: the replica cannot know of its last ones.
 	Data kv.Reader
+	// LostKeys visits the keys that were written by the entries which the shard went on without. It is nil if those are not known.
+	LostKeys func(visit func(key []byte)) error
 }
 
 // Salvage visits each shard in a folder that was set aside, or in the data folder of a node that has stopped. It changes no data.
@@ -44,7 +46,7 @@ func Salvage(fs vfs.FS, folder string, visit func(Salvaged) error) error {
 		log, errs = nil, append(errs, fmt.Errorf("the latest writes are left out, since the log cannot be read: %w", err))
 	}
 	for i := range d.Shards {
-		if shard := wire.Shard(i); d.OnlyShard == nil || *d.OnlyShard == shard {
+		if shard := wire.Shard(i); d.Copy == nil || d.Copy.Shard == shard {
 			if err := salvageShard(d, data, log, shard, visit); err != nil {
 				errs = append(errs, fmt.Errorf("shard %d: %w", shard, err))
 			}
@@ -69,7 +71,15 @@ func salvageShard(d *disk.Disk, data *state.DB, log *raftlog.Log, shard wire.Sha
 	if mark.Index == 0 {
 		return unread
 	}
-	return errors.Join(unread, visit(Salvaged{d.Owner, shard, data.Reader(shard)}))
+	found := Salvaged{Owner: d.Owner, Shard: shard, Data: data.Reader(shard)}
+	if d.Copy != nil && log != nil && log.Shard(shard).Base() <= d.Copy.KeptUntil {
+		found.LostKeys = func(visit func(key []byte)) error {
+			return eachBatch(log.Shard(shard), d.Copy.KeptUntil, func(_ raftlog.Position, batch kv.Batch) error {
+				return batch.Each(func(_ kv.Op, key, _ []byte) { visit(key) })
+			})
+		}
+	}
+	return errors.Join(unread, visit(found))
 }
 
 // applyLog applies, in memory, all the entries after a mark. It returns how far it got.
@@ -77,20 +87,29 @@ func applyLog(data *state.DB, log *raftlog.Shard, shard wire.Shard, mark state.M
 	if err := log.Resume(mark.Position); err != nil {
 		return mark, err
 	}
-	for end := log.End().Index; mark.Index < end; {
-		entries, err := log.Entries(mark.Index+1, end+1, salvageBytes)
+	err := eachBatch(log, mark.Index, func(at raftlog.Position, batch kv.Batch) error {
+		mark.Position = at
+		return data.Apply(shard, mark, batch)
+	})
+	return mark, err
+}
+
+// eachBatch visits the caller's batches among the entries after an index.
+func eachBatch(log *raftlog.Shard, after uint64, visit func(raftlog.Position, kv.Batch) error) error {
+	for end := log.End().Index; after < end; {
+		entries, err := log.Entries(after+1, end+1, salvageBytes)
 		if err != nil {
-			return mark, err
+			return err
 		}
 		for _, e := range entries {
-			mark.Position = raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+			after = e.GetIndex()
 			if len(e.Data) == 0 || e.Data[0] == 0 { // the store's own entries start with a zero
 				continue
 			}
-			if err := data.Apply(shard, mark, e.Data); err != nil {
-				return mark, err
+			if err := visit(raftlog.Position{Term: e.GetTerm(), Index: after}, e.Data); err != nil {
+				return err
 			}
 		}
 	}
-	return mark, nil
+	return nil
 }

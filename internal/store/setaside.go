@@ -22,39 +22,49 @@ type settingAside struct {
 	lacksRoom   int              // ticks for which a copy that was put off for lack of room is taken to be wanted still
 }
 
-// exceeds reports whether the replica may have a batch that a history lacks.
-func (r *replica) exceeds(history ancestry) bool {
+// exceeds reports whether the replica may have a batch that a history lacks, and up to which entry the history is known to agree.
+func (r *replica) exceeds(history ancestry) (keptUntil uint64, exceeds bool) {
 	if r.log.End() == history.base {
-		return false
+		return history.base.Index, false
 	}
+	var at, kept raftlog.Position
 	for index := r.log.End().Index; index > 0; index-- {
 		term, _ := r.log.Term(index) // the loop ends at the base, whose term is known
-		kept, _ := history.endOf(epochOf(term))
-		if !kept.Before(raftlog.Position{Term: term, Index: index}) {
-			return false
+		if term != at.Term {
+			kept, _ = history.endOf(epochOf(term))
 		}
-		if index == r.log.Base() || !r.log.Empty(index) {
-			return true
+		at = raftlog.Position{Term: term, Index: index}
+		switch {
+		case !kept.Before(at):
+			return index, exceeds
+		case index == r.log.Base():
+			return 0, true
 		}
+		exceeds = exceeds || !r.log.Empty(index)
 	}
-	return false
+	return 0, exceeds
 }
 
 // readyToFollow reports whether the replica has nothing to lose by following a history. If it has, that is set aside
 // meanwhile, and the caller must try again later.
 func (r *replica) readyToFollow(history ancestry) bool {
-	if r.copiedUntil == r.log.End() || !r.exceeds(history) {
+	if r.copiedUntil == r.log.End() {
 		return true
 	}
-	r.setAside(func() {})
-	return false
+	keptUntil, exceeds := r.exceeds(history)
+	if exceeds {
+		r.setAside(keptUntil, func() {})
+	}
+	return !exceeds
 }
 
 // setAside copies the replica, and calls then once the copy is durable. If the disk has no room for that, it does neither.
 // Raft must have nothing under way, unless then drops the replica.
-func (r *replica) setAside(then func()) {
+func (r *replica) setAside(keptUntil uint64, then func()) {
 	n := r.node
-	needed := n.state.Buffered() + int64(r.log.BytesAfter(r.applied.Index))
+	// The entries that were lost are copied even if they have been applied, since they show which data they concern.
+	after := max(r.log.Base(), min(keptUntil, r.applied.Index))
+	needed := n.state.Buffered() + int64(r.log.BytesAfter(after))
 	if n.space.known() && n.space.free-needed < flushFree {
 		if r.lacksRoom == 0 {
 			n.Log.Error("the disk has no room to set aside entries that the shard went on without: this replica waits", "shard", r.shard, "dir", n.Dir)
@@ -66,12 +76,12 @@ func (r *replica) setAside(then func()) {
 	r.held, r.touched, r.answering = nil, false, nil
 	r.installing, r.copying, r.lacksRoom = true, true, 0
 	var (
-		log, end = r.log.Copy(r.applied.Position), r.log.End()
+		log, end = r.log.Copy(after), r.log.End()
 		folder   string
 	)
 	n.start(bulkLane, task{
 		run: func() (err error) {
-			folder, err = n.disk.CopyShard(r.shard, func(to *disk.Disk) error {
+			folder, err = n.disk.CopyShard(disk.Copy{Shard: r.shard, KeptUntil: keptUntil}, func(to *disk.Disk) error {
 				return errors.Join(n.state.CopyTo(to, r.shard), log.WriteTo(to))
 			})
 			return err

@@ -72,6 +72,14 @@ func TestTheOnlyCopyOfTheLastWriteIsSetAside(t *testing.T) {
 	}
 	s.reuseTheLog(l, a)
 	s.wantSetAside(a, committed)
+
+	var lost []string
+	must(t, Salvage(s.machines[a].fs, "data/set-aside-shard-0", func(shard Salvaged) error {
+		return shard.LostKeys(func(key []byte) { lost = append(lost, string(key)) })
+	}))
+	if !slices.Equal(lost, []string{string(lineKey(len(committed) - 1))}) {
+		t.Errorf("the lost keys are said to be %q", lost)
+	}
 }
 
 func TestTheOnlyCopyOutlivesPowerCutsWhileItIsSetAside(t *testing.T) {

@@ -37,11 +37,18 @@ func Discard(fsys vfs.FS, dir string, owner Owner) (folder string, err error) {
 	return d.moveAside(d.Path(), Corrupt)
 }
 
+// Copy describes a copy of one replica. Its files may also hold parts of other shards, which must not be read.
+type Copy struct {
+	Shard wire.Shard `json:"shard"`
+	// KeptUntil is the last entry that the shard is known to have gone on with.
+	KeptUntil uint64 `json:"kept_until"`
+}
+
 // CopyShard makes a store for a copy of one replica, lets fill write it, and returns its folder. A crash leaves all of it or nothing.
 // Calls must not overlap.
-func (d *Disk) CopyShard(shard wire.Shard, fill func(*Disk) error) (folder string, err error) {
+func (d *Disk) CopyShard(of Copy, fill func(*Disk) error) (folder string, err error) {
 	to := &Disk{Label: d.Label, FS: d.FS, dir: d.dir, root: d.scratch()}
-	to.OnlyShard = &shard
+	to.Copy = &of
 	// Pebble makes the folder State itself.
 	if err := to.layOut(Log); err != nil {
 		return "", err
@@ -49,7 +56,7 @@ func (d *Disk) CopyShard(shard wire.Shard, fill func(*Disk) error) (folder strin
 	if err := errors.Join(fill(to), SyncDir(d.FS, to.root)); err != nil {
 		return "", err
 	}
-	return d.moveAside(to.root, fmt.Sprint(shardCopy, shard))
+	return d.moveAside(to.root, fmt.Sprint(shardCopy, of.Shard))
 }
 
 // moveAside durably gives a folder a name beside the store, with a number added if that name is taken.

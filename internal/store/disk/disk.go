@@ -56,8 +56,8 @@ type Label struct {
 	Founder bool `json:"founder"`
 	// Salt keeps stored values from passing for parts of the log.
 	Salt uint32 `json:"salt"`
-	// OnlyShard is set in a copy of one replica. Its files may also hold parts of other shards, which must not be read.
-	OnlyShard *wire.Shard `json:"only_shard,omitempty"`
+	// Copy is set only by CopyShard.
+	Copy *Copy `json:"copy,omitempty"`
 }
 
 // Disk is a locked folder.
@@ -204,7 +204,7 @@ func (d *Disk) check(owner Owner) error {
 		return err
 	}
 	switch {
-	case d.OnlyShard != nil:
+	case d.Copy != nil:
 		return fmt.Errorf("%s is a copy of one shard that was set aside, and no node can run on it: `berth backup salvage` reads it", d.root)
 	case d.Cluster != owner.Cluster:
 		return fmt.Errorf("%s belongs to cluster %q, not %q", d.dir, d.Cluster, owner.Cluster)

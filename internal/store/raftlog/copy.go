@@ -27,9 +27,10 @@ type Copy struct {
 	recent []*pb.Entry // the last of those, which may not be on the disk yet
 }
 
-// Copy captures the entries after a position. They must be neither trimmed nor carried until WriteTo has returned.
-func (s *Shard) Copy(after Position) *Copy {
-	places := s.places[after.Index-s.base.Index:]
+// Copy captures the entries after an index that is within the log. The log must not be trimmed until WriteTo has returned.
+func (s *Shard) Copy(index uint64) *Copy {
+	term, _ := s.Term(index)
+	after, places := Position{term, index}, s.places[index-s.base.Index:]
 	recent := s.recent[max(0, len(s.recent)-len(places)):]
 	return &Copy{s.log.disk, s.id, s.hard, after, slices.Clone(places), slices.Clone(recent)}
 }
