@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// This follows "Writes that were set aside" in the runbook. An operator's word is wrong, since one disk is old, and so the
+// shards go on without acknowledged writes. The machine that has them then comes back.
+func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
+	w, _, nodes := startSmall(t)
+	whole, old, behind := nodes[0], nodes[1], nodes[2]
+	w.host(usEast, storeTallies)
+	call := func(key, method string) (s storeTally) {
+		w.until(key+" answers", func() bool {
+			a := fetch("POST", old.URL+"/v1/namespaces/default/actors/tally/"+key+"/call/"+method, "")
+			return a.Status == http.StatusOK && json.Unmarshal([]byte(a.Body), &s) == nil
+		})
+		return s
+	}
+	keys := []string{"written-since", "read-since", "a", "b", "c", "d"}
+	addToAll := func() {
+		for _, key := range keys {
+			call(key, "add")
+		}
+	}
+	addToAll()
+	w.ready(nodes...)
+	w.each(w.Snapshot, old)
+	w.each(w.Kill, behind)
+	addToAll()
+	addToAll()
+	time.Sleep(2 * time.Second) // for the other datacenters to become witnesses
+	w.each(w.Kill, whole)
+	w.each(w.Rollback, old)
+	w.each(w.Start, old, behind)
+	w.vouchWhenAdvised("--off", whole.Name)
+	if read, written := call("read-since", "get"), call("written-since", "add"); read.Count != 1 || written.Count != 2 {
+		t.Fatalf("no writes were lost: %+v, %+v", read, written)
+	}
+
+	w.each(w.Start, whole)
+	w.ready(nodes...)
+	folders, _ := filepath.Glob(filepath.Join(whole.Data, "set-aside-shard-*"))
+	if len(folders) != 3 {
+		t.Fatalf("it set aside %q", folders)
+	}
+	w.untilReported(usEast, folders[0])
+	to := t.TempDir()
+	listing, err := w.berth("", append([]string{"backup", "salvage", "--to", to}, folders...)...)
+	if err != nil || strings.Count(listing, "without a write to \"default/tally/") != len(keys) {
+		t.Fatalf("%v: %s", err, listing)
+	}
+	files, _ := filepath.Glob(filepath.Join(to, "*.backup"))
+	out, err := w.berth("", append([]string{"restore", "--dc", usEast}, files...)...)
+	if err == nil || !strings.Contains(out, `"default/tally/written-since"`) {
+		t.Fatalf("the restore must name the actor that has written since, and ends with %v: %s", err, out)
+	}
+	before, _, _ := strings.Cut(listing, "tally/written-since")
+	file, _, _ := strings.Cut(before[strings.LastIndex(before, to):], " has ")
+	if out, err := w.berth("", "restore", file, "--dc", usEast, "--overwrite", "default/tally/written-since"); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, key := range keys {
+		if got := call(key, "get"); got.Count != 3 {
+			t.Errorf("%s is %+v after 3 acknowledged writes; the restore said:\n%s", key, got, out)
+		}
+	}
+
+	for _, folder := range folders {
+		w.must(os.RemoveAll(folder))
+	}
+	w.until(fmt.Sprint("the status forgets ", folders), func() bool { return !w.reports(usEast, "set them aside") })
+}
