@@ -131,9 +131,14 @@ func (r *reader) enter(command, shown string) {
 		// The shell ends by saying where it is, so that cd lasts.
 		var printed, dir []byte
 		var err error
-		r.until("other datacenters have heard of the hosts", func() bool { // which takes less time than typing
+		r.until("the cluster takes the command", func() bool {
 			printed, err = r.shell(command + ` && printf '\0%s' "$PWD"`).CombinedOutput()
 			printed, dir, _ = bytes.Cut(printed, []byte{0})
+			if refusedWhileBusy(command, printed) {
+				r.Logf("refused, and so repeated: %s", printed)
+				return false
+			}
+			// Other datacenters hear of new hosts in less time than it takes to type.
 			return !strings.HasPrefix(command, "berth actor move") || !bytes.Contains(printed, []byte("unknown_actor_name"))
 		})
 		if err != nil || !want.Match(printed) {
@@ -141,6 +146,20 @@ func (r *reader) enter(command, shown string) {
 		}
 		r.dir = string(dir)
 	}
+}
+
+// refusedWhileBusy reports whether one request certainly did nothing, for a reason that a busy machine can cause at any time.
+// A reader would repeat it. Other retryable errors, such as no_host, would show that the page has left out a step.
+func refusedWhileBusy(command string, printed []byte) bool {
+	const codes = "(unavailable|overloaded|timeout|no_majority)"
+	says := func(pattern string) bool { return regexp.MustCompile(pattern).Match(printed) }
+	switch {
+	case strings.HasPrefix(command, "berth actor "):
+		return says(`\(` + codes + `\)\n$`) // a line follows if it may have taken effect
+	case strings.HasPrefix(command, "curl "):
+		return says(`"code":"`+codes+`"`) && says(`"executed":"no"`)
+	}
+	return false
 }
 
 // startHosts runs a `berth dev run` in place of the last, and returns once each datacenter's copy has spoken.

@@ -115,6 +115,10 @@ func (f *filling) write(a *filled) answer {
 
 // writeUntil writes to all actors at once.
 func (f *filling) writeUntil(what string, happened func() bool) {
+	f.writeDuring(what, func() { f.until(what, happened) })
+}
+
+func (f *filling) writeDuring(what string, wait func()) {
 	var (
 		writers sync.WaitGroup
 		done    atomic.Bool
@@ -131,7 +135,7 @@ func (f *filling) writeUntil(what string, happened func() bool) {
 	defer func() {
 		f.Logf("%s: %d MiB written, %d writes refused, disks of %v MiB", what, f.written.Load()>>20, f.refused.Load(), f.diskMB())
 	}()
-	f.until(what, happened)
+	wait()
 }
 
 // keepReading reads one actor that stays awake, and one that must be woken each time. No read may be refused for space.
@@ -268,8 +272,12 @@ func TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes(t *testing.T) {
 	f := newFilling(t, 448, 1<<20, 1<<20)
 	small := f.nodes[0]
 	defer f.keepReading()()
-	f.writeUntil("the small disk is full", func() bool {
-		return gauge("berth_disk_full", small) == 1 && f.written.Load() > 700<<20
+	f.writeDuring("the small disk is full", func() {
+		// One limit on all of this would be a demand for speed, which a busy machine cannot meet.
+		for written := f.written.Load(); written <= 700<<20 && !f.Failed(); written = f.written.Load() {
+			f.until("another 16 MiB have been written", func() bool { return f.written.Load() > min(written+16<<20, 700<<20) })
+		}
+		f.until("the small disk is full", func() bool { return gauge("berth_disk_full", small) == 1 })
 	})
 	if refused := f.refused.Load() + f.doubtful.Load(); refused > 0 {
 		t.Errorf("%d writes were refused, although two disks had room", refused)

@@ -40,9 +40,12 @@ func (n *node) serve(from *process, f wire.Frame) {
 		handle()
 		return
 	}
-	cost := serviceTime / 10
-	if _, save := f.Body.(*wire.Save); save {
+	// After the surge a frame waits for the backlog, and adds nothing to it. Otherwise the repeats of what is waiting could keep the node slow for ever.
+	cost := time.Nanosecond
+	if _, save := f.Body.(*wire.Save); w.surge.slow && save {
 		cost = serviceTime
+	} else if w.surge.slow {
+		cost = serviceTime / 10
 	}
 	n.busyUntil = max(n.busyUntil, w.now) + cost
 	// As on a real connection, a frame that has become too old is lost. It may have been held up on its way too.
