@@ -19,4 +19,6 @@
 //
 // The test may be a subtest, as Test/name. Its failure must contain the text of
 // says, so that a mutant caught for the wrong reason does not count.
+// The simulator is told that text, and tries further seeds if its usual ones
+// happen to miss the bug.
 package mutants

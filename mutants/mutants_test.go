@@ -102,8 +102,8 @@ func (m *mutant) writeOverlay(dir string) (string, error) {
 func (m *mutant) requireCaught(t *testing.T, overlay string) {
 	t.Helper()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(m.test), "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=5m", "-run", pattern, m.pkg)
-	cmd.Dir = root
+	cmd := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=10m", "-run", pattern, m.pkg)
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "BERTH_MUTANT_SAYS="+m.says)
 	out, err := cmd.CombinedOutput()
 	switch {
 	case err == nil:

@@ -128,6 +128,9 @@ func (h *host) handleSocket(c *hosting.Call) *wire.Error {
 	return nil
 }
 
+// promisedBurst is a little under the 64 MiB that an outbox keeps for sockets that are behind. Beyond that it rightly closes them.
+const promisedBurst = 63 << 20
+
 // speak has any handler say a few things.
 func (h *host) speak(c *hosting.Call) {
 	w := h.w
@@ -139,6 +142,11 @@ func (h *host) speak(c *hosting.Call) {
 		return
 	}
 	padding := make([]byte, pick(w, 0, 0, w.plan.postBytes))
+	if w.calmPosts != nil {
+		if w.calmPosts[c.Request.Id] += len(padding); w.calmPosts[c.Request.Id] > promisedBurst {
+			padding = nil
+		}
+	}
 	if w.oneIn(2) {
 		to := pick(w, open...)
 		c.Send(to, h.noteDeed(c, deed{kind: sent, connection: to}), false)

@@ -138,6 +138,7 @@ func (v *visitor) Close(code uint32, reason string) {
 // and that those which are whole stay so through a reschedule and a move.
 func (w *world) settleSockets(alive []*datacenter) {
 	w.await(buryTime, "sockets", w.unsettled)
+	w.calmPosts = map[string]int{}
 	for _, k := range w.keys {
 		w.visit(pick(w, pick(w, alive...).nodes...), k)
 	}

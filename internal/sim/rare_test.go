@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/wire"
+)
+
+// direction bends a seed's plan towards one branch.
+type direction struct {
+	kind uint64
+	bend func(w *world)
+}
+
+// rareBranches has the notes that fewer than about ten of a sweep's seeds reach. The directions make a third or more of all seeds do so.
+var rareBranches = map[string]direction{
+	"sim: store: a missing disk returned with more":            {storeSeeds, onlyDrill("a missing disk returns with more")},
+	"sim: store: an operator vouched for a datacenter's disks": {storeSeeds, onlyDrill("every node restarts in a cut")},
+	"learned of a late loss":                                   {storeSeeds, onlyDrill("a missing disk returns with more")},
+	"withdrew an earlier leader's reservation": {wakeSeeds, func(w *world) {
+		onlyFaults(w, 500*time.Millisecond, "depose", "drain", "pause")
+		w.plan.keys, w.plan.hosts, w.plan.sleepAfter, w.plan.ops = 30, 3, 50*time.Millisecond, []wire.Op{wire.Op_CALL}
+	}},
+	"resumed a session": {0, func(w *world) {
+		onlyFaults(w, time.Hour)
+		w.plan.hosts, w.plan.sleepAfter, w.plan.ops = 2, 20*time.Second, []wire.Op{wire.Op_CALL}
+		w.every(4*time.Second, func() {
+			if victim := w.anyVictim(); w.turmoil && victim.addr.IsHost() {
+				victim.pause()
+				w.endAfter(2500*time.Millisecond, w.inflict(w.trouble(check.Pause, victim), victim.resume))
+			}
+		})
+	}},
+	"settled a change that it may have proposed": {0, func(w *world) {
+		onlyFaults(w, time.Hour)
+		w.plan.datacenters, w.plan.nodes, w.plan.keys = 5, 1, 8
+		w.plan.ops = []wire.Op{wire.Op_MOVE, wire.Op_DESTROY, wire.Op_GET_OR_CREATE}
+		w.after(warmUp, func() { w.isolate(w.datacenters[0]) })
+		w.every(2*time.Second, func() { // a rejoin that the datacenter which is cut off does not answer
+			if w.turmoil {
+				n := pick(w, w.datacenters[1:]...).nodes[0]
+				n.kill()
+				w.endAfter(100*time.Millisecond, w.inflict(w.trouble(check.Kill, n.process), n.restart))
+			}
+		})
+	}},
+	"sim: a survey outgrew a page": {0, func(w *world) {
+		onlyFaults(w, 3*time.Second, "wipe")
+		w.plan.bigSurvey = true
+	}},
+	"sim: an alarm ran again because its save was lost": {alarmSeeds, func(w *world) {
+		onlyFaults(w, time.Second, "kill", "pause")
+		w.plan.hosts, w.plan.keys, w.plan.ops = 3, 8, []wire.Op{wire.Op_CALL}
+	}},
+	"trimmed an outbox": {SocketSeeds, func(w *world) {
+		onlyFaults(w, 2*time.Second, "cut off")
+		w.plan.length, w.plan.postBytes, w.plan.keys, w.plan.ops = 8*time.Second, 900<<10, 1, []wire.Op{wire.Op_CALL}
+	}},
+}
+
+func onlyFaults(w *world, gap time.Duration, names ...string) {
+	p := &w.plan
+	p.datacenters, p.length, p.opGap, p.impatient, p.hostsWitness = 3, 15*time.Second, 60*time.Millisecond, false, false
+	if p.faultGap = gap; len(names) > 0 {
+		p.faults = named(names...)
+	}
+}
+
+func onlyDrill(name string) func(*world) {
+	return func(w *world) {
+		p := &w.plan
+		p.drill = &drills[slices.IndexFunc(drills, func(d drill) bool { return d.name == name })]
+		p.nodes, p.length, p.impatient, p.hostsWitness, p.storm = 3, 0, false, false, false
+		p.faults, p.faultGap = named("noise"), time.Hour
+	}
+}
+
+// Each run is judged as any seed's is. With -seeds, this tells how many of them reach the branch.
+func TestRareBranches(t *testing.T) {
+	const tries = 60
+	for note, d := range rareBranches {
+		t.Run(note, func(t *testing.T) {
+			t.Parallel()
+			reached := 0
+			for n := *first; n < *first+cmp.Or(*count, tries) && (reached < 2 || *count > 0); n++ {
+				w := newWorld(d.kind+n, nil)
+				d.bend(w)
+				outcome := w.run()
+				if outcome.Err != nil {
+					t.Fatalf("with -first %d: %v", n, outcome.Err)
+				}
+				reached += min(1, outcome.Notes[note])
+			}
+			if t.Logf("%d seeds reached it", reached); reached == 0 {
+				t.Error("no seed reached it")
+			}
+		})
+	}
+}

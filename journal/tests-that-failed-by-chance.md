@@ -1,0 +1,43 @@
+# Tests that failed by chance
+
+The simulator is deterministic, but any change to Berth draws every seed anew. Before these mends such a change had about an even chance of failing `make test` with no new bug.
+Each entry says what was wrong with the test, and why its replacement is as strict. Seeds are those of 5f53012a.
+
+## Faults of the checkers
+
+| Test and seed | What was wrong | The replacement | Why it is as strict |
+|---|---|---|---|
+| The store's `TestOldDisksAreNeverServedAsCurrent/seed=1797` | A leader froze just after its election, thawed after a takeover, and reported `Elected` from old acknowledgements. The ledger took its lines for current. | A term of an older epoch that is not suspect counts as disowned (`store/ledger_test.go: onElected`). | Any commit by such a term fails the test as "two histories". |
+| `TestRestores` 17592506044438, "not held" | A home recorded the size of a sleeping actor, which rewrites its placement. The checker took that for a wake. | `sim/backups.go: wakes` | It leaves out only a placement that repeats the generation and the session on the disk, when that session has ended. No host can run that. |
+| Agents with restores, "torn backup" and "restored in the wrong place" | The checks of backups knew only counters. | Agents' keys are known to `inspectRestoration`, and an agent's backup is not compared with a counter's echo. | No test had both before. The checks of counters are the same. |
+| `TestSurges` 2251800173685269, "no progress" | The model of a slow node went on charging its price after the surge, for as long as it had a backlog. Repeats then kept it slow for ever. | After the surge a frame waits for the backlog, and adds nothing to it (`sim/surge.go: serve`). | Throughput and recovery are judged while the node is still slow, as before. |
+| `TestSurges` 2251800153685299 and 2251800163685281, P5 | The same: the final sweep met a node that was still slow, though the checker had been told that the surge was over. | The same. Both seeds pass, and nothing is excused. | |
+| `TestSockets` 1000100051, "needless close" | About 90 sockets had one actor post more than 64 MiB at once, in the part of a run in which no socket may close. The guarantees say that sockets close beyond that. | In that part an actor's large posts stop at 63 MiB (`sim/deeds.go: promisedBurst`). | Every burst that Berth promises to carry is still made. |
+
+## Branches that few seeds reach
+
+Each note was counted over three ranges of every test's seeds. These are all that fewer than ten of a test's seeds reached, on average:
+
+| Note | Seeds of its test | Directed seeds, of 30 |
+|---|---|---|
+| an operator vouched for a datacenter's disks | 2.7 of 120 | 11 |
+| a missing disk returned with more | 3 of 120 | 30 |
+| withdrew an earlier leader's reservation | 5 of 100 | 26 |
+| an alarm ran again because its save was lost | 5.3 of 200 | 18 |
+| settled a change that it may have proposed | 6.7 of 600 | 23 |
+| resumed a session | 7.3 of 600 | 24 |
+| trimmed an outbox | 9 of 300 | 28 |
+| a survey outgrew a page | 9.3 of 600 | 30 |
+
+`TestRareBranches` now requires those, and "learned of a late loss", which nothing required. It bends a seed's plan towards the branch, judges the run like any other, and tries up to 60 seeds.
+
+Every other note is still required of the same test, which runs the same seeds. If those miss one, the test now goes on with up to five times as many again before it fails (`sim/sim_test.go: cover`).
+The further seeds are judged too, so this cannot hide a failure. The same goes for a mutant that the usual seeds miss: it must still be caught, with the same words.
+What is no longer shown is that the very first range catches each mutant, which was a matter of luck for the rare ones.
+
+## Tests that a busy machine failed
+
+| Test | What was wrong | The replacement | Why it is as strict |
+|---|---|---|---|
+| `TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes` | It had 90 s to write 700 MiB, which is a floor of 7.8 MiB/s under the race detector. | It has 90 s for each 16 MiB, and then 90 s for the disk to be reported full. | It writes as much, no write may be refused, and a stall still fails it. |
+| `TestGuides` | One retryable refusal failed it. | A `berth actor` or `curl` command is repeated if it certainly did nothing, and its code is `unavailable`, `overloaded`, `timeout` or `no_majority`. | Each command must still print what the page shows. `no_host`, any other error, and any "maybe" still fail at once. |
