@@ -48,9 +48,6 @@ var (
 	ErrActorTimeout = &Error{Code: wire.CodeActorTimeout}
 	ErrStateLost    = &Error{Code: wire.CodeStateLost}
 
-	// The actor keeps killing its hosts, so it is not woken for minutes or more. The client does not retry.
-	ErrQuarantined = &Error{Code: wire.CodeQuarantined}
-
 	// A stream was cut off. Its parts so far were in order, and a new call starts from the first.
 	ErrStreamBroken = &Error{Code: wire.CodeStreamBroken}
 	// A call that was to stream had already succeeded. Its result is beside the error, but its parts are not kept.

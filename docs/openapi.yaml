@@ -700,9 +700,8 @@ components:
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
         | 500 | `actor_panic` | no | The handler panicked. The call saved nothing. |
-        | 500 | `quarantined` | no | The actor keeps killing its hosts, and is not woken for hours. Its first quarantine is reported as `unavailable`. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
-        | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. |
+        | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |
         | 503 | `no_host` | yes | No host can run the actor just now. |
         | 503 | `held_for_restore` | yes | The actor lost its state, and waits for an operator to restore it. |

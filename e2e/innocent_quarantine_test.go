@@ -10,7 +10,7 @@ import (
 // "Other actors of those hosts are not blamed for it", and a dead host costs its actors about 1.3 s.
 // Two hosts are killed from outside, as by a deploy or the loss of a rack, each while it runs a harmless call of 800 ms.
 func TestAnActorWhoseHostsAreKilledFromOutsideIsNotLockedOut(t *testing.T) {
-	knownBugInSoak(t, "innocent-quarantine")
+	soak(t)
 	w := start(t, 1)
 	l := buildProbes(t)[0]
 	s := &story{world: w, kind: "innocent", dc: usEast}

@@ -137,7 +137,7 @@ func poisonCall(s *poisonStory) {
 	}
 	s.Log(err)
 	s.expectQuarantined("k", "crash")
-	if a := s.admitted("k", "crash", ""); !strings.Contains(a.Body, "for another 59m") && !strings.Contains(a.Body, "for another 1h") {
+	if a := s.admitted("k", "crash", ""); !a.Retryable || !strings.Contains(a.Body, "is quarantined") {
 		s.Fatalf("the same call again got %d: %s", a.Status, a.Body)
 	}
 	s.change("POST", "k/reschedule", "")

@@ -676,8 +676,8 @@ Letting executions advance it too was wrong (seed 2251799813685258): one whose c
 **A backup lacked an acknowledged write** (seed 18691789674561). Its datacenter had proposed a move and not heard the decision, and so copied the state that it still held, while the actor had saved more at its new home.
 The backup now follows a proposed move: `TestABackupFollowsAMoveWhoseDecisionItsHomeMissed`.
 
-**Open: the checker does not know of quarantines** (seeds 92000636 and 19792301301927). Faults killed an innocent actor's host twice or three times in a row, the last time during its trial, and it was quarantined as the guarantees say.
-The checker counts the failed calls against P5 or P3, and the simulator's operator does not end a second quarantine.
+**The checker did not know of quarantines** (seeds 92000636 and 19792301301927). Faults killed an innocent actor's host twice or three times in a row, the last time during its trial, and it was quarantined as the guarantees say.
+The checker counted the failed calls against P5 or P3, and the simulator's operator did not end a second quarantine. That was [a bug in Berth](bug-innocent-quarantine.md).
 
 **A WebSocket's connect to a contested new key could be left without its close** (found by review). An early copy might have run, but the error named no actor to send the close to. Connects are no longer copied: `TestAConnectIsNotSentToCandidates`.
 A call whose actor could not wake also said "maybe" although all its copies had lost: `TestARefusalAfterAllCandidatesLostIsASureNo`.

@@ -186,13 +186,14 @@ const (
 	ActorPanic
 	ActorTimeout
 	DiskFull
-	Other // any other error; none of them is retryable
+	Quarantined // unavailable, because hosts really died during the actor's trials; only the simulator can tell
+	Other       // any other error; none of them is retryable
 )
 
 var codeNames = []string{
 	"ok", wire.CodeNotFound, wire.CodeStaleActor, wire.CodeStateLost, wire.CodeHeld,
 	wire.CodeUnavailable, wire.CodeNoMajority, wire.CodeNoHost, wire.CodeOverloaded, wire.CodeTimeout,
-	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "other",
+	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "quarantined", "other",
 }
 
 // CodeOf translates the code of an error. The empty string is OK.

@@ -18,19 +18,17 @@ import (
 //  2. A suspect's next host runs it in a trial: it tells the home first, and runs no other suspect meanwhile (host/trial.go).
 //     If that host dies during the trial, the actor is quarantined: it is not woken for a while.
 //
+// A host that is killed from outside looks just like one that the actor killed. So a quarantine fails calls only as retryable,
+// is short at first, and grows only while trial after trial loses its host for good.
+//
 // Nothing is written until a host has died. Trials are kept only in the leader's memory, so an election in the middle of one
 // costs another host, and blames nobody. journal/poison.md has the options that lost.
 const (
-	// Work that has killed two hosts is given up for this long. Each further quarantine lasts four times as long.
-	longQuarantine, longestQuarantine = time.Hour, 24 * time.Hour
-	// A first quarantine is short if chance could well explain the death: see quarantine and noteReturn. It is then only long
-	// enough to outlast every retry of a call (10 s) or of a socket's message (20 s), which began two leases earlier.
-	// Nobody waits for an alarm, so one that was on trial is put off for longer.
-	shortQuarantine, shortAlarmQuarantine = 18 * time.Second, 40 * time.Second
-	// A host that dies this soon after a trial began is unlikely to have died of anything else.
-	promptDeath = time.Second
-	// Once a handler has returned, a trial may go on only because its Save is slow to commit, as when disks are full.
-	promptDeathAfterSave = 50 * time.Millisecond
+	// A first quarantine only outlasts every retry of a call (10 s) or of a socket's message (20 s), which began two leases earlier.
+	// Each further one lasts four times as long.
+	shortQuarantine, longestQuarantine = 18 * time.Second, 24 * time.Hour
+	// maxLostHosts is enough for the longest quarantine.
+	maxLostHosts = 8
 
 	alarmMethod = "$alarm"
 
@@ -50,7 +48,7 @@ const (
 // suspects is a copy of the table of that name.
 type suspects struct {
 	byKey    map[string]*wire.Suspect
-	missing  map[wire.Addr]*wire.Suspect // by their MissingHost
+	missing  map[wire.Addr]*wire.Suspect // by each of their LostHosts
 	reported *[]*wire.Suspect            // replaced and never changed, since other threads read it
 	timer    timer.Timer
 	sweepAt  time.Duration // the shard's age for which the timer is set, or 0
@@ -61,16 +59,16 @@ type trial struct {
 	number  uint64
 	actor   *actor // nil once it has ended
 	method  string
-	beganAt time.Duration
 	heardAt time.Duration
 	ended   bool
-	saved   bool // its actor has sent a Save meanwhile
 }
 
-// lasted reports whether the host outlived the start of the trial by so long that chance could well explain its death.
-func (t trial) lasted() bool {
-	lived := t.heardAt - t.beganAt
-	return lived > promptDeath || t.saved && lived > promptDeathAfterSave
+// quarantineAfter returns how long a quarantine lasts once so many trials in a row have lost their hosts.
+func quarantineAfter(hosts int) time.Duration {
+	if hosts == 0 {
+		return 0
+	}
+	return min(shortQuarantine<<(2*(hosts-1)), longestQuarantine)
 }
 
 func (h *Home) loadSuspects() {
@@ -80,8 +78,8 @@ func (h *Home) loadSuspects() {
 		record := new(wire.Suspect)
 		lead.Decode(value, record)
 		h.suspects.byKey[record.Key] = record
-		if record.MissingHost != 0 {
-			h.suspects.missing[wire.Addr(record.MissingHost)] = record
+		for _, host := range record.LostHosts {
+			h.suspects.missing[wire.Addr(host)] = record
 		}
 		return true
 	})
@@ -119,11 +117,7 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 	if s == nil || m.Number < s.trial.number || m.Number == s.trial.number && s.trial.ended && !m.Ended {
 		return
 	}
-	beganAt, saved := h.t.Now, false
-	if m.Number == s.trial.number {
-		beganAt, saved = s.trial.beganAt, s.trial.saved
-	}
-	s.trial = trial{number: m.Number, beganAt: beganAt, heardAt: h.t.Now, ended: m.Ended, saved: saved}
+	s.trial = trial{number: m.Number, heardAt: h.t.Now, ended: m.Ended}
 	record := h.suspects.byKey[m.Key]
 	if record != nil {
 		// The host may be a tenant's, so it is believed only about a suspect that it runs.
@@ -132,13 +126,21 @@ func (h *Home) onTrial(host wire.Addr, m *wire.Trial) {
 		case a == nil:
 		case !m.Ended:
 			// A slice of the name would keep all of it in memory, and a host can make it as long as a frame.
-			s.trial.actor, s.trial.method = a, strings.Clone(m.Method[:min(len(m.Method), 64)])
+			s.trial.actor, s.trial.method = a, strings.Clone(methodOf(m))
 		case m.Passed:
 			record.Crashes = 0 // only in memory: it just sets how long the actor's next trial may take
+			// Only the work that was blamed can clear the actor. Otherwise harmless calls would keep a poison alarm's quarantines short.
+			if len(record.LostHosts) > 0 && methodOf(m) == record.Method {
+				h.t.Note("cleared an actor that had been quarantined")
+				h.forgetLostHosts(record, len(record.LostHosts))
+				h.t.Put(lead.Suspects, record.Key, record)
+			}
 		}
 	}
 	h.t.SendNow(host, m)
 }
+
+func methodOf(m *wire.Trial) string { return m.Method[:min(len(m.Method), 64)] }
 
 // mayBlame reports whether evidence from the given time, or 0 for none, counts against an actor of a host that has fallen silent.
 func (s *session) mayBlame(evidenceAt time.Duration) bool {
@@ -184,10 +186,10 @@ func (h *Home) addSuspect(key string, generation uint64, limit int) *wire.Suspec
 	return record
 }
 
-// crashesBefore returns wire.State's Crashes for a generation. After a quarantine, every generation is a suspect for a while.
+// crashesBefore returns wire.State's Crashes for a generation. After a quarantine, every generation is a suspect until it is cleared.
 func (h *Home) crashesBefore(a *actor) uint32 {
 	record := h.suspects.byKey[a.binding.Key]
-	if record == nil || record.Generation+1 != a.generation && record.Quarantines == 0 {
+	if record == nil || record.Generation+1 != a.generation && len(record.LostHosts) == 0 {
 		return 0
 	}
 	return max(1, record.Crashes)
@@ -202,21 +204,13 @@ func (h *Home) quarantine(a *actor, t trial) {
 	// A version that is already running is no news of a fix, and must not end the quarantine at once.
 	record.HostVersion = max(a.session.version, h.newest(wire.KindOf(record.Key)))
 	record.Host, record.Method = a.session.name, t.method
-	record.Quarantines++
-	h.stopAwaitingHost(record)
+	h.forgetLostHosts(record, max(0, len(record.LostHosts)+1-maxLostHosts))
+	record.LostHosts, h.suspects.missing[a.session.host] = append(record.LostHosts, uint64(a.session.host)), record
 
-	long := min(longQuarantine<<(2*min(record.Quarantines-1, 8)), longestQuarantine)
-	calls, alarms := long, long
-	switch {
-	case record.Quarantines > 1: // a third death is no coincidence
-	case t.method != alarmMethod && t.lasted():
-		// A slow handler is likely to be running whenever its host is killed, for whatever reason.
-		calls, alarms = shortQuarantine, shortQuarantine
-	default:
-		record.MissingHost, h.suspects.missing[a.session.host] = uint64(a.session.host), record
-		if t.method == alarmMethod { // nothing speaks against its calls
-			calls = shortQuarantine
-		}
+	alarms := quarantineAfter(len(record.LostHosts))
+	calls := alarms
+	if t.method == alarmMethod { // nothing speaks against its calls
+		calls = shortQuarantine
 	}
 	h.setQuarantine(record, calls, alarms)
 }
@@ -230,25 +224,41 @@ func (h *Home) setQuarantine(record *wire.Suspect, calls, alarms time.Duration) 
 	h.sweepSuspectsBy(now)
 }
 
-// noteReturn is called when a host gets a session. If it was taken for dead during a trial, it was only cut off or paused.
-// A fault in the network must not lock an actor out for long, so that quarantine becomes a short one.
+// noteReturn is called when a host gets a session. If it was taken for dead during a trial, it was only cut off or paused,
+// and no longer counts: the quarantine that it caused ends, and a later one becomes a step shorter.
 func (h *Home) noteReturn(host wire.Addr) {
 	record := h.suspects.missing[host]
 	if record == nil {
 		return
 	}
-	h.stopAwaitingHost(record)
-	served := h.t.Age() - (time.Duration(record.AlarmsWaitUntil) - longQuarantine)
-	alarms := shortQuarantine
-	if record.Method == alarmMethod {
-		alarms = shortAlarmQuarantine
+	h.t.Note("stopped counting a host that came back")
+	delete(h.suspects.missing, host)
+	hosts, i := len(record.LostHosts), slices.Index(record.LostHosts, uint64(host))
+	record.LostHosts = slices.Delete(record.LostHosts, i, i+1)
+	if record.QuarantinedUntil == 0 {
+		h.t.Put(lead.Suspects, record.Key, record)
+		return
 	}
-	h.setQuarantine(record, max(0, shortQuarantine-served), max(0, alarms-served))
+	calls, alarms := quarantineAfter(hosts-1), quarantineAfter(hosts-1)
+	if i == hosts-1 {
+		calls, alarms = 0, 0
+	}
+	if record.Method == alarmMethod { // or an alarm that freezes its host for a few seconds would do so without a break
+		alarms = max(alarms, shortQuarantine)
+	}
+	now := h.t.Age()
+	served := now - (time.Duration(record.AlarmsWaitUntil) - quarantineAfter(hosts))
+	h.setQuarantine(record,
+		max(0, min(calls-served, time.Duration(record.QuarantinedUntil)-now)),
+		max(0, min(alarms-served, time.Duration(record.AlarmsWaitUntil)-now)))
 }
 
-func (h *Home) stopAwaitingHost(record *wire.Suspect) {
-	delete(h.suspects.missing, wire.Addr(record.MissingHost))
-	record.MissingHost = 0
+// forgetLostHosts drops the first n of them.
+func (h *Home) forgetLostHosts(record *wire.Suspect, n int) {
+	for _, host := range record.LostHosts[:n] {
+		delete(h.suspects.missing, wire.Addr(host))
+	}
+	record.LostHosts = slices.Delete(record.LostHosts, 0, n)
 }
 
 // lastQuarantine returns an actor's record if it has been quarantined, unless an operator or a deploy has ended that.
@@ -266,11 +276,10 @@ func (h *Home) alarmsWait(key string) bool {
 	return h.t.Age() < time.Duration(h.lastQuarantine(key).GetAlarmsWaitUntil())
 }
 
-// skipsDestroyHook reports whether a destroy goes on without the actor's hook: that hook was on trial, or the wait would be long.
+// skipsDestroyHook reports whether a destroy goes on without the actor's hook, because its host was just lost during that hook's trial.
 func (h *Home) skipsDestroyHook(key string) bool {
 	record := h.lastQuarantine(key)
-	left := time.Duration(record.GetQuarantinedUntil()) - h.t.Age()
-	return left > shortQuarantine || left > 0 && record.Method == wire.MethodDestroy
+	return h.t.Age() < time.Duration(record.GetQuarantinedUntil()) && record.Method == wire.MethodDestroy
 }
 
 // checkQuarantine returns an error if an actor may not wake. If a deploy has ended its quarantine, it is sent to the new version.
@@ -288,11 +297,13 @@ func (h *Home) checkQuarantine(key string, last *past) *wire.Error {
 	if left <= 0 {
 		return nil
 	}
-	err := wire.Errorf(wire.CodeQuarantined, "the actor is quarantined for another %v: %s; "+
-		"to end that sooner, deploy a fix under a higher host version, or reschedule the actor", left.Round(time.Second), record.Reason())
-	if record.Quarantines == 1 { // the actor may yet be innocent, and a call to such a one fails only as retryable
-		err.Code, err.Quarantined = wire.CodeUnavailable, true
+	// A destroy must neither wait for hours nor skip a hook that has done no harm. So the hook gets a trial of its own.
+	if c := h.changes[key]; c != nil && c.Op == wire.Op_DESTROY && c.stage == stopping {
+		return nil
 	}
+	err := wire.Errorf(wire.CodeUnavailable, "the actor is quarantined for another %v: %s; "+
+		"to end that sooner, deploy a fix under a higher host version, or reschedule the actor", left.Round(time.Second), record.Reason())
+	err.Quarantined = true
 	return err
 }
 
@@ -302,7 +313,6 @@ func (h *Home) endQuarantine(key string) {
 	if record.GetQuarantinedUntil() == 0 {
 		return
 	}
-	h.stopAwaitingHost(record)
 	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = 0, 0, int64(h.t.Age()+suspectLife)
 	h.t.Put(lead.Suspects, key, record)
 	h.sweepSuspectsBy(h.t.Age())
@@ -313,7 +323,7 @@ func (h *Home) forgetSuspect(key string) {
 	if record == nil {
 		return
 	}
-	h.stopAwaitingHost(record)
+	h.forgetLostHosts(record, len(record.LostHosts))
 	delete(h.suspects.byKey, key)
 	h.t.Delete(lead.Suspects, key)
 	if record.QuarantinedUntil != 0 {

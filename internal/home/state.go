@@ -51,9 +51,6 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		return
 	}
 	a.patient = m.Patient
-	if a.session.trial.actor == a {
-		a.session.trial.saved = true
-	}
 	// A host repeats its Save every 400 ms. If each repeat waited for the commit too, a leader whose store has stalled would
 	// keep another copy of every Save in flight each time, without writing anything that could make it congested.
 	if m.Seq <= a.saved && a.committing > 0 {

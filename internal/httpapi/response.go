@@ -38,7 +38,6 @@ var statuses = map[string]int{
 	wire.CodeNotFound:         http.StatusNotFound,
 	wire.CodeActorError:       http.StatusUnprocessableEntity,
 	wire.CodeActorPanic:       http.StatusInternalServerError,
-	wire.CodeQuarantined:      http.StatusInternalServerError,
 	wire.CodeActorTimeout:     http.StatusGatewayTimeout,
 	wire.CodeStateLost:        http.StatusGone,
 	wire.CodeStreamBroken:     http.StatusServiceUnavailable,

@@ -19,10 +19,8 @@ func knownKillTwice(s *poisonStage, method string) {
 	s.kill()
 }
 
-// P7 and the table "How long faults cost": a host's death costs its actors seconds. Here two cost an hour, or an operator.
-// TestACallThatKilledTwoHostsStaysGivenUp has the same events and demands the opposite, so one of the two must give way.
+// P7 and the table "How long faults cost": a host's death costs its actors seconds.
 func TestTwoKilledHostsCostAnActorNoMoreThanAMinute(t *testing.T) {
-	knownbug.Expect(t, "innocent-quarantine")
 	s := newPoisonStage(t)
 	knownKillTwice(s, "add")
 	s.run(time.Minute)
@@ -34,7 +32,6 @@ func TestTwoKilledHostsCostAnActorNoMoreThanAMinute(t *testing.T) {
 // P3: "A call is executed by its actor's current generation, or fails with a retryable error."
 // The same process comes back each time, so it was only paused or cut off, and cannot have been killed by the actor.
 func TestPausesOfAHostFailNoCallAsNotRetryable(t *testing.T) {
-	knownbug.Expect(t, "innocent-quarantine")
 	s := newPoisonStage(t)
 	s.hang(neighbour)
 	s.crash()
@@ -51,7 +48,6 @@ func TestPausesOfAHostFailNoCallAsNotRetryable(t *testing.T) {
 
 // Alarms: "An alarm is late by about one commit, or by what a fault costs", also "when hosts and leaders die".
 func TestAnAlarmRingsThoughTwoHostsWereKilled(t *testing.T) {
-	knownbug.Expect(t, "innocent-quarantine")
 	s := newPoisonStage(t)
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }

@@ -93,17 +93,17 @@ func TestOnlyTheActorOnTrialIsQuarantined(t *testing.T) {
 		t.Fatal("wrong verdict: the actor is no suspect")
 	}
 	s.try(guilty, "add")
-	s.crash()
+	s.kill()
 	s.wantCode(neighbour, "")
 	s.wantCode(poison, wire.CodeUnavailable)
 
-	// The first quarantine is short. The second is long, outlasts the leader, and ends with a deploy.
+	// The first quarantine is short. The second is longer, outlasts the leader, and ends with a deploy.
 	s.run(18 * time.Second)
 	s.try(s.hang(poison), "add")
-	s.crash()
+	s.kill()
 	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
 	s.run(time.Minute)
-	s.wantCode(poison, wire.CodeQuarantined)
+	s.wantCode(poison, wire.CodeUnavailable)
 	if reported := *s.leaders[0].Quarantined(); len(reported) != 1 || reported[0].Key != poison {
 		t.Fatalf("the status has %v", reported)
 	}
@@ -118,11 +118,11 @@ func TestATrialWhoseEndWasLostIsNotBlamedForALaterDeath(t *testing.T) {
 	s.crash()
 	s.try(s.hang(neighbour), "add")
 	s.run(2 * time.Second)
-	s.crash()
+	s.kill()
 	s.wantCode(neighbour, "")
 }
 
-func TestAnAlarmThatKillsHostsIsPutOffAndKept(t *testing.T) {
+func TestAnAlarmThatFreezesHostsIsPutOffAndKept(t *testing.T) {
 	s := newPoisonStage(t)
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
@@ -137,9 +137,8 @@ func TestAnAlarmThatKillsHostsIsPutOffAndKept(t *testing.T) {
 	s.try(s.host.woken, "$alarm")
 	s.crash()
 	rings = 0
-	s.run(30 * time.Second)
 	s.wantCode(poison, "")
-	s.run(5 * time.Second)
+	s.run(16 * time.Second)
 	if rings > 0 {
 		t.Fatal("wrong verdict: the alarm was rung during its quarantine")
 	}
@@ -168,13 +167,40 @@ func TestATrialDoesNotKeepItsFrameInMemory(t *testing.T) {
 	runtime.KeepAlive(l)
 }
 
-func TestACallThatKilledTwoHostsStaysGivenUp(t *testing.T) {
+// wantQuarantine requires that a quarantine which has just begun lasts so long, to within two seconds, and waits for its end.
+func (s *poisonStage) wantQuarantine(key string, length time.Duration) {
+	s.Helper()
+	s.run(length - 2*time.Second)
+	s.wantCode(key, wire.CodeUnavailable)
+	s.run(2 * time.Second)
+	s.wantCode(key, "")
+}
+
+// killInTrial has the host die for good in a trial of a suspect.
+func (s *poisonStage) killInTrial(key, method string) {
+	s.Helper()
+	s.try(s.hang(key), method)
+	s.kill()
+}
+
+func (s *poisonStage) passTrial(key, method string) {
+	s.Helper()
+	trial := s.try(s.hang(key), method)
+	trial.Ended, trial.Passed = true, true
+	s.say(s.host, trial)
+	s.run(time.Second)
+}
+
+func TestACallThatGoesOnKillingHostsWaitsLongerEachTime(t *testing.T) {
 	s := newPoisonStage(t)
 	s.hang(poison)
 	s.kill()
-	s.try(s.hang(poison), "add")
-	s.kill()
-	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+	for _, length := range []time.Duration{18 * time.Second, 72 * time.Second, 288 * time.Second} {
+		s.killInTrial(poison, "add")
+		s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+		s.wantQuarantine(poison, length)
+	}
+	s.killInTrial(poison, "add")
 	s.run(5 * time.Minute)
 	s.wantCode(poison, wire.CodeUnavailable)
 	s.deploy(s.host, 2)
@@ -182,7 +208,71 @@ func TestACallThatKilledTwoHostsStaysGivenUp(t *testing.T) {
 	s.wantCode(poison, "")
 }
 
-func TestAnAlarmThatKilledTwoHostsStaysGivenUp(t *testing.T) {
+func TestQuarantinesStartAgainOnlyOnceTheSameMethodHasPassedATrial(t *testing.T) {
+	for passes, length := range map[string]time.Duration{"add": 18 * time.Second, "get": 72 * time.Second} {
+		s := newPoisonStage(t)
+		s.hang(poison)
+		s.kill()
+		s.killInTrial(poison, "add")
+		s.wantQuarantine(poison, 18*time.Second)
+		s.passTrial(poison, passes)
+		s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+		s.run(time.Second)
+		s.hang(poison)
+		s.kill()
+		s.killInTrial(poison, "add")
+		s.wantQuarantine(poison, length)
+	}
+}
+
+func TestAHostThatComesBackDoesNotCountAsKilled(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(neighbour)
+	s.crash()
+	for range 4 {
+		s.try(s.hang(neighbour), "add")
+		s.crash()
+		s.wantCode(neighbour, "")
+	}
+	s.killInTrial(neighbour, "add")
+	s.wantQuarantine(neighbour, 18*time.Second)
+}
+
+func TestAHostThatComesBackLateShortensTheNextHostsQuarantine(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(neighbour)
+	s.kill()
+	away := &host{addr: s.host.addr, dc: s.host.dc, draining: true}
+	s.killInTrial(neighbour, "add")
+	s.wantQuarantine(neighbour, 18*time.Second)
+	s.killInTrial(neighbour, "add")
+	s.leadOn(t, 0, s.leaders[0].t.Reader.(memory), false)
+	s.hosts[away.addr] = away
+	s.heartbeat(away)
+	s.wantQuarantine(neighbour, 18*time.Second)
+}
+
+func TestAQuarantineSkipsTheHookOfADestroyOnlyIfThatWasOnTrial(t *testing.T) {
+	for method, wanted := range map[string]bool{"add": true, wire.MethodDestroy: false} {
+		s := newPoisonStage(t)
+		s.host.hooked = true
+		s.hang(poison)
+		s.kill()
+		s.killInTrial(poison, "add")
+		s.wantQuarantine(poison, 18*time.Second)
+		s.killInTrial(poison, method)
+		b := s.leaders[0].dir.Binding(poison)
+		s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+			Seq: 1, Op: wire.Op_DESTROY, Key: poison, Id: b.Id, Version: b.Version, Token: 7,
+		}})
+		s.run(2 * time.Second)
+		if s.host.askedForHook != wanted || !wanted && s.leaders[0].dir.Binding(poison).Live() {
+			t.Errorf("wrong verdict: after a trial of %s, the hook was asked for: %v", method, s.host.askedForHook)
+		}
+	}
+}
+
+func TestAnAlarmThatGoesOnKillingHostsWaitsLongerEachTime(t *testing.T) {
 	s := newPoisonStage(t)
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
@@ -193,6 +283,19 @@ func TestAnAlarmThatKilledTwoHostsStaysGivenUp(t *testing.T) {
 	s.kill()
 	for s.host.woken.Generation == 1 {
 		s.run(100 * time.Millisecond)
+	}
+	for _, length := range []time.Duration{18 * time.Second, 72 * time.Second, 288 * time.Second} {
+		s.try(s.host.woken, "$alarm")
+		s.kill()
+		rings = 0
+		if s.run(length - 2*time.Second); rings > 0 {
+			t.Fatal("wrong verdict: the alarm was rung during its quarantine")
+		}
+		for limit := s.now + 10*time.Second; rings == 0; s.run(100 * time.Millisecond) {
+			if s.now > limit {
+				t.Fatal("the alarm was lost")
+			}
+		}
 	}
 	s.try(s.host.woken, "$alarm")
 	s.kill()
@@ -224,12 +327,11 @@ func TestASlowCallWhoseHostsWereKilledIsSoonServedAgain(t *testing.T) {
 	s.wantCode(neighbour, "")
 }
 
-func TestATrialThatOnlyWaitsForItsSaveIsWeakEvidence(t *testing.T) {
+func TestAFirstQuarantineIsShortWhateverItsTrialHadDone(t *testing.T) {
 	for _, c := range []struct {
-		saves  bool
-		lives  time.Duration
-		result string
-	}{{true, 200 * time.Millisecond, ""}, {true, 0, wire.CodeUnavailable}, {false, 200 * time.Millisecond, wire.CodeUnavailable}} {
+		saves bool
+		lives time.Duration
+	}{{true, 200 * time.Millisecond}, {true, 0}, {false, 200 * time.Millisecond}} {
 		s := newPoisonStage(t)
 		s.hang(neighbour)
 		s.kill()
@@ -240,8 +342,7 @@ func TestATrialThatOnlyWaitsForItsSaveIsWeakEvidence(t *testing.T) {
 		s.run(c.lives)
 		s.say(s.host, trial.CloneVT())
 		s.kill()
-		s.run(18 * time.Second)
-		s.wantCode(neighbour, c.result)
+		s.wantQuarantine(neighbour, 18*time.Second)
 	}
 }
 

@@ -49,6 +49,8 @@ type host struct {
 	dc               wire.DC
 	frozen, draining bool
 	deaf             bool // it renews its lease, and ignores orders
+	hooked           bool // it has a hook for a destroy
+	askedForHook     bool
 	version          uint64
 	lease            time.Duration // that it asks for
 	leasedUntil      time.Duration
@@ -172,8 +174,12 @@ func (s *stage) say(h *host, m wire.Message) {
 
 func (s *stage) heartbeat(h *host) {
 	if !h.frozen {
+		methods := []string{kind + "add"}
+		if h.hooked {
+			methods = append(methods, kind+wire.MethodDestroy)
+		}
 		s.say(h, &wire.Heartbeat{
-			Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining, Full: h.full, Load: h.load,
+			Methods: methods, HostVersion: h.version, Draining: h.draining, Full: h.full, Load: h.load,
 			AskedAt: int64(s.now), Lease: int64(h.lease),
 			SustainedRoundTrip: int64(h.roundTrip), PeakRoundTrip: int64(h.roundTrip),
 		})
@@ -208,6 +214,7 @@ func (s *stage) obey(h *host, body wire.Message) {
 	case *wire.Ring:
 		s.onRing(h, m)
 	case *wire.Order:
+		h.askedForHook = h.askedForHook || m.Destroying
 		if m.Kind == wire.Order_STOP && !h.deaf {
 			s.say(h, &wire.Stopped{Session: h.session, Key: m.Key, Id: m.Id, Generation: m.Generation})
 		}

@@ -119,7 +119,7 @@ func (w *world) inflictAWhile(record check.Fault, undo func()) {
 func (w *world) end(f *fault) {
 	if undo := f.undo; undo != nil {
 		w.logf("FAULT of %v ends", f.Start)
-		f.undo, f.End = nil, w.now
+		f.undo, f.End, w.faultsEnded = nil, w.now, w.now
 		undo()
 		w.history.AddFault(f.Fault)
 	}

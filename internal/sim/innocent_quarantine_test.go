@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/check"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -70,7 +69,6 @@ func (s *faultsHarmless) requireService(t *testing.T) {
 
 // No process dies here. Three times, the link between a host and its nodes fails for 4 s, and the same host then returns.
 func TestCutsInsideADatacenterCostOnlyRetryableErrorsAndSeconds(t *testing.T) {
-	knownbug.Expect(t, "innocent-quarantine")
 	for name, cuts := range map[string]int{"control, two cuts": 2, "three cuts": 3} {
 		t.Run(name, func(t *testing.T) {
 			s := faultsNewHarmless()
@@ -87,14 +85,12 @@ func TestCutsInsideADatacenterCostOnlyRetryableErrorsAndSeconds(t *testing.T) {
 
 // Two hosts are killed from outside, one after the other, and each is replaced after a second.
 func TestAnActorOutlivesTwoHostsThatAreKilledFromOutside(t *testing.T) {
-	knownbug.Expect(t, "innocent-quarantine")
 	for name, kills := range map[string]int{"control, one kill": 1, "two kills": 2} {
 		t.Run(name, func(t *testing.T) {
 			s := faultsNewHarmless()
 			for range kills {
 				h := s.awaitHandler(t)
 				h.kill()
-				clear(h.lastTried) // or the simulator's operator would reschedule the actor
 				s.after(time.Second, h.restart)
 			}
 			s.runFor(time.Second)

@@ -48,6 +48,9 @@ var rareBranches = map[string]direction{
 			}
 		})
 	}},
+	"quarantined an actor":                       {0, loseHostsInTrials},
+	"cleared an actor that had been quarantined": {0, loseHostsInTrials},
+	"stopped counting a host that came back":     {0, loseHostsInTrials},
 	"sim: a survey outgrew a page": {0, func(w *world) {
 		onlyFaults(w, 3*time.Second, "wipe")
 		w.plan.bigSurvey = true
@@ -68,6 +71,21 @@ func onlyFaults(w *world, gap time.Duration, names ...string) {
 	if p.faultGap = gap; len(names) > 0 {
 		p.faults = named(names...)
 	}
+}
+
+// loseHostsInTrials kills or pauses whichever host has just begun a handler, again and again.
+func loseHostsInTrials(w *world) {
+	onlyFaults(w, time.Hour)
+	w.plan.hosts, w.plan.keys, w.plan.length, w.plan.ops = 3, 1, 30*time.Second, []wire.Op{wire.Op_CALL}
+	seen, next := 0, time.Duration(0)
+	w.every(time.Millisecond, func() {
+		if len(w.executions) > seen && w.now >= next {
+			next = w.now + 500*time.Millisecond
+			w.strike(pick(w, named("kill", "pause")...), w.hosts[wire.HostAddr(uint64(w.executions[len(w.executions)-1].Host))].process)
+		}
+		seen = len(w.executions)
+	})
+	w.plan.faults = named("kill", "pause")
 }
 
 func onlyDrill(name string) func(*world) {

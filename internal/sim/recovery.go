@@ -16,10 +16,10 @@ const (
 	pollEvery    = 250 * time.Millisecond
 )
 
-// await runs the world until nothing is lacking.
+// await runs the world until nothing is lacking. The limit counts from the end of any quarantine that Berth is allowed.
 func (w *world) await(limit time.Duration, complaint string, lacking func() string) {
 	for deadline := w.now + limit; lacking() != ""; w.runFor(pollEvery) {
-		if w.now >= deadline {
+		if deadline = max(deadline, w.quarantinesEnd()+limit); w.now >= deadline {
 			w.failf("%s: %s", complaint, lacking())
 		}
 	}

@@ -35,10 +35,6 @@ const (
 // CodeQuotaExceeded refuses a request that would make a namespace or an actor grow past a quota. It saved nothing.
 const CodeQuotaExceeded = "quota_exceeded"
 
-// CodeQuarantined says that the actor keeps killing its hosts, and is not woken for hours. It is not retryable.
-// An actor's first quarantine may be a coincidence, so that one has the retryable CodeUnavailable.
-const CodeQuarantined = "quarantined"
-
 // Of streams, and of calls between actors.
 const (
 	CodeStreamBroken = "stream_broken" // retryable, but only by the caller, who then gets the parts of a new run

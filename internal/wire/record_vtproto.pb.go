@@ -96,15 +96,18 @@ func (m *Suspect) CloneVT() *Suspect {
 	r.Key = m.Key
 	r.Generation = m.Generation
 	r.Crashes = m.Crashes
-	r.Quarantines = m.Quarantines
 	r.QuarantinedUntil = m.QuarantinedUntil
 	r.AlarmsWaitUntil = m.AlarmsWaitUntil
 	r.QuarantinedUntilUnixMs = m.QuarantinedUntilUnixMs
 	r.HostVersion = m.HostVersion
 	r.Host = m.Host
 	r.Method = m.Method
-	r.MissingHost = m.MissingHost
 	r.Expires = m.Expires
+	if rhs := m.LostHosts; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostHosts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -608,13 +611,16 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MissingHost != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingHost))
+	if len(m.LostHosts) > 0 {
+		for iNdEx := len(m.LostHosts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostHosts[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostHosts)*8))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xc1
+		dAtA[i] = 0xca
 	}
 	if m.AlarmsWaitUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AlarmsWaitUntil))
@@ -654,11 +660,6 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedUntil))
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.Quarantines != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Quarantines))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Crashes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crashes))
@@ -1571,9 +1572,6 @@ func (m *Suspect) SizeVT() (n int) {
 	if m.Crashes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Crashes))
 	}
-	if m.Quarantines != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Quarantines))
-	}
 	if m.QuarantinedUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantinedUntil))
 	}
@@ -1597,8 +1595,8 @@ func (m *Suspect) SizeVT() (n int) {
 	if m.AlarmsWaitUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AlarmsWaitUntil))
 	}
-	if m.MissingHost != 0 {
-		n += 10
+	if len(m.LostHosts) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LostHosts)*8)) + len(m.LostHosts)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2501,25 +2499,6 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quarantines", wireType)
-			}
-			m.Quarantines = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Quarantines |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedUntil", wireType)
@@ -2679,16 +2658,58 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissingHost", wireType)
+		case 41:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LostHosts = append(m.LostHosts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LostHosts) == 0 {
+					m.LostHosts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LostHosts = append(m.LostHosts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostHosts", wireType)
 			}
-			m.MissingHost = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MissingHost = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,8 +23,6 @@ export type ErrorCode =
   | "state_lost"
   | "call_cycle"
   | "parts_lost"
-  // The actor keeps killing its hosts, so it is not woken for minutes or more.
-  | "quarantined"
   // It may succeed if repeated.
   | "stale_actor"
   | "unavailable"
