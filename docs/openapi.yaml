@@ -140,6 +140,17 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
+        - name: Berth-Attempt
+          in: header
+          description: |
+            For a caller that may repeat a call while an earlier try is still within its timeout. Send it with every try, beside
+            `Idempotency-Key` and `Berth-Actor-Id`: `repeat` once a try has gone unanswered or failed with `"maybe"`, and `first` until then.
+            No other try then saves anything after one has succeeded, even if that one only read.
+          schema: {type: string, enum: [first, repeat]}
+        - name: Berth-Fence
+          in: header
+          description: With `Berth-Attempt`, the last `fence` that came with an error for this call.
+          schema: {type: string}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       requestBody:
@@ -155,6 +166,7 @@ paths:
             Berth-Home: {$ref: "#/components/headers/Berth-Home"}
             Berth-Host: {$ref: "#/components/headers/Berth-Host"}
             Berth-Node-Slow: {$ref: "#/components/headers/Berth-Node-Slow"}
+            Berth-Unsaved: {description: "With `Berth-Attempt: first`, if the call saved nothing. Disregard this answer if you have sent a repeat meanwhile.", schema: {type: boolean}}
             X-Accel-Buffering: {description: "With server-sent events, so that a proxy passes each on at once.", schema: {type: string, const: "no"}}
           content:
             application/json: {}
@@ -992,6 +1004,9 @@ components:
         cut_off:
           type: boolean
           description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.
+        fence:
+          type: string
+          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing. If you never had its answer, try again at once with this as `Berth-Fence`.
         stream_opened:
           type: boolean
           description: The call streams, and failed after its handler could start but before its first part. A retry would be a second run.

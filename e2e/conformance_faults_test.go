@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -312,4 +313,28 @@ func tellLoss(s *story) {
 	s.first.stop()
 	s.call("k", "add", "", "1002")
 	s.call("saved", "get", "", told)
+}
+
+// A try that arrives after its call's repeat has been answered runs only if its caller names the fence, on whichever host.
+func tellFence(s *story) {
+	id := s.call("k", "add", "", "1").Header.Get("Berth-Actor-Id")
+	try := func(more ...string) answer {
+		return s.admitted("k", "get", "", append(more, "Idempotency-Key", "once", "Berth-Actor-Id", id)...)
+	}
+	if a := try("Berth-Attempt", "first"); a.Status != http.StatusOK || a.Header.Get("Berth-Unsaved") == "" {
+		s.Fatalf("the first try got %+v", a)
+	}
+	if a := try("Berth-Attempt", "repeat"); a.Status != http.StatusOK || a.Header.Get("Berth-Unsaved") != "" {
+		s.Fatalf("the repeat got %+v", a)
+	}
+	second := s.second()
+	s.first.stop()
+	s.expectFrom(second, s.call("k", "add", "", "2"))
+	var refusal struct{ Code, Fence string }
+	late := try("Berth-Attempt", "first")
+	if err := json.Unmarshal([]byte(late.Body), &refusal); err != nil || refusal.Code != "unavailable" || refusal.Fence == "" {
+		s.Fatalf("a late try got %+v", late)
+	}
+	s.expect(try("Berth-Attempt", "repeat", "Berth-Fence", refusal.Fence), `{"count":2,"log":""}`)
+	s.expect(try(), `{"count":2,"log":""}`) // a request of its own
 }

@@ -80,7 +80,6 @@ func directoryWantFree(w *world, locks []client.Ref, told []string) {
 
 // The Go client gives up on a frozen node and repeats its call through another. The first attempt arrives after the answer.
 func TestAnAnsweredCallDoesNotWriteWhenANodeThaws(t *testing.T) {
-	knownBug(t, "answered-call-writes-later")
 	w := start(t, 3)
 	w.host(usEast, directoryLock)
 	locks := directoryLocks(w, w.client(usEast))
@@ -95,7 +94,7 @@ func TestAnAnsweredCallDoesNotWriteWhenANodeThaws(t *testing.T) {
 
 // One HTTP request, with an idempotency key. Its gateway repeats it round a dead link, which then delivers the first attempt.
 func TestAnAnsweredCallDoesNotWriteWhenALinkHeals(t *testing.T) {
-	knownBugInSoak(t, "answered-call-writes-later")
+	soak(t)
 	w := start(t, 3)
 	w.host(usEast, directoryLock)
 	locks := directoryLocks(w, w.client(usEast))
@@ -113,7 +112,7 @@ func TestAnAnsweredCallDoesNotWriteWhenALinkHeals(t *testing.T) {
 
 // No fault at all. A gateway repeats a call abroad after 2.5 s, and the first attempt's reply crosses the repeat on the way.
 func TestAnAnsweredCallDoesNotWriteAfterASlowReply(t *testing.T) {
-	knownBugInSoak(t, "answered-call-writes-later")
+	soak(t)
 	w := start(t, 3)
 	slow := directoryLock
 	slow.Methods = maps.Clone(slow.Methods)

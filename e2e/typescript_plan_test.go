@@ -129,6 +129,9 @@ func drawReply(random *rand.Rand) *wire.Reply {
 		wire.CodeNoMajority, wire.CodeNoHost, wire.CodeHeld, wire.CodeStaleRoute, wire.CodeStreamBroken, wire.CodeActorError)
 	if code != "" {
 		reply.Error = &wire.Error{Code: code, Maybe: random.IntN(4) == 0 && code != wire.CodeConfirmActor, CutOff: random.IntN(10) == 0}
+		if code == wire.CodeUnavailable {
+			reply.Error.Fence = drawOne[uint64](random, 0, 0, 7, 1<<60+1)
+		}
 	}
 	return reply
 }

@@ -9,6 +9,9 @@
 // A move is pinned to a version as well, or its repeat could undo someone else's.
 // And an attempt creates only after a tombstone that it names, so one that was given
 // up on cannot bring a key back once the request has been answered.
+//
+// A call that is repeated says so. If it then succeeds without writing, its actor saves a fence, so that an
+// earlier attempt cannot write after the answer. A Plan that meets a fence has had no answer, and so may pass it.
 package attempt
 
 import (
@@ -40,6 +43,7 @@ type Intent struct {
 	KeepReceipt    bool
 	NoCreate       bool
 	Stream         bool
+	Repeat         bool // an earlier Plan for the same call may have left an attempt on its way
 	Trace          *wire.Trace
 }
 
@@ -62,6 +66,7 @@ type Plan struct {
 	pin       string
 	version   uint64        // of the binding that a move replaces; 0 until a gateway has named one
 	tombstone uint64        // the version of the last tombstone that a gateway has shown
+	fence     uint64        // the last that an attempt at a call has met
 	maybe     bool          // some attempt may have taken effect
 	doubted   bool          // some attempt at a move of that version may have
 	inFlight  bool          // an attempt awaits its outcome
@@ -136,6 +141,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	req.Id, req.Home, req.Method, req.Body = p.pin, in.Home, in.Method, in.Body
 	req.IdempotencyKey, req.KeepReceipt, req.NoCreate = in.IdempotencyKey, in.KeepReceipt, in.NoCreate
 	req.Version, req.Stream = p.version, in.Stream
+	req.Repeat, req.Fence = p.op == wire.Op_CALL && (p.maybe || in.Repeat), p.fence
 }
 
 // Answered takes the gateway's reply to the last attempt. If the gateway is

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"time"
 
 	"berth.dev/berth/internal/clock"
@@ -17,6 +18,7 @@ func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 		return Step{Result: reply}
 	}
 	p.maybe, p.doubted = p.maybe || err.Maybe, p.doubted || err.Maybe
+	p.fence = cmp.Or(err.Fence, p.fence)
 	wasPinned := p.pin != ""
 	if !wasPinned && p.op == wire.Op_CALL && (err.Maybe || err.Code == wire.CodeConfirmActor) {
 		p.pin = reply.Id

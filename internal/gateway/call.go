@@ -60,7 +60,7 @@ func (g *Gateway) callMessage(r *request, seq uint64, id string) *wire.Request {
 		Seq: seq, Op: wire.Op_CALL, Key: r.Key, Id: id, Method: r.Method, Body: r.Body,
 		IdempotencyKey: r.IdempotencyKey, KeepReceipt: r.KeepReceipt, Stream: r.Stream, Chain: r.Chain, Trace: r.Trace,
 		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())), TimeoutFrom: int64(g.now),
-		Repeat: r.Repeat || r.maybe,
+		Repeat: r.Repeat || r.maybe, Fence: r.Fence,
 	}
 }
 
@@ -85,8 +85,11 @@ func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
 	g.timeCall(r, from, m)
 	switch {
 	case r.Op != wire.Op_CALL, m.Seq <= r.void:
+	case m.Unsaved && r.maybe && !r.awaits(m.Seq):
+		// That run left nothing behind, so a later attempt may run the handler again, and write.
+		g.Note("passed over a read that had been repeated")
 	case !m.Error.Retryable():
-		// A result is as good from an attempt that was given up on, though an error must then say "maybe".
+		// Any other result is as good from an attempt that was given up on, though an error must then say "maybe".
 		if r.to != 0 && r.acts && !r.awaits(m.Seq) {
 			r.mayHaveActed() // a newer attempt is still in flight
 		}

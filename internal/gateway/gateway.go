@@ -108,7 +108,7 @@ type request struct {
 	host     wire.Addr     // the last that it was sent to
 	maybe    bool          // some attempt may have taken effect
 	doubted  uint64        // the version whose successor such an attempt may have made
-	void     uint64        // attempts up to this one went to an actor that is dead, and did nothing there
+	void     uint64        // attempts up to this one did nothing and never will: their actor is dead, or has fenced them off
 	learned  *wire.Binding // newer than what the local shard last said
 	lastErr  *wire.Error
 	refused  int

@@ -172,9 +172,14 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	if err.Maybe && r.acts {
 		r.mayHaveActed()
 	}
-	if err.Quarantined {
+	// Whoever sent the request may have had its answer by another way, so only the sender may take it past a fence.
+	if err.Quarantined || err.Fence != 0 && (r.FailsOver || r.forwarded()) {
 		g.fail(r, err)
 		return
+	}
+	if err.Fence != 0 {
+		g.Note("took a call past a fence")
+		r.Fence, r.void = err.Fence, r.lastSeq // the next attempt may write, so the result that the fence stood for is void
 	}
 	if err.CutOff {
 		g.passOnRefusal(r, err)
@@ -228,7 +233,11 @@ func (g *Gateway) reachable(r *request, dc wire.DC) bool {
 }
 
 func (g *Gateway) fail(r *request, err *wire.Error) {
-	g.finish(r, &wire.Reply{Error: &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Quarantined: err.Quarantined}})
+	final := &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Quarantined: err.Quarantined}
+	if r.FailsOver || r.forwarded() {
+		final.Fence = err.Fence
+	}
+	g.finish(r, &wire.Reply{Error: final})
 }
 
 // finish is the one way in which a request that was admitted ends.

@@ -37,6 +37,7 @@ type actor struct {
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration
+	doubtUntil time.Duration // an earlier run of a handler, here or on another host, may have calls on their way until then
 	timer      timer.Timer
 	due        time.Duration // of the timer
 	stateAsOf  uint64        // while lost: the time up to which its state is complete, if it has any

@@ -22,6 +22,8 @@ type Call struct {
 	effect  bool // it wrote, now or in an earlier attempt
 	riding  bool // the reply to its first attempt is in the Save in flight
 	saves   bool // its result waits for a Save
+	repeat  bool // one of its attempts says that others may be on their way
+	fenced  bool // its fence is saved, or will be before its result leaves
 
 	actor      *actor
 	state      *table
@@ -35,6 +37,7 @@ type Call struct {
 	attempts []attempt  // those not yet answered
 	first    [1]attempt // spares most calls an allocation
 	expires  time.Duration
+	fence    uint64 // the latest that any of them may pass
 
 	reply   []byte
 	err     *wire.Error

@@ -16,6 +16,8 @@ const (
 	maxOutcalls = 256 // of one handler at once
 	// The gateway does its own retries, so only a lost frame is silent for this long and worth repeating.
 	outcallPatience = 3 * time.Second
+	// No attempt at a call arrives later than this after its sender has given up.
+	attemptLife = wire.MaxTimeout + wire.MaxFrameAge
 )
 
 // outcalls is what a running handler has asked of other actors.
@@ -53,6 +55,7 @@ func (s *Shard) Call(now time.Duration, c *Call, key, method string, body []byte
 	intent := planning.Intent{
 		Op: wire.Op_CALL, Key: key, Method: method, Body: body, Trace: trace,
 		IdempotencyKey: c.innerKey(to, w.outcalls.made[to]), KeepReceipt: c.Request.KeepReceipt,
+		Repeat: now < c.actor.doubtUntil,
 	}
 	w.outcalls.made[to]++
 	jitter := func() uint64 { return uint64(s.now) }
@@ -129,8 +132,8 @@ func (s *Shard) pursue(a *actor) {
 	}
 }
 
-// onReply also takes a result from an attempt that was given up on, or a slow call that only reads would run twice.
-// It does not after a refusal, which may have shown a tombstone: a call that has succeeded must create nothing.
+// onReply also takes a result from an attempt that was given up on, unless a later attempt could still write.
+// It does not after a refusal, which may have shown a tombstone or a fence: a call that has succeeded must do no more.
 func (s *Shard) onReply(m *wire.Reply) {
 	switch o := s.outcalls[m.Seq]; {
 	case o == nil:
@@ -141,6 +144,7 @@ func (s *Shard) onReply(m *wire.Reply) {
 		}
 		s.follow(o, m)
 		s.pursue(o.caller)
+	case m.Unsaved:
 	case m.Error == nil:
 		s.conclude(o, m)
 	case !m.Error.Retryable():
@@ -168,6 +172,9 @@ func (s *Shard) conclude(o *outcall, result *wire.Reply) {
 	calls.waiting = slices.DeleteFunc(calls.waiting, func(other *outcall) bool { return other == o })
 	delete(s.outcalls, o.seq)
 	delete(s.outcalls, o.first)
+	if result.Error.GetMaybe() {
+		o.caller.doubtUntil = s.now + attemptLife
+	}
 	o.done(result)
 }
 

@@ -82,7 +82,7 @@ func (r *receipts) find(idempotencyKey string, now time.Duration) (receipt, bool
 		return found, ok && now < found.expires
 	}
 	for _, live := range r.live {
-		for _, found := range live {
+		for _, found := range slices.Backward(live) { // a call may have several fences, and the latest counts
 			if found.key == key && now < found.expires {
 				return found, true
 			}

@@ -59,7 +59,7 @@ func (s *Shard) admit(a *actor, at attempt, m *wire.Request) *wire.Error {
 	case earlier != nil && earlier.stream != nil:
 		return earlier.joinStream(at, m, expires)
 	case earlier != nil:
-		return earlier.join(at, expires)
+		return earlier.join(at, m, expires)
 	case a.phase >= stopping:
 		return staleRoute()
 	case !slices.Contains(a.kind.Methods, m.Method):
@@ -93,7 +93,7 @@ func (s *Shard) refuse(a *actor) *wire.Error {
 }
 
 func (s *Shard) enqueue(a *actor, m *wire.Request, expires time.Duration) *Call {
-	c := &Call{Request: m, actor: a, state: a.state, expires: expires}
+	c := &Call{Request: m, actor: a, state: a.state, expires: expires, repeat: m.Repeat, fence: m.Fence}
 	w := s.engage(a)
 	w.admitted.add(1, len(m.Body))
 	s.admitted.add(1, len(m.Body))
@@ -101,14 +101,14 @@ func (s *Shard) enqueue(a *actor, m *wire.Request, expires time.Duration) *Call 
 	return c
 }
 
-func (c *Call) join(at attempt, expires time.Duration) *wire.Error {
+func (c *Call) join(at attempt, m *wire.Request, expires time.Duration) *wire.Error {
 	if !slices.ContainsFunc(c.attempts, at.repeats) {
 		if len(c.attempts) == maxAttempts {
 			return &wire.Error{Code: wire.CodeOverloaded, Detail: "too many attempts at this call are waiting", Maybe: true}
 		}
 		c.attempts = append(c.attempts, at)
 	}
-	c.expires = max(c.expires, expires)
+	c.expires, c.repeat, c.fence = max(c.expires, expires), c.repeat || m.Repeat, max(c.fence, m.Fence)
 	return nil
 }
 
@@ -121,6 +121,7 @@ func (s *Shard) startNext(a *actor) bool {
 		return false
 	}
 	c.receipt, c.effect = a.receipts.find(c.Request.IdempotencyKey, s.now)
+	fence := a.receipts.fence(c.Request.IdempotencyKey, s.now)
 	switch {
 	case s.now >= c.expires:
 		s.timeOut(c)
@@ -130,6 +131,8 @@ func (s *Shard) startNext(a *actor) bool {
 	case c.effect:
 		w.recalling.push(w.queued.pop())
 		s.recall(c)
+	case fence != 0 && fence != c.fence:
+		s.hold(w.queued.pop(), nil, &wire.Error{Code: wire.CodeUnavailable, Detail: "another attempt at this call has been answered", Fence: fence})
 	case a.runaways >= maxActorRunaways || s.runaways >= maxShardRunaways:
 		s.hold(w.queued.pop(), nil, wire.Errorf(wire.CodeOverloaded, "too many handlers are running on past their deadlines"))
 	case c == w.ring && !s.pickAlarm(c):
@@ -260,10 +263,14 @@ func (s *Shard) release(a *actor) {
 	held := &a.work.held
 	for c := held.head; c != nil && c.release <= a.saved && (s.leased() || len(c.attempts) == 0); c = held.head {
 		assert(a.phase == serving || a.phase == stopping, "nothing is released after Stopped")
+		if c.needsFence() {
+			s.saveFence(held.pop())
+			continue
+		}
 		s.releaseStream(c)
 		for _, at := range c.attempts {
 			reply := s.answer(at, c.Request, c.reply, c.err)
-			if c.saves {
+			if reply.Unsaved = c.err == nil && !c.effect && !c.fenced; c.saves {
 				reply.SavingUs = wire.Microseconds(s.now - c.ready)
 			}
 			s.send(at.node, reply)
@@ -355,5 +362,5 @@ func cloneError(err *wire.Error) *wire.Error {
 	if err == nil {
 		return nil
 	}
-	return &wire.Error{Code: err.Code, Detail: err.Detail, Maybe: err.Maybe}
+	return &wire.Error{Code: err.Code, Detail: err.Detail, Maybe: err.Maybe, Fence: err.Fence}
 }

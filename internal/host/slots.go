@@ -75,6 +75,11 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 	}
 	r, backlog := a.receipts, &a.work.backlog
 	age := uint64(s.now - r.born)
+	for _, c := range backlog.writers[brief] {
+		if c.fenced { // a call's fences are told apart by their ages, even if the clock has not moved
+			age = max(age, r.fence(c.Request.IdempotencyKey, s.now))
+		}
+	}
 	for class, writers := range backlog.writers {
 		if len(writers) == 0 {
 			continue
@@ -102,12 +107,13 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 func (s *Shard) fillSlot(m *wire.Save, class byte, age uint64, writers []*Call) []byte {
 	size := slotHeader
 	for _, c := range writers {
-		size += receiptSize(c.Request.IdempotencyKey, c.reply)
+		size += receiptSize(c.remembered())
 	}
 	value := kv.Batch(binary.BigEndian.AppendUint64(append(make([]byte, 0, size), class), age))
 	for _, c := range writers {
-		value.Add(kv.Put, []byte(c.Request.IdempotencyKey), c.reply)
-		if c.riding = len(c.attempts) > 0 && c.stream == nil; c.riding {
+		key, reply := c.remembered()
+		value.Add(kv.Put, []byte(key), reply)
+		if c.riding = len(c.attempts) > 0 && c.stream == nil && !c.fenced; c.riding {
 			m.Riders = append(m.Riders, &wire.Rider{
 				Node: uint32(c.attempts[0].node), Seq: c.attempts[0].seq, HeldUs: wire.Microseconds(s.now - c.attempts[0].arrived),
 				Entry: uint32(len(m.Entries)), Offset: uint32(len(value) - len(c.reply)), Length: uint32(len(c.reply)),

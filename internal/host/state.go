@@ -37,7 +37,7 @@ type backlog struct {
 func (b *backlog) size() int { return b.writes.size + b.sockets.size() + b.alarmBytes + b.receiptBytes }
 
 func (b *backlog) empty() bool {
-	return b.writes.empty() && b.sockets == nil && b.alarms == nil && !b.age
+	return b.writes.empty() && b.sockets == nil && b.alarms == nil && !b.age && b.receiptBytes == 0
 }
 
 func (s *Shard) onState(m *wire.State) {
@@ -71,7 +71,7 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 		}
 	}
 	if w.load.from, w.askAt = m.Next, 0; len(m.Next) == 0 {
-		a.phase, a.lastUsed = serving, s.now
+		a.phase, a.lastUsed, a.doubtUntil = serving, s.now, s.now+attemptLife
 		if a.garbled = slices.ContainsFunc(w.load.own, garbled); !a.garbled {
 			a.loadLoss(m, w.load.own)
 			s.loadReceipts(a, w.load.own)

@@ -34,6 +34,7 @@ type story struct {
 	running *Call
 	save    *wire.Save
 	inner   *wire.Request // the last that a handler sent
+	reply   *wire.Reply   // the last that the host sent
 	recall  *wire.Recall  // that has yet to be answered
 	trial   *wire.Trial   // the last that was sent
 	deaf    bool          // the home does not answer that by itself
@@ -100,6 +101,7 @@ func (s *story) Send(f wire.Frame) {
 	case *wire.Nudge:
 		s.note("nudge%s", to)
 	case *wire.Reply:
+		s.reply = m
 		s.note("#%d %s%s%s", m.Seq, resultOf(m.Body, m.Error), map[bool]string{true: "opened"}[m.Opened], to)
 	case *wire.Part:
 		s.note("#%d %v %d %s%s", m.Seq, m.Kind, m.Index, resultOf(m.Body, m.Error), to)

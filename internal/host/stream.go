@@ -138,7 +138,7 @@ func (c *Call) joinStream(at attempt, m *wire.Request, expires time.Duration) *w
 	case c.stream.opened:
 		return &wire.Error{Code: wire.CodeUnavailable, Detail: "the call is still streaming to an earlier attempt", Maybe: true}
 	}
-	err := c.join(at, expires)
+	err := c.join(at, m, expires)
 	if err == nil && m.Stream {
 		c.stream.to = at
 	}

@@ -119,7 +119,12 @@ func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, o
 		h.serveStream(w, r, req, t.pass)
 		return
 	}
-	respond(w, op, h.submit(req))
+	repeats := req.FailsOver // req is the gateway's once it is submitted
+	reply := h.submit(req)
+	if repeats && reply.Unsaved {
+		setHeader(w, "Berth-Unsaved", "true")
+	}
+	respond(w, op, reply)
 }
 
 // mailbox carries one reply from the backend to the goroutine that waits for it.

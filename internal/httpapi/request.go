@@ -18,6 +18,8 @@ import (
 
 const (
 	headerActorID        = "Berth-Actor-Id"
+	headerAttempt        = "Berth-Attempt"
+	headerFence          = "Berth-Fence"
 	headerIdempotencyKey = "Idempotency-Key"
 	headerTimeout        = "Berth-Timeout-Ms"
 	headerTraceParent    = "Traceparent"
@@ -47,7 +49,7 @@ func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) 
 
 func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 	// An empty header is most likely an unset variable, and must not pass for none.
-	for _, name := range []string{headerActorID, headerIdempotencyKey, headerTimeout} {
+	for _, name := range []string{headerActorID, headerAttempt, headerFence, headerIdempotencyKey, headerTimeout} {
 		if values := h[name]; len(values) > 1 || len(values) == 1 && values[0] == "" {
 			return badRequest("%s is empty or given twice", name)
 		}
@@ -73,6 +75,27 @@ func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 		return badRequest("%s is not an actor's ID", headerActorID)
 	default:
 		req.Id = id
+	}
+	return parseAttempt(h, req)
+}
+
+// parseAttempt reads the headers of a caller that may repeat a call while an earlier try is still on its way.
+func parseAttempt(h http.Header, req *wire.Request) *wire.Error {
+	attempt, fence := h.Get(headerAttempt), h.Get(headerFence)
+	switch {
+	case attempt == "" && fence == "":
+		return nil
+	case attempt != "first" && attempt != "repeat":
+		return badRequest("%s must be first or repeat", headerAttempt)
+	case req.Op != wire.Op_CALL || req.Id == "" || req.IdempotencyKey == "":
+		return badRequest("%s is only for a call that has %s and %s", headerAttempt, headerActorID, headerIdempotencyKey)
+	}
+	req.FailsOver, req.Repeat = true, attempt == "repeat"
+	if fence != "" {
+		var err error
+		if req.Fence, err = strconv.ParseUint(fence, 10, 64); err != nil {
+			return badRequest("%s is the fence that came with an error", headerFence)
+		}
 	}
 	return nil
 }

@@ -63,6 +63,7 @@ type problem struct {
 	Retryable bool   `json:"retryable"`
 	Executed  string `json:"executed"`
 	CutOff    bool   `json:"cut_off,omitempty"`
+	Fence     uint64 `json:"fence,omitempty,string"`
 	// StreamOpened tells a client that a retry would be a second run of a stream's handler.
 	StreamOpened bool `json:"stream_opened,omitempty"`
 }
@@ -128,6 +129,7 @@ func problemOf(err *wire.Error) problem {
 		Retryable: err.Retryable(),
 		Executed:  executed,
 		CutOff:    err.CutOff,
+		Fence:     err.Fence,
 	}
 }
 

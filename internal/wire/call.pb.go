@@ -130,6 +130,7 @@ type Request struct {
 	// a moment ago, the gateway answers "confirm_actor" with the ID, and the sender repeats the call pinned.
 	// A move gets that answer, with the binding, unless it names the binding's version.
 	// So does a request that would create the key's next actor, unless it names the tombstone.
+	// A refusal that has a fence goes back to the sender too.
 	FailsOver bool `protobuf:"varint,12,opt,name=fails_over,json=failsOver,proto3" json:"fails_over,omitempty"`
 	// Gateway to gateway: the version of the binding that named the receiver's datacenter as home.
 	// A move that fails over: the only version that it may replace.
@@ -154,8 +155,11 @@ type Request struct {
 	CreateForbidden bool `protobuf:"varint,80,opt,name=create_forbidden,json=createForbidden,proto3" json:"create_forbidden,omitempty"`
 	// The sender's span, if the caller traces.
 	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
-	// Of a call: an earlier attempt went unanswered, so it may be what killed a host. See Trial.
+	// Of a call: an earlier attempt may have gone unanswered. That one may yet arrive, so this one succeeds only once
+	// a receipt or a fence is saved. It may also be what killed a host: see Trial.
 	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Of a call: the fence that it may pass, from Error.fence.
+	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Gateway to host: this call woke the actor, so its State is on the way and the host need not ask for it yet.
 	StateSent     bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -367,6 +371,13 @@ func (x *Request) GetRepeat() bool {
 	return false
 }
 
+func (x *Request) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 func (x *Request) GetStateSent() bool {
 	if x != nil {
 		return x.StateSent
@@ -453,7 +464,10 @@ type Reply struct {
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
 	// If not 0, the home keeps a copy of this reply for retries. A caller that will not retry may return it in an Acknowledge.
-	Ticket        uint64 `protobuf:"fixed64,16,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,16,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The call succeeded with no receipt or fence, so another attempt at it could still write.
+	// Such a reply does not count once its attempt has been repeated.
+	Unsaved       bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +607,13 @@ func (x *Reply) GetTicket() uint64 {
 	return 0
 }
 
+func (x *Reply) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
+}
+
 // Acknowledge goes from a client to a gateway, and from there to the homes that issued the tickets. It has no answer.
 // A repeat of an acknowledged call still does not run, but may get an empty reply.
 type Acknowledge struct {
@@ -651,7 +672,10 @@ type Error struct {
 	// The gateway's admission queue is full for this namespace and shard, and not only for this key or its host.
 	Full bool `protobuf:"varint,131,opt,name=full,proto3" json:"full,omitempty"`
 	// Beside "unavailable": the actor is quarantined for longer than any request lasts, so a gateway does not retry.
-	Quarantined   bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Quarantined bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// Beside "unavailable": another attempt at this call has succeeded without writing, and its reply may have reached the caller.
+	// Only whoever waits for the call's result knows that it has not. That one repeats the call with this in Request.fence.
+	Fence         uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +750,13 @@ func (x *Error) GetQuarantined() bool {
 		return x.Quarantined
 	}
 	return false
+}
+
+func (x *Error) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
 }
 
 // Ask goes from a gateway to the leader of the key's shard. For CALL, the answer is a route.
@@ -1047,7 +1078,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xe6\x05\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xfd\x05\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1079,12 +1110,13 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\asubject\x18F \x01(\tR\asubject\x12)\n" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
-	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\x12\x1d\n" +
+	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\x12\x15\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1d\n" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\x96\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xb1\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1104,16 +1136,18 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1c\n" +
 	"\tcongested\x187 \x01(\bR\tcongested\x12\x16\n" +
 	"\x06opened\x18( \x01(\bR\x06opened\x12\x16\n" +
-	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\"'\n" +
+	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\x12\x19\n" +
+	"\aunsaved\x18\x93\x01 \x01(\bR\aunsaved\"'\n" +
 	"\vAcknowledge\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x06R\atickets\"\x9b\x01\n" +
+	"\atickets\x18\x01 \x03(\x06R\atickets\"\xb2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
 	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
-	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\xcf\x03\n" +
+	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\x12\x15\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\"\xcf\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +

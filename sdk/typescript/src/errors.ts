@@ -57,6 +57,8 @@ export interface BerthErrorOptions {
   readonly actorId?: string;
   readonly cutOff?: boolean;
   readonly streamOpened?: boolean;
+  /** @internal */
+  readonly fence?: bigint;
   readonly cause?: unknown;
 }
 
@@ -75,6 +77,8 @@ export class BerthError extends Error {
   readonly cutOff: boolean;
   /** It asked for a stream, whose handler may have started. A repeat would be another run. */
   readonly streamOpened: boolean;
+  /** @internal The fence that refused an attempt at a call, which the next must name. */
+  declare readonly fence?: bigint;
 
   constructor(code: ErrorCode, detail: string, options: BerthErrorOptions = {}) {
     super(`${code}: ${detail}`, options.cause === undefined ? {} : { cause: options.cause });
@@ -85,6 +89,8 @@ export class BerthError extends Error {
     this.actorId = options.actorId;
     this.cutOff = options.cutOff || code === "no_majority";
     this.streamOpened = options.streamOpened || code === "stream_broken";
+    // JSON.stringify would throw at a bigint that it could see.
+    if (options.fence) Object.defineProperty(this, "fence", { value: options.fence });
   }
 }
 

@@ -21,6 +21,9 @@ export class Story {
   readonly shard: Shard;
   /** Every Save that the host has sent. */
   readonly saves: wire.Save[] = [];
+  /** Every Reply and every Request that it has sent. */
+  readonly replies: wire.Reply[] = [];
+  readonly requests: wire.Request[] = [];
   #sent: Message[] = [];
   #seq = 0n;
   readonly #key: string;
@@ -39,6 +42,8 @@ export class Story {
       send: (_node, _shard, message) => {
         this.#sent.push(message);
         if (message.$typeName === "berth.v1.Save") this.saves.push(message);
+        if (message.$typeName === "berth.v1.Reply") this.replies.push(message);
+        if (message.$typeName === "berth.v1.Request") this.requests.push({ ...message });
       },
     };
     this.shard = new Shard(host, 0);
@@ -72,7 +77,9 @@ export class Story {
 
   call(
     method: string,
-    more: Partial<Pick<wire.Request, "idempotencyKey" | "stream" | "stateSent" | "timeoutMs" | "timeoutFrom">> = {},
+    more: Partial<
+      Pick<wire.Request, "idempotencyKey" | "stream" | "stateSent" | "timeoutMs" | "timeoutFrom" | "repeat" | "fence">
+    > = {},
   ) {
     const request = {
       ...this.#named,

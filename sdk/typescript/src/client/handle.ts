@@ -59,7 +59,7 @@ export interface Connections {
 }
 
 type Details = Pick<Operation, "home" | "method" | "body">;
-type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams">;
+type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
 export class ActorHandle<D> {
@@ -205,8 +205,14 @@ export class ActorHandle<D> {
       key: this.#path,
       pin: this.#options.id,
       resolve: async (left) => (await this.#find(create ? "create" : "consistent", left, signal)).id,
-      attempt: (id, left) => {
-        const headers = { ...request.headers, "Idempotency-Key": idempotencyKey, "Berth-Actor-Id": id };
+      attempt: (id, left, { repeat, fence }) => {
+        const headers: Record<string, string> = {
+          ...request.headers,
+          "Idempotency-Key": idempotencyKey,
+          "Berth-Actor-Id": id,
+        };
+        if (request.calls) headers["Berth-Attempt"] = repeat ? "repeat" : "first";
+        if (fence) headers["Berth-Fence"] = String(fence);
         return this.#shared.nodes.send({ ...request, path, headers, left, signal }, read);
       },
       isFinal: (error) => error.streamOpened,
@@ -228,6 +234,7 @@ export class ActorHandle<D> {
 const callRequest = (method: string, body: Uint8Array): Request => ({
   method: "POST",
   path: `/call/${segment(method)}`,
+  calls: true,
   body,
 });
 

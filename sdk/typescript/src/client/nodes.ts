@@ -14,6 +14,8 @@ const LEARN_EVERY = 5000;
 interface Flight {
   ended?: "overtaken" | "given up";
   hangUp?: () => void;
+  /** Its answer says that another attempt at the call could still write. */
+  unsaved?: boolean;
 }
 
 function end(flight: Flight, why: Flight["ended"]): void {
@@ -31,6 +33,8 @@ export interface Attempt {
   readonly left: number;
   /** It must go to one node only, since a second would be refused and the first then cancelled. */
   readonly streams?: boolean;
+  /** It calls a method, so a copy to a second node must say that it is a repeat. */
+  readonly calls?: boolean;
 }
 
 /** The nodes that a client knows. It stays with one until that fails, or says that it is slow. */
@@ -109,7 +113,7 @@ export class Nodes {
     }
   }
 
-  /** A silent node is not hung up on: if the call was only slow, its reply would be lost and a read would run again. */
+  /** A silent node is not hung up on: if the call was only slow, its reply would be lost. */
   async #hedge<T>(attempt: Attempt, read: (response: Answer) => Promise<T>): Promise<T> {
     const { url } = this;
     const flights: Flight[] = [{}];
@@ -122,11 +126,14 @@ export class Nodes {
         this.leave(url);
         const flight = {};
         flights.push(flight);
-        resolve(this.#request(this.url, { ...attempt, left: attempt.left - PATIENCE }, read, flight));
+        const headers = attempt.calls ? { ...attempt.headers, "Berth-Attempt": "repeat" } : attempt.headers;
+        resolve(this.#request(this.url, { ...attempt, headers, left: attempt.left - PATIENCE }, read, flight));
       }, PATIENCE);
     });
+    // A run that left nothing behind is no answer once there is a second attempt, which may run again and write.
+    const counted = first.then((result) => (flights.length > 1 && flights[0]?.unsaved ? second : result));
     try {
-      return await Promise.race([first, second]);
+      return await Promise.race([counted, second]);
     } catch (error) {
       // It speaks for one of the two.
       throw flights.length > 1 && attempt.method !== "GET"
@@ -174,6 +181,7 @@ export class Nodes {
       const response = await answer;
       if (response.headers.get("Berth-Node-Slow")) this.leave(url);
       if (response.ok) {
+        flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await read(response);
       }
@@ -198,9 +206,9 @@ function traceHeaders(): Record<string, string> | undefined {
 /** Reads a node's account of an error. Anything else is a proxy's, which may have passed the request on. */
 export function problem(text: string, otherwise: string, status = 500, streams = false): BerthError {
   try {
-    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened } = JSON.parse(text);
+    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened, fence } = JSON.parse(text);
     if (typeof code === "string" && (executed === "no" || executed === "maybe")) {
-      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened });
+      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened, fence: BigInt(fence ?? 0) });
     }
   } catch {
     // It is not even JSON.

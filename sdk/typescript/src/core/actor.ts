@@ -4,7 +4,7 @@ import { type Bytes, toArray } from "./bytes.js";
 import type { Attempt } from "./call.js";
 import { Calls } from "./calls.js";
 import { garbled } from "./garbled.js";
-import { assert, type Kind } from "./host.js";
+import { ATTEMPT_LIFE, assert, type Kind } from "./host.js";
 import type { Locals } from "./locals.js";
 import { Question } from "./question.js";
 import { Runner } from "./runner.js";
@@ -42,6 +42,8 @@ export class Actor implements Generation {
   suspect: Suspect | undefined;
   /** How many alarms this generation has set. */
   alarmsSet = 0;
+  /** An earlier run of a handler, here or on another host, may have calls on their way until then. */
+  doubtUntil = 0;
   /** The typed state as this generation last encoded it. */
   encodedState: Bytes | undefined;
   /** Looks for a late change to what the last handler put into the state. */
@@ -90,6 +92,7 @@ export class Actor implements Generation {
       if (!this.storage.loading) {
         this.phase = "serving";
         this.calls.lastUsed = this.shard.host.now();
+        this.doubtUntil = this.calls.lastUsed + ATTEMPT_LIFE;
         if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);
         if (this.#destroying) this.stop(true);
       }
@@ -171,6 +174,7 @@ export class Actor implements Generation {
     do {
       this.storage.flush();
       this.calls.release();
+      this.storage.flush(); // that may have queued a fence
       this.#ask();
     } while (this.#runner.step());
 

@@ -4,6 +4,7 @@ import type { Generation } from "./actor.js";
 import { type Bytes, fromText } from "./bytes.js";
 import { Failure, type Host, microseconds, NO_REPLY, type Outcome } from "./host.js";
 import type { Slot } from "./receipts.js";
+import { fenceKey, type Receipt } from "./slots.js";
 import type { Stream } from "./stream.js";
 
 /** Where one answer goes. */
@@ -27,6 +28,12 @@ export class Call {
   outcome: Outcome = NO_REPLY;
   /** It wrote, now or in an earlier attempt. */
   wrote = false;
+  /** One of its attempts says that others may be on their way. */
+  repeat: boolean;
+  /** The latest fence that any of its attempts may pass. */
+  fence: bigint;
+  /** Its own fence is saved, or will be before its outcome leaves. */
+  fenced = false;
   /** The host is done with it. */
   answered = false;
   /** The reply to its first attempt is in the Save in flight. */
@@ -42,6 +49,23 @@ export class Call {
     public expires: number,
   ) {
     this.idempotencyKey = fromText(request.idempotencyKey);
+    this.repeat = request.repeat;
+    this.fence = request.fence;
+  }
+
+  /**
+   * A success that wrote nothing leaves no receipt, so another attempt could arrive after it and write.
+   * This is asked as the outcome is about to leave, since a repeat may join until then.
+   */
+  get needsFence(): boolean {
+    return (
+      this.repeat && !(this.outcome instanceof Failure) && !this.wrote && !this.fenced && this.idempotencyKey !== ""
+    );
+  }
+
+  /** What a slot holds for it: its receipt, or its fence. */
+  get remembered(): Receipt {
+    return this.fenced ? { idempotencyKey: fenceKey(this.idempotencyKey), reply: NO_REPLY } : this;
   }
 
   get reply(): Uint8Array {

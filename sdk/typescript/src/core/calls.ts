@@ -70,7 +70,7 @@ export class Calls {
     const refusal = cycle
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
       : earlier
-        ? join(earlier, attempt, call.expires)
+        ? join(earlier, attempt, call)
         : (this.#closed() ?? this.#unknown(request.method) ?? this.#full());
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
@@ -133,8 +133,15 @@ export class Calls {
     const { shard, storage } = this.#actor;
     for (let call = this.#held.first; call && call.awaits <= storage.saved; call = this.#held.first) {
       if (call.attempts.length > 0 && !shard.leased) return;
+      if (call.needsFence) {
+        this.#held.shift();
+        this.#heldBytes -= call.reply.length;
+        storage.addFence(call);
+        this.hold(call, call.outcome);
+        continue;
+      }
       if (!call.stream?.end(call.outcome)) {
-        for (const attempt of call.attempts) this.#answer(attempt, call.outcome, false, call.savingSince);
+        for (const attempt of call.attempts) this.#answer(attempt, call.outcome, false, call);
       }
       this.#held.shift();
       this.#forget(call);
@@ -234,10 +241,11 @@ export class Calls {
     this.lastUsed = this.#now();
   }
 
-  #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, savingSince?: number): void {
+  #answer(attempt: Attempt, outcome: Outcome, maybe: boolean, released?: Call): void {
     const { shard } = this.#actor;
     const reply = answer(shard.host, this.#actor, attempt, outcome, maybe);
-    if (savingSince !== undefined) reply.savingUs = microseconds(this.#now() - savingSince);
+    if (released?.savingSince !== undefined) reply.savingUs = microseconds(this.#now() - released.savingSince);
+    if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
     shard.send(attempt.node, reply);
   }
 
@@ -246,7 +254,7 @@ export class Calls {
   }
 }
 
-function join(call: Call, attempt: Attempt, expires: number): Failure | undefined {
+function join(call: Call, attempt: Attempt, { expires, repeat, fence }: Call): Failure | undefined {
   const known = call.attempts.some(({ node, seq }) => node === attempt.node && seq === attempt.seq);
   if (call.stream?.opened) {
     if (known) return undefined;
@@ -257,5 +265,7 @@ function join(call: Call, attempt: Attempt, expires: number): Failure | undefine
     call.attempts.push(attempt);
   }
   call.expires = Math.max(call.expires, expires);
+  call.repeat ||= repeat;
+  if (fence > call.fence) call.fence = fence;
   return undefined;
 }

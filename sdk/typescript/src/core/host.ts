@@ -62,6 +62,13 @@ export class Failure {
 /** A reply, or why there is none. */
 export type Outcome = Uint8Array | Failure;
 
+/** Refuses an attempt at a call that another attempt has answered without writing. */
+export class Fenced extends Failure {
+  constructor(readonly fence: bigint) {
+    super("unavailable", "another attempt at this call has been answered");
+  }
+}
+
 export const NO_REPLY = new Uint8Array();
 export const STALE_ROUTE = new Failure("stale_route", "that generation does not run on this host");
 
@@ -70,6 +77,8 @@ export const TICK_EVERY = 100;
 export const RESEND_EVERY = 400;
 /** Bounds how long anyone goes on with one request. */
 export const MAX_TIMEOUT = 10_000;
+/** No attempt at a call arrives later than this after its sender has given up. */
+export const ATTEMPT_LIFE = MAX_TIMEOUT + 4000;
 /** Bounds a reply, or a message on a socket. */
 export const MAX_BODY = 1 << 20;
 

@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { toNanoseconds } from "../wire/frame.js";
 import { Op, type Reply, ReplySchema, type Request } from "../wire/messages.js";
-import { MAX_TIMEOUT } from "./host.js";
+import { ATTEMPT_LIFE, MAX_TIMEOUT } from "./host.js";
 import type { Shard } from "./shard.js";
 import type { Turn } from "./turn.js";
 
@@ -61,7 +61,8 @@ export class Outgoing {
     const pending = this.#bySeq.get(reply.seq);
     if (!pending) return;
     if (reply.error && pending.sends > 1) reply.error.maybe = true; // it speaks for one copy only
-    this.#finish(pending, reply);
+    // A run that left nothing behind is no answer once there is a second copy, which may run again and write.
+    if (!reply.unsaved || pending.sends === 1) this.#finish(pending, reply);
   }
 
   #send(pending: Pending): void {
@@ -72,6 +73,7 @@ export class Outgoing {
     } else if ((pending.sentIn !== term || now >= pending.againAt) && pending.turn.maySpeak) {
       pending.request.timeoutMs = Math.max(Math.floor(pending.deadline - now - MARGIN), 1);
       pending.request.timeoutFrom = toNanoseconds(now);
+      pending.request.repeat ||= pending.request.op === Op.CALL && pending.sends > 0;
       this.#shard.send(leader, pending.request);
       pending.sends++;
       pending.sentIn = term;
@@ -89,6 +91,7 @@ export class Outgoing {
     siblings?.delete(pending);
     if (siblings?.size === 0) this.#byTurn.delete(pending.turn);
     this.#bySeq.delete(pending.request.seq);
+    if (reply.error?.maybe) pending.turn.actor.doubtUntil = this.#shard.host.now() + ATTEMPT_LIFE;
     pending.resolve(reply);
   }
 }

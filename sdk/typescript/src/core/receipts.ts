@@ -8,6 +8,7 @@ import { Queue } from "./queue.js";
 import {
   decodeAge,
   decodeSlot,
+  fenceKey,
   type Receipt,
   type ReceiptClass,
   type SavedSlot,
@@ -75,6 +76,12 @@ export class Receipts {
     return slot && now < slot.expires ? slot : undefined;
   }
 
+  /** Returns the number of a call's latest fence, or 0. */
+  fence(idempotencyKey: Bytes, now: number): bigint {
+    const slot = this.find(fenceKey(idempotencyKey), now);
+    return slot ? slot.savedAt + 1n : 0n;
+  }
+
   /** Returns the slot to save them in: an expired one if there is one. */
   add(receiptClass: ReceiptClass, receipts: readonly Receipt[], now: number): SavedSlot {
     const reused = this.#spent.pop();
@@ -122,7 +129,7 @@ export class Receipts {
     for (const key of slot.keys) {
       // An expired receipt and a live one may share a key.
       const other = this.#byKey.get(key);
-      if (!other || other.expires < expires) this.#byKey.set(key, slot);
+      if (!other || other.expires <= expires) this.#byKey.set(key, slot);
     }
   }
 }

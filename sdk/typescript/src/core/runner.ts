@@ -4,6 +4,7 @@ import type { Call } from "./call.js";
 import { TIMED_OUT } from "./calls.js";
 import {
   Failure,
+  Fenced,
   type Hook,
   type Kind,
   MAX_BODY,
@@ -137,8 +138,10 @@ export class Runner {
   }
 
   /** Returns what to run for a call, or its outcome if nothing is to be. */
-  #taskFor({ ring, request }: Call, kind: Kind): Task | Outcome {
+  #taskFor({ ring, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
     const { storage, shard } = this.#actor;
+    const fence = storage.receipts?.fence(idempotencyKey, shard.host.now());
+    if (fence && fence !== named) return new Fenced(fence);
     if (this.#runaways >= MAX_RUNAWAYS)
       return new Failure("overloaded", "too many handlers run on past their deadlines");
     if (storage.garbled) return new Failure("actor_error", GARBLED);

@@ -21,6 +21,9 @@ export function withoutFingerprint(idempotencyKey: Bytes): Bytes {
   return end < 0 ? idempotencyKey : (idempotencyKey.slice(0, end) as Bytes);
 }
 
+/** A call's fence is saved as a receipt with no reply, under this key. It stops no other call under the call's key. */
+export const fenceKey = (idempotencyKey: Bytes): Bytes => `!${idempotencyKey.replaceAll("\0", "!")}` as Bytes;
+
 export interface Receipt {
   readonly idempotencyKey: Bytes;
   readonly reply: Uint8Array;

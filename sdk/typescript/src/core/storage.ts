@@ -124,6 +124,14 @@ export class Storage {
     }
   }
 
+  /** Queues the fence of a call that has succeeded without writing. No quota or lack of space refuses it. */
+  addFence(call: Call): void {
+    call.fenced = true;
+    this.#backlog ??= new Backlog();
+    this.#backlog.writers[0].push(call);
+    this.#backlog.otherBytes += receiptSize(call.remembered);
+  }
+
   /** Queues a close that belongs to no turn, and reports whether it did. It does not if it has just queued the same. */
   commitLateClose(close: Post): boolean {
     const size = (post: Post) => postBytes(post) + post.reason.length;
@@ -218,11 +226,15 @@ export class Storage {
  * gets a failure from the host and perhaps the reply from the home, which is right only because that failure says "maybe".
  */
 function addSlot(save: Save, receipts: Receipts, receiptClass: ReceiptClass, calls: Call[], now: number): void {
-  const slot = receipts.add(receiptClass, calls, now);
+  const slot = receipts.add(
+    receiptClass,
+    calls.map((call) => call.remembered),
+    now,
+  );
   const { value, offsets } = encodeSlot(slot);
   calls.forEach((call, i) => {
     const [first] = call.attempts;
-    if (!first || call.stream) return;
+    if (!first || call.stream || call.fenced) return;
     call.riding = true;
     const rider = create(RiderSchema);
     rider.node = first.node;

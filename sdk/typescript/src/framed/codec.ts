@@ -12,7 +12,7 @@ const EMPTY_REPLY = create(ReplySchema);
 
 /** Encodes a request that a Plan has made. */
 export function encodeRequest(request: Request): Uint8Array {
-  if (request.trace || request.version || request.tombstone) return toBinary(RequestSchema, request);
+  if (request.trace || request.version || request.tombstone || request.fence) return toBinary(RequestSchema, request);
   const { key, id, home, method, body, idempotencyKey } = request;
   const text = key.length + id.length + home.length + method.length + idempotencyKey.length;
   const out = new Writer(OVERHEAD + 3 * text + body.length);
@@ -32,6 +32,7 @@ export function encodeRequest(request: Request): Uint8Array {
   out.number(17, Number(request.timeoutFrom)); // it came from a number, so nothing is lost
   out.number(55, Number(request.resumed));
   out.number(56, Number(request.throttled));
+  out.number(130, Number(request.repeat));
   return out.written();
 }
 
@@ -69,6 +70,9 @@ export function decodePlainReply(bytes: Buffer): Reply | undefined {
         break;
       case tag(16, FIXED64):
         reply.ticket = from.fixed64();
+        break;
+      case tag(147, VARINT):
+        reply.unsaved = from.varint() !== 0;
         break;
       default:
         return undefined;

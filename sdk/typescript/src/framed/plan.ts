@@ -83,6 +83,8 @@ export class Plan {
   #version = 0n;
   /** The version of the last tombstone that a gateway has shown. */
   #tombstone = 0n;
+  /** The last that an attempt at a call has met. */
+  #fence = 0n;
   /** Some attempt may have taken effect. */
   #maybe = false;
   /** Some attempt at a move of that version may have. */
@@ -147,6 +149,8 @@ export class Plan {
     request.id = this.#pin;
     request.noCreate = intent.noCreate;
     request.version = this.#version;
+    request.repeat = op === Op.CALL && this.#maybe;
+    request.fence = this.#fence;
     return request;
   }
 
@@ -193,6 +197,7 @@ export class Plan {
     const [op, wasPinned, callersPin] = [this.#op, this.#pin !== "", this.#intent.pin];
     this.#maybe ||= error.maybe;
     this.#doubted ||= error.maybe;
+    this.#fence = error.fence || this.#fence;
     if (!wasPinned && op === Op.CALL && (error.maybe || error.code === "confirm_actor")) this.#pin = reply.id;
 
     if (!RETRYABLE.has(error.code) || error.code === "stream_broken") {

@@ -32,6 +32,7 @@ export class Caller {
       body: Buffer.from(body),
       trace,
       idempotencyKey: this.#nextKey(key, method),
+      failsOver: true, // so that its gateway takes no stray attempt past a fence
       keepReceipt: call?.request.keepReceipt || task.job.type === "alarm",
       chain: [...((call ?? task.before)?.request.chain ?? []), actor.id],
     };
@@ -40,7 +41,10 @@ export class Caller {
       signal,
       timeout: Math.min(deadline - actor.shard.host.now(), MAX_TIMEOUT),
       resolve: (left) => this.#resolve(key, left, trace),
-      attempt: async (id, left) => succeeded(await this.#ask({ ...request, id }, left)).body,
+      attempt: async (id, left, past) => {
+        const repeat = past.repeat || actor.shard.host.now() < actor.doubtUntil;
+        return succeeded(await this.#ask({ ...request, id, repeat, fence: past.fence }, left)).body;
+      },
     });
   }
 
@@ -78,7 +82,7 @@ export class Caller {
 
 function succeeded(reply: Reply): Reply {
   if (!reply.error) return reply;
-  const { code, detail, maybe, cutOff } = reply.error;
+  const { code, detail, maybe, cutOff, fence } = reply.error;
   const internal = code === "confirm_actor" || code === "stale_route";
-  throw new BerthError(internal ? "unavailable" : code, detail, { executed: maybe ? "maybe" : "no", cutOff });
+  throw new BerthError(internal ? "unavailable" : code, detail, { executed: maybe ? "maybe" : "no", cutOff, fence });
 }

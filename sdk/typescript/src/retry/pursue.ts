@@ -13,6 +13,14 @@ const LONGEST_BACKOFF = 1000;
 const CUT_BACKOFF = 3000;
 const MAX_REMEMBERED = 10_000;
 
+/** What an attempt at a call must say of the earlier ones, so that none of them writes after the answer. */
+export interface Past {
+  /** One of them may still be on its way. */
+  readonly repeat: boolean;
+  /** The last fence that one of them met, or 0. */
+  readonly fence: bigint;
+}
+
 /** Both steps take the milliseconds that are left, and fail with a BerthError. */
 export interface Errand<T> {
   /** "namespace/name/key". */
@@ -23,7 +31,7 @@ export interface Errand<T> {
   readonly signal?: AbortSignal | undefined;
   /** Finds the ID of the key's actor. */
   resolve(left: number): Promise<string>;
-  attempt(id: string, left: number): Promise<T>;
+  attempt(id: string, left: number, past: Past): Promise<T>;
   /** Says that no attempt may follow one that failed so, though the error is retryable for whoever asked. */
   isFinal?(error: BerthError): boolean;
 }
@@ -39,6 +47,7 @@ export class Pursuer {
     const { key, pin } = errand;
     let id = pin ?? this.#recent.get(key) ?? this.#older.get(key);
     let doubt = false;
+    let fence = 0n;
     return this.repeat(errand, async (left) => {
       try {
         id ??= await errand.resolve(left());
@@ -47,10 +56,11 @@ export class Pursuer {
       }
       if (!pin) this.remember(key, id);
       try {
-        return await errand.attempt(id, left());
+        return await errand.attempt(id, left(), { repeat: doubt, fence });
       } catch (error) {
         if (!(error instanceof BerthError)) throw error;
         doubt ||= error.executed === "maybe";
+        fence = error.fence ?? fence;
         if (errand.isFinal?.(error)) throw new Final(amend(error, { actorId: id }));
         if (error.code !== "stale_actor") throw amend(error, { actorId: id });
         this.forget(key);

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// repeats has a call's host stay silent until the gateway tries again, and returns both attempts.
+func (s *stage) repeats(m *wire.Request) (first, second *wire.Request) {
+	s.Helper()
+	s.submit(m)
+	s.leaderAnswers(runs(x, host1, 1))
+	first = takeSent[*wire.Request](s, host1)
+	s.wait(wire.HostPatience)
+	s.leaderAnswers(runs(x, host1, 1))
+	second = takeSent[*wire.Request](s, host1)
+	if first.Repeat || !second.Repeat {
+		s.Fatalf("sent %v, and then %v", first, second)
+	}
+	return first, second
+}
+
+func (s *stage) hears(to *wire.Request, reply *wire.Reply) {
+	reply.Seq, reply.Id = to.Seq, to.Id
+	s.g.Receive(s.now, wire.Frame{From: host1, Body: reply})
+}
+
+func (s *stage) callerWaits() {
+	s.Helper()
+	if len(s.replies) > 0 {
+		s.Fatalf("replied %v", s.replies)
+	}
+}
+
+func TestAReadThatHasBeenRepeatedIsNoAnswer(t *testing.T) {
+	s := newStage(t)
+	first, second := s.repeats(call())
+	s.hears(first, &wire.Reply{Unsaved: true})
+	s.callerWaits()
+	s.hears(second, new(wire.Reply))
+	s.callerGets(outcome{id: x})
+}
+
+func TestOnlyWhoeverWaitsTakesACallPastAFence(t *testing.T) {
+	fenced := func() *wire.Reply { return &wire.Reply{Error: &wire.Error{Code: wire.CodeUnavailable, Fence: 7}} }
+	t.Run("the gateway of a plain request", func(t *testing.T) {
+		s := newStage(t)
+		first, second := s.repeats(call())
+		s.hears(second, fenced())
+		third := takeSent[*wire.Request](s, host1)
+		if third.Fence != 7 || !third.Repeat {
+			t.Errorf("sent %v", third)
+		}
+		s.hears(first, new(wire.Reply)) // the result that the fence stood for
+		s.callerWaits()
+		s.hears(third, new(wire.Reply))
+		s.callerGets(outcome{id: x})
+	})
+	t.Run("a client that fails over", func(t *testing.T) {
+		s, m := newStage(t), call()
+		m.FailsOver = true
+		_, second := s.repeats(m)
+		s.hears(second, fenced())
+		if len(s.replies) != 1 || s.replies[0].Error.GetFence() != 7 || len(s.sent) > 0 {
+			t.Errorf("replied %v and sent %v", s.replies, s.sent)
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package host
+
+import (
+	"strings"
+	"time"
+)
+
+// A call that succeeds without writing leaves no receipt. If it has been repeated, another attempt at it could then arrive
+// after the answer, find the state changed, and write. So its result leaves only once a fence is saved, which refuses
+// every later attempt. The answer may be lost, though. Whoever still waits for it learns the fence's number from the
+// refusal, and passes the fence by naming that. No attempt that was made before the fence can know the number.
+//
+// A fence is saved as a brief receipt with no reply, under a key of its own. So it is small enough to be allowed on a
+// full disk, leaves the call's idempotency key unused, and never gives an old read to a later request.
+
+// fenceKey keeps the fingerprint in the part that is looked up, so that a fence stops no other call under the key.
+func fenceKey(idempotencyKey string) string {
+	return "!" + strings.ReplaceAll(idempotencyKey, "\x00", "!")
+}
+
+// fence returns the number of a call's latest fence, which is one more than the age at which it was saved, or 0.
+func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
+	if r.count() == 0 {
+		return 0
+	}
+	found, ok := r.find(fenceKey(idempotencyKey), now)
+	if !ok {
+		return 0
+	}
+	return uint64(found.expires-receiptLife[brief]-r.born) + 1
+}
+
+// needsFence is asked as a result is about to leave, since a repeat may join its call until then.
+func (c *Call) needsFence() bool {
+	return c.repeat && c.err == nil && !c.effect && !c.fenced && c.Request.IdempotencyKey != ""
+}
+
+// saveFence holds a call's result again, behind its fence.
+func (s *Shard) saveFence(c *Call) {
+	w := c.actor.work
+	c.fenced = true
+	w.backlog.writers[brief] = append(w.backlog.writers[brief], c)
+	w.backlog.receiptBytes += receiptSize(c.remembered())
+	w.heldBytes -= len(c.reply)
+	s.hold(c, c.reply, nil)
+	s.flush(c.actor)
+}
+
+// remembered returns what a slot holds for a call: its receipt, or its fence.
+func (c *Call) remembered() (key string, reply []byte) {
+	if c.fenced {
+		return fenceKey(c.Request.IdempotencyKey), nil
+	}
+	return c.Request.IdempotencyKey, c.reply
+}

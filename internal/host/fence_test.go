@@ -1,0 +1,140 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// again sends a repeat of a call, which names a fence unless that is 0.
+func (s *story) again(name string, fence uint64) {
+	m := s.request(name)
+	m.Repeat, m.Fence = true, fence
+	s.hear(nodeA, m)
+}
+
+// fenceOff takes a repeat that only reads all the way through, and returns the fence that the next attempt meets.
+func (s *story) fenceOff(name string, fence uint64) uint64 {
+	s.t.Helper()
+	s.again(name, fence)
+	s.finish("busy")
+	s.ack()
+	s.skip()
+	s.call(name)
+	if len(s.log) != 1 || s.reply.Error.GetFence() == 0 {
+		s.t.Fatalf("the host did %q; want a refusal with a fence", s.log)
+	}
+	s.skip()
+	return s.reply.Error.Fence
+}
+
+func TestNoAttemptWritesAfterARepeatHasOnlyRead(t *testing.T) {
+	s := awakeStory(t)
+	s.again("a", 0)
+	s.finish("busy")
+	s.want("run a", "save 1 in term 1: slot0")
+	s.carry()
+	s.want("#1 busy")
+	s.call("a")
+	s.want("#2 unavailable")
+	s.restart()
+	s.call("a")
+	s.want("#3 unavailable")
+	s.pass(receiptLife[brief])
+	s.call("a")
+	s.want("run a")
+}
+
+func TestARepeatThatJoinsAFinishedReadGetsAFenceToo(t *testing.T) {
+	s := awakeStory(t)
+	s.call("write")
+	s.finish("ok", "k=v")
+	s.call("a")
+	s.finish("busy")
+	s.again("a", 0)
+	s.skip()
+	s.ack()
+	s.want("#1 ok", "save 2 in term 1: slot1")
+	s.ack()
+	if s.want("#2 busy", "#3 busy"); s.reply.Unsaved {
+		t.Error("the reply says that it is unsaved")
+	}
+}
+
+func TestAFirstReadSavesNothingAndSaysSo(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.finish("busy")
+	if s.want("run a", "#1 busy"); !s.reply.Unsaved {
+		t.Error("the reply passes for one that was saved")
+	}
+}
+
+// The clock stands still here, so the two fences are saved at one instant.
+func TestOnlyTheLatestFenceLetsACallPass(t *testing.T) {
+	s := awakeStory(t)
+	first := s.fenceOff("a", 0)
+	s.restart()
+	second := s.fenceOff("a", first)
+	s.restart()
+	s.again("a", first)
+	s.want("#5 unavailable")
+	s.again("a", second)
+	s.finish("taken", "holder=bob")
+	s.ack()
+	s.want("run a", "save 1 in term 1: holder=bob slot2", "#6 taken")
+	s.call("a")
+	s.want("#7 taken")
+}
+
+func TestAFenceLeavesItsKeyUnused(t *testing.T) {
+	s := awakeStory(t)
+	s.fenceOff("a\x00one", 0)
+	s.call("a\x00other")
+	s.want("run a\x00other")
+}
+
+func TestARepeatedReadWorksOnAFullDiskAndPastAQuota(t *testing.T) {
+	s := awakeStory(t)
+	s.shard.learnQuotas(&wire.Quota{Namespace: "default", Room: -1, ReceiptsFull: true, Disk: &wire.DiskLimit{NoGrowth: true, NoWrites: true}})
+	s.again("a", 0)
+	s.shard.Finish(s.now, s.running, make([]byte, wire.MaxBody), nil)
+	if size := s.save.SizeVT(); size > 100 {
+		t.Errorf("it saves %d bytes", size)
+	}
+	if s.ack(); s.reply.Error != nil || len(s.reply.Body) != wire.MaxBody {
+		t.Errorf("the read got %d bytes, and %v", len(s.reply.Body), s.reply.Error)
+	}
+}
+
+func TestAnInnerCallIsARepeatWhileAnEarlierRunsMayBeOnItsWay(t *testing.T) {
+	s := awakeStory(t)
+	run := func(when string, answered, want bool) {
+		s.call(when)
+		if s.callOut("other"); s.inner.Repeat != want {
+			t.Errorf("%s, repeat is %v", when, s.inner.Repeat)
+		}
+		if answered {
+			s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq})
+		}
+		s.finish("")
+	}
+	run("just after waking", true, true)
+	s.pass(attemptLife)
+	run("long after", false, false)
+	s.pass(time.Second)
+	run("after a call was left unanswered", true, true)
+}
+
+func TestAnInnerReadThatWasGivenUpOnIsNoAnswer(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.callOut("other")
+	first := s.inner.Seq
+	s.pass(outcallPatience)
+	s.pass(TickEvery)
+	s.skip()
+	s.hear(nodeA, &wire.Reply{Seq: first, Body: []byte("busy"), Unsaved: true})
+	s.want()
+}

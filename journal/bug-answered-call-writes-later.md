@@ -1,0 +1,34 @@
+# A call was answered by a run that wrote nothing, and another attempt then wrote
+
+## How it showed
+
+Bob's one call of `take` was told that a lock was busy. Alice released the lock, and Bob then held it. That happened to 24 locks of 24 after a cut of 2.5 s,
+to 5 when a node thawed, and to 15 with no fault at all, when a slow reply crossed the gateway's repeat.
+
+## The cause
+
+Only a call that wrote left a receipt. So after a run that only read, nothing stopped the call's other attempt from running again. Gateways, hosts and the
+TypeScript client over HTTP also took the result of an attempt that they had already repeated.
+
+## The fix
+
+Once a call has had two attempts, it succeeds only with a result that left something on disk.
+
+- Every repeat says so: a gateway's, both clients', and both hosts'. A handler's call also says so while an earlier run of the handler may have an attempt on its way.
+- Before a host releases the result of a repeated call that wrote nothing, it saves a *fence* among the receipts (`internal/host/fence.go`). The fence refuses every later attempt.
+- A result with neither a receipt nor a fence says `unsaved`, and whoever has repeated that attempt disregards it.
+- The fenced result may be lost. The refusal gives the fence's number, and goes back to whoever waits for the call. Only that one may try again with the number.
+
+Saving the reply as an ordinary receipt was the first idea. It lost for three reasons. A reply of 1 MiB cannot be saved on a full disk, where reads must work.
+A read would use up its idempotency key. And an alarm that polls another actor would get one old reply in every run, until the receipt expired.
+
+## The tests
+
+`TestAnAnsweredCallDoesNotWriteWhenANodeThaws` on a cluster, and its two neighbours in the soak. `fence_test.go` in `internal/host` and `internal/gateway`,
+`fence.test.ts`, and the story `fence` of `TestConformance`. There are three mutants.
+
+## The cost
+
+A repeated read waits for a commit of about 100 bytes, and its handler runs again if its first reply crossed the repeat. A read by an actor that woke in the last 14 s counts as repeated.
+Each call looks for a fence, which is one more hash if its actor has receipts.
+The protocol has three more fields, and HTTP has `Berth-Attempt`, `Berth-Fence` and `Berth-Unsaved`.

@@ -1,0 +1,82 @@
+// Once a call has been answered with a success, no other attempt at it may write.
+
+import { deepEqual, equal, ok } from "node:assert/strict";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { Client } from "../src/client/index.js";
+import { type ActorDefinition, actor } from "../src/index.js";
+import * as wire from "../src/wire/messages.js";
+import { Story } from "./story.js";
+
+const lock = actor({
+  name: "lock",
+  state: {},
+  methods: {
+    take: () => "busy",
+    ask: (c): Promise<unknown> =>
+      c.actor<ActorDefinition<"lock", object, { take(): string }>>("lock", "other").call.take(),
+  },
+});
+
+test("a repeat that only reads saves a fence, which outlasts its host and lets only its own number pass", async () => {
+  const first = await Story.awake(lock);
+  deepEqual(await first.call("take", { idempotencyKey: "a" }), ['reply 1: "busy"']);
+  ok(first.replies[0]?.unsaved);
+  deepEqual(await first.call("take", { idempotencyKey: "a", repeat: true }), ["save 1"]);
+  deepEqual(await first.saved(1, true), ['reply 2: "busy"']);
+  equal(first.replies[1]?.unsaved, false);
+
+  const next = new Story(lock);
+  await next.lease();
+  await next.state(first.saves[0]?.entries);
+  deepEqual(await next.call("take", { idempotencyKey: "a" }), ["reply 1: unavailable"]);
+  const fence = next.replies[0]?.error?.fence;
+  await next.wait(1);
+  deepEqual(await next.call("take", { idempotencyKey: "a", repeat: true, fence }), ["save 1"]);
+  deepEqual(await next.saved(1), ['reply 2: "busy"']);
+  deepEqual(await next.call("take", { idempotencyKey: "a", fence }), ["reply 3: unavailable"]);
+});
+
+test("a host marks its repeat of an inner call, disregards the first copy's read, and passes a fence", async () => {
+  const story = await Story.awake(lock);
+  const last = () => story.requests.at(-1) as wire.Request;
+  const answer = (reply: Partial<wire.Reply>) => story.hear({ ...create(wire.ReplySchema), seq: last().seq, ...reply });
+  await story.wait(14_000);
+  await story.lease();
+  await story.call("ask");
+  await answer({ id: "other" });
+  deepEqual([last().repeat, last().failsOver], [false, true]);
+  await story.wait(2000);
+  await story.lease();
+  deepEqual(await story.wait(1000), ["request"]);
+  ok(last().repeat);
+  deepEqual(await answer({ body: Buffer.from('"busy"'), unsaved: true }), []);
+  await answer({ error: create(wire.ErrorSchema, { code: "unavailable", fence: 7n }) });
+  while (last().fence === 0n) await story.said();
+  deepEqual([last().repeat, last().fence], [true, 7n]);
+  deepEqual(await answer({ body: Buffer.from('"taken"') }), ['reply 1: "taken"']);
+});
+
+test("over HTTP a client marks its repeats, disregards the first try's read, and passes a fence", async () => {
+  const tries: string[] = [];
+  let answerFirst = () => {};
+  const fetch = async (_url: unknown, init?: RequestInit) => {
+    const headers = new Headers(init?.headers);
+    switch (tries.push(`${headers.get("Berth-Attempt")} ${headers.get("Berth-Fence")}`)) {
+      case 1:
+        await new Promise<void>((resolve) => {
+          answerFirst = resolve;
+        });
+        return new Response('"busy"', { headers: { "Berth-Unsaved": "true" } });
+      case 2:
+        answerFirst();
+        await new Promise((resolve) => setTimeout(resolve, 50));
+        return Response.json({ code: "unavailable", retryable: true, executed: "no", fence: "7" }, { status: 503 });
+      default:
+        return new Response('"taken"');
+    }
+  };
+  const client = new Client({ url: ["http://a", "http://b"], fetch });
+  equal(await client.actor<typeof lock>("lock", "k", { id: "x" }).call.take(), "taken");
+  deepEqual(tries, ["first null", "repeat null", "repeat 7"]);
+});
