@@ -86,7 +86,7 @@ func homeCounterHost(w *world, kind string, unreachable *atomic.Value) (stop fun
 // steps down, the actor takes a write, its host shuts down, and it is called through the old leader's node and through a third.
 // No read may miss that write, and it must not be lost. The window is short, so the story is told several times.
 func TestAWriteOutlivesALeaderThatIsCutOff(t *testing.T) {
-	knownBugInSoak(t, "deposed-leader-state")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 3, Shards: 1})
 	nodes := w.processes("node", usEast)
 	link := homeInterpose(w, nodes[0])

@@ -219,7 +219,6 @@ func TestNoActorRunsUntoldWhileTheBestDiskIsAway(t *testing.T) {
 
 // An inspection "never shows one lower than a caller has seen", and "while it is asleep, its next will be higher".
 func TestAnInspectionShowsNoLowerGenerationAfterALoss(t *testing.T) {
-	knownBug(t, "inspection-generation")
 	w, _, nodes := startSmall(t)
 	w.add(usEast, "k", 1)
 	w.each(w.Snapshot, nodes...)

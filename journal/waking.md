@@ -36,8 +36,8 @@ a wake whose `State` is still on its way, which it always had to allow for. So t
 
 | Must hold | Why it does |
 |---|---|
-| One copy at a time | The reservation is written after the last generation's `Stopped`, and is started early only once it is durable. It is replaced without a `Stopped` only in the term that wrote it and has not started it. No earlier term can have seen it, and if a later term has, the replacement cannot commit. The new host hears nothing until it has. |
-| A deposed leader does no harm | It can still start a reservation, but only on the host that its successor assumes is running it. If the successor has ended that generation, the host has either heard the higher term and ignores the old leader, or has lost its session and its lease. |
+| One copy at a time | The reservation is written after the last generation's `Stopped`, and is started early only once it is durable. It is replaced without a `Stopped` only in the term that wrote it and has not started it. An earlier term cannot start it: see below. If a later term has seen it, the replacement cannot commit. The new host hears nothing until it has. |
+| A deposed leader does no harm | It can still start a reservation of its own or of an earlier term, but only on the host that its successor assumes is running it. If the successor has ended that generation, the host has either heard the higher term and ignores the old leader, or has lost its session and its lease. |
 | No read from a fenced generation | Reads are released under the host's lease, as before. A later leader ends the generation only by the host's `Stopped`, or once that lease has lapsed. |
 | No generation is reused or falls | The number is on disk before anyone hears it. Only the leader that knows it was never heard uses it for something else. A later one counts it as used, so a generation may be skipped. |
 | The same after a loss of data, a takeover or a vouch | Each ends every session, which voids every reservation, and starts a higher range of generations. A reservation is taken from the same range as a wake, with the same bound below 2^53. The rejoin that follows a vouch keeps its sessions and its term but starts a higher range, so the leader ignores its own reservations, and treats an earlier leader's as it does awake actors. |
@@ -45,6 +45,13 @@ a wake whose `State` is still on its way, which it always had to allow for. So t
 | No handler runs before its claim has won | A reservation is made only for a decided binding, and in the same batch or a later one. |
 | A Save is never durable without its wake | It follows the rewritten placement in the log. A later leader rewrites it on first hearing from the host. |
 | Versions of hosts | A reservation is made only on the version that the actor already has. Otherwise it would bar a rollback for an actor that the newer version never ran. |
+
+The first version of this argument took two things for granted, and both were false.
+
+- **That no earlier term can see a reservation.** A leader hears that it is deposed only between turns, while its replica applies what the successor commits. So a turn that was held up could read a later reservation, and start it.
+  The store now gives each term its own reader, which ends the turn once the term is over (`internal/kv/term.go`). A reservation that names a later term also counts as none. [The bug](bug-held-up-leader.md).
+- **That a host which names a generation has heard of it from this leader.** Two leaders can give out the same number, one of them only in memory, and a gateway's call names no term.
+  So a home now answers nothing about a generation until its own placement of that is durable (`Home.current`). [The bug](bug-deposed-leader-state.md).
 
 `TestWakes` in the simulator deposes a leader at one in four of its early wakes, within two network delays. A new invariant, in every seed, fails any placement that replaces a generation
 which was sent to a host and may still run. We added it because the obvious mutant, a leader that ignores its predecessor's reservations, broke a promise in only 2 of 100 seeds:

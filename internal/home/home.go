@@ -85,6 +85,7 @@ type actor struct {
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
 	placedEarly bool // its generation was durable before it was started
+	unplaced    bool // its generation is so far only in this leader's memory
 
 	place      int32      // in session.actors
 	committing int32      // Saves that wait for a commit before they are acknowledged
@@ -286,8 +287,8 @@ func (h *Home) putPlacement(key string, p *wire.Placement, size wire.Size) {
 	h.t.Put(lead.Placements, key, p)
 }
 
-// current returns the actor that a host speaks of, if that generation is the host's to run.
-// If it is not, the host is told so, once that is durable.
+// current returns the actor that a host speaks of, if that generation is durably the host's to run.
+// If it is not the host's, the host is told so, once that is durable.
 func (h *Home) current(host wire.Addr, key, id string, generation uint64) *actor {
 	a := h.awake[key]
 	if a == nil {
@@ -302,6 +303,11 @@ func (h *Home) current(host wire.Addr, key, id string, generation uint64) *actor
 		if a.inherited {
 			h.t.Note("found an earlier leader's reservation on its host")
 			h.start(a, true)
+		}
+		// Its host has not heard of it from this leader. A successor may have given out the same number, after writes
+		// that this store lacks. The host asks again, and is sent its state anyway if the placement does commit.
+		if a.unplaced {
+			return nil
 		}
 		return a
 	}

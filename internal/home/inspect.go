@@ -10,12 +10,16 @@ import (
 // Inspect describes a live actor of this home, with a page of its durable state. It writes nothing, and tells no host.
 func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspected {
 	p, _ := h.readPlacement(b.Key)
+	if h.sessions[p.Session] == nil { // after a loss of data, callers may have seen generations that these disks have forgotten
+		floor, _ := h.dir.Generations(b)
+		p.Generation = max(p.Generation, floor)
+	}
 	// An earlier leader's reservation has almost never started. But callers may have seen its generation, so that is shown.
 	if p.ReservedIn != 0 {
 		p.Session = 0
 	}
 	m := &wire.Inspected{
-		Id: b.Id, Home: h.t.Cluster.Datacenters[b.Home].Name, Generation: max(p.Generation, b.Generation),
+		Id: b.Id, Home: h.t.Cluster.Datacenters[b.Home].Name, Generation: p.Generation,
 		StateLost: h.stateLost(b) && h.blank(b),
 	}
 	if s := h.sessions[p.Session]; s != nil {

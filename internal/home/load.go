@@ -133,7 +133,7 @@ func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
 	})
 }
 
-// sendState sends a page that an actor's host has asked for. The generation is durable, or the host could not have heard of it.
+// sendState sends a page that an actor's host has asked for. Home.current has found the generation durable.
 func (h *Home) sendState(a *actor, from []byte) *wire.State {
 	m := h.readState(a, from, false)
 	h.t.SendNow(a.session.host, m)

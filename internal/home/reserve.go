@@ -27,6 +27,11 @@ func (h *Home) readPlacement(key string) (p *wire.Placement, reserved *session) 
 		reserved = h.sessions[p.Session]
 		p.Generation, p.Session, p.ReservedIn = p.Generation-1, 0, 0
 	}
+	// A successor is free to replace its own reservation, so that must never pass for an earlier leader's. The Reader keeps it
+	// out of sight. If it is seen all the same, the actor counts as asleep, and a wake waits for a commit that never comes.
+	if p.ReservedIn > h.t.Number() {
+		p.Session, p.ReservedIn = 0, 0
+	}
 	return p, reserved
 }
 
@@ -142,6 +147,8 @@ func (h *Home) start(a *actor, reserved bool) {
 	h.addAwake(a)
 	h.putPlacement(key, &wire.Placement{Generation: a.generation, Session: a.session.number, HostVersion: a.session.version}, a.size)
 	if !a.placedEarly {
+		a.unplaced = true
+		h.t.Then(func() { a.unplaced = false })
 		h.t.Hurry()
 	}
 }

@@ -7,6 +7,9 @@
 // That is safe because of one rule, which this package makes easy to keep:
 // nothing leaves before what it depends on is durable. Then, Once and Confirm
 // are the three ways to wait for that.
+//
+// That a host or a gateway speaks of something does not show that this leader's
+// record of it is durable. It may have heard of the same thing from a successor.
 package lead
 
 import (
@@ -59,7 +62,8 @@ type Config struct {
 	// LostEpochEnd is one more than the Epoch of those commits, or 0 if that is not known.
 	LostEpochEnd uint64
 	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
-	Epoch  uint64
+	Epoch uint64
+	// Reader must show nothing that a later term wrote: see kv.TermReader.
 	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/store"
 )
 
@@ -32,7 +33,7 @@ func (a aside) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case work := <-a:
-			work()
+			kv.DuringTerm(work) // whoever asked a deposed leader asks its successor
 		}
 	}
 }

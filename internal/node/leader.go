@@ -156,32 +156,46 @@ func (l *leader) takeTurn() {
 	// Read after the inbox was taken: a lease must be judged at a time when the question had arrived.
 	now := clock.Now()
 	for _, e := range events {
-		l.onEvent(now, e)
+		l.duringTerm(func() { l.onEvent(now, e) }) // one by one, since the next may begin another term
 	}
-	if l.core != nil {
-		l.core.Regroup(l.node.nodes())
-		if l.node.vouched(now) {
-			l.core.Vouch()
+	l.duringTerm(func() {
+		if l.core != nil {
+			l.handle(now, letters, more)
 		}
-		if more || len(letters) >= backlog {
-			l.prefetch(now, letters)
-		}
-		for _, m := range letters {
-			l.core.Waited(now, m.Body, now-m.at)
-			if !m.stale(now) && l.affords(m.Frame) {
-				l.core.Receive(now, m.Frame)
-			}
-		}
-		l.turnSize.Observe(len(letters), clock.Now()-now)
-		// An alarm that comes too early does no harm, and moving one may take a system call.
-		if next := l.core.Settle(now); next < l.due || l.due <= now {
-			l.due = next
-			l.alarm.Set(next)
+		l.publishWaiting()
+		l.publishUsage()
+		l.publishVitals(now)
+	})
+}
+
+// duringTerm drops the core if work finds, by reading the store, that the term is over. The news of that is on its way.
+func (l *leader) duringTerm(work func()) {
+	if !kv.DuringTerm(work) {
+		l.core = nil
+	}
+}
+
+// handle gives the core a turn's frames, and settles it.
+func (l *leader) handle(now time.Duration, letters []letter, more bool) {
+	l.core.Regroup(l.node.nodes())
+	if l.node.vouched(now) {
+		l.core.Vouch()
+	}
+	if more || len(letters) >= backlog {
+		l.prefetch(now, letters)
+	}
+	for _, m := range letters {
+		l.core.Waited(now, m.Body, now-m.at)
+		if !m.stale(now) && l.affords(m.Frame) {
+			l.core.Receive(now, m.Frame)
 		}
 	}
-	l.publishWaiting()
-	l.publishUsage()
-	l.publishVitals(now)
+	l.turnSize.Observe(len(letters), clock.Now()-now)
+	// An alarm that comes too early does no harm, and moving one may take a system call.
+	if next := l.core.Settle(now); next < l.due || l.due <= now {
+		l.due = next
+		l.alarm.Set(next)
+	}
 }
 
 // affords reports whether there is memory for what a frame may write. If not, its sender repeats it. A leader with nothing in
@@ -237,13 +251,15 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 		n.metrics.commits.Observe((now - l.proposed[0].at).Seconds())
 		l.uncommitted.Return(l.proposed[0].bytes)
 		l.proposed = slices.Delete(l.proposed, 0, 1)
-		l.core.Committed(now)
+		if l.core != nil {
+			l.core.Committed(now)
+		}
 	case store.Elected:
 		n.log.Info("leading", "shard", l.shard, "term", e.Term)
 		n.metrics.elections.Inc()
 		l.core = shard.Lead(lead.Config{
 			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, LostEpochEnd: e.LostEpochEnd, Epoch: e.Epoch,
-			Reader: n.store.Reader(l.shard),
+			Reader: e.Reader,
 			Propose: func(b kv.Batch) {
 				l.proposed = append(l.proposed, proposal{clock.Now(), commitCopies * len(b)})
 				l.uncommitted.Add(commitCopies * len(b))

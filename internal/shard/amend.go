@@ -24,7 +24,7 @@ func (l *Leader) onAmend(from wire.Addr, m *wire.Amend) {
 		answer.Roster = next.Roster()
 		l.t.Put(lead.Rosters, "", answer.Roster)
 	}
-	l.t.Send(from, answer)
+	l.t.Confirm(func() { l.t.SendNow(from, answer) }) // a refusal too, since a deposed leader may lack the last change
 }
 
 func (l *Leader) amend(m *wire.Amend) (*cluster.Cluster, error) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/wire"
 )
@@ -131,7 +130,6 @@ func (s *homeRivals) count(seq uint64) string {
 // A leader that has been replaced, and does not know it yet, must give no host an actor's state for a generation that it
 // has placed only in its own memory. Its successor may have placed the same generation on the same host, after more writes.
 func TestADeposedLeaderGivesNoHostOldState(t *testing.T) {
-	knownbug.Expect(t, "deposed-leader-state")
 	for name, askedToo := range map[string]bool{"only the new leader is asked for the actor": false, "both leaders are": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newHomeRivals(t)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/wire"
 )
@@ -161,7 +160,6 @@ var blindCases = map[string]bool{"its replica applies nothing meanwhile": false,
 // Only the leader that made a reservation knows whether it has started, and may give its generation to another host.
 // So no earlier leader may start it.
 func TestAHeldUpLeaderStartsNoReservationOfItsSuccessor(t *testing.T) {
-	knownbug.Expect(t, "held-up-leader")
 	for name, follows := range blindCases {
 		t.Run(name, func(t *testing.T) {
 			s := newBlindStage(t)
@@ -222,7 +220,6 @@ func TestAHeldUpLeaderStartsNoReservationOfItsSuccessor(t *testing.T) {
 
 // An inspection shows the actor's state, or fails. It never shows a lower generation than a caller has seen.
 func TestAHeldUpLeaderShowsNoActorAsEmpty(t *testing.T) {
-	knownbug.Expect(t, "held-up-leader")
 	for name, follows := range blindCases {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)

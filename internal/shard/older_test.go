@@ -407,3 +407,15 @@ func TestAPowerCutAfterASaveIsNoLoss(t *testing.T) {
 	s.run(2 * prologue)
 	s.wantRejoined(dcA, false)
 }
+
+func TestAnInspectionShowsNoGenerationThatALossHasUndone(t *testing.T) {
+	var seen uint64
+	s, _ := newRollbackStage(t, func(s *backupStage) { seen = s.wakeAgain(0).Generation })
+	shown := s.ask(0, &wire.Inspect{Seq: 1, Key: savedKey, Id: s.latest().Id}).(*wire.Inspected)
+	if shown.Error != nil || shown.Generation < seen {
+		t.Fatalf("went back: generation %d has run, and an inspection shows %d, with the error {%v}", seen, shown.Generation, shown.Error)
+	}
+	if next := s.call(0).woken.Generation; next < shown.Generation {
+		t.Errorf("an inspection showed generation %d, and then %d ran", shown.Generation, next)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/wire"
 )
@@ -383,7 +382,6 @@ func (s *homeRun) depose() {
 }
 
 func TestCountsHoldWhileHostsLoseSingleNodes(t *testing.T) {
-	knownbug.Expect(t, "deposed-leader-state")
 	oks := 0
 	for seed := range 400 {
 		s := &homeRun{backupStage: &backupStage{stage: newStage(t, 3), T: t}, Rand: rand.New(rand.NewPCG(uint64(seed), 1)), seed: seed,

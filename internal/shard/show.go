@@ -15,13 +15,11 @@ func (l *Leader) onList(from wire.Addr, m *wire.List) {
 	})
 }
 
-// onInspect first proves its lead, since a later leader may have acknowledged writes that this one lacks.
+// onInspect reads, and then proves its lead. So no later leader had acknowledged or erased anything by the time of the read.
 func (l *Leader) onInspect(from wire.Addr, m *wire.Inspect) {
-	l.t.Confirm(func() {
-		answer := l.inspect(m)
-		answer.Seq = m.Seq
-		l.t.Send(from, answer)
-	})
+	answer := l.inspect(m)
+	answer.Seq = m.Seq
+	l.t.Confirm(func() { l.t.SendNow(from, answer) })
 }
 
 func (l *Leader) inspect(m *wire.Inspect) *wire.Inspected {
