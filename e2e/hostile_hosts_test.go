@@ -236,7 +236,7 @@ func TestAHostCannotFillANodesLog(t *testing.T) {
 // docs/security.md: a host "is trusted with that namespace". Here one host's token, and nothing else, ends any node's process.
 // See TestAHostsAnswerToAConnectCannotPanicAGateway, in internal/hostile. The victim is in another datacenter than the host.
 func TestAHostCannotCrashANode(t *testing.T) {
-	knownBugInSoak(t, "connect-answer-panics")
+	soak(t)
 	const victim = 2
 	p := securityStart(t, 1024)
 	p.sh("berth namespace create evil --dir cluster")

@@ -7,6 +7,7 @@ Random bytes hardly ever name a live actor in the present term. So `internal/wir
 the fuzzer's input says which fields to change: to an edge number, a word that means something, a string of megabytes, a list of thousands.
 `internal/hostile` plays up to 24 such moves against three real gateways and leaders while a neighbour has a call under way. Then it elects new leaders from the disks and runs 13 s more.
 Every request must get one reply, the neighbour's calls and state must be intact and unseen, no batch may be too big for the store, and no half second may take over 131,072 events or 128 MB.
+`FuzzInterleavings` plays up to 260 moves from a seed, with several hosts, quotas and the longest keys, and makes each while the frames of the last may still be on their way.
 
     make fuzz                      # 600,000 inputs for each target; 30,000 for those that run a cluster
     go test ./internal/hostile -run '^$' -fuzz FuzzTenant -fuzztime 3m

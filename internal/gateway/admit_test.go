@@ -29,7 +29,7 @@ func newCrowd(t *testing.T) crowd {
 		c.submit(callOf(actor))
 		c.leaderAnswers(runs(x, host, 1))
 		c.answer(c.take(), &wire.Reply{SavingUs: 1})
-		c.callerGets(outcome{})
+		c.callerGets(outcome{id: x})
 	}
 	return c
 }

@@ -73,6 +73,13 @@ func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
 	return from.DC() != g.Self.DC() || m.Id == r.id || m.Id == r.pin
 }
 
+// correct replaces all in a host's reply that is not the host's to say. Sockets follow the actor and the home that a reply
+// names, and clients pin their retries to that actor.
+func (r *request) correct(m *wire.Reply) {
+	m.Id, m.Home = r.id, "" // onReply names this datacenter
+	m.Binding, m.Created, m.SettledMs, m.Ticket = nil, false, 0, 0
+}
+
 // onReply takes the answer to an attempt at a call: from a host, from the home on its behalf, or from a gateway abroad.
 func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
 	// The reply to an early copy counts only once its candidate has won. A loser's refusal says nothing of the winner's copy.

@@ -237,10 +237,10 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.Transmit(wire.Frame{From: g.Self, To: from, Via: via, Shard: g.Shard, Body: reply})
 		})
 	case *wire.Reply:
-		if f.From.IsHost() {
-			m.Binding = nil // only a node's word makes a decision
-		}
 		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
+			if f.From.IsHost() {
+				r.correct(m)
+			}
 			g.onReply(r, f.From, m)
 		} else if m.Opened {
 			g.cancel(hop{f.From, m.Seq})

@@ -3,14 +3,12 @@ package hostile
 import (
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
 // A gateway believes the actor's ID and home in a host's answer to a socket's connect. With an empty ID the party takes each
 // answer for its first, and changes its home while it is in another home's channel. Leaving that then uses a nil channel.
 func TestAHostsAnswerToAConnectCannotPanicAGateway(t *testing.T) {
-	knownbug.Expect(t, "connect-answer-panics")
 	w := newTenants(t)
 	w.evil.mute = true
 	var connects []*wire.Request
