@@ -1,0 +1,179 @@
+//go:build linux
+
+package main
+
+import (
+	"maps"
+	"slices"
+	"testing"
+)
+
+// sound is a short record with nothing wrong in it. Attempt i takes the second half of second i, and its handler runs at its start.
+func sound() *Record {
+	r := &Record{Phases: []*Phase{{Owed: "R8", End: never}}, Lost: map[string]T{}, Listings: map[string][]string{"x": {"a/k B"}}, Quiet: 40 * sec}
+	add := func(kind, id, home string, gen uint64, parent, head string) *Attempt {
+		i := len(r.Attempts)
+		a := &Attempt{Order: Order{Op: int64(i + 1)}, Kind: kind, Class: "own", Key: "a/k", DC: "x", Node: "x-node-1", To: home, Keyed: true,
+			Sent: T(i)*sec + sec/2, Wrote: T(i)*sec + sec/2, Done: T(i+1) * sec, Outcome: "ok", ID: id, Home: home, Gen: gen}
+		if a.call() {
+			a.Reply = &Exec{At: a.Sent, Turn: a.Sent, Op: a.Op, What: kind, ID: id, Key: "a/k", Host: home, DC: home, Pid: int(gen), Gen: gen, Parent: parent, Head: head}
+			r.Execs = append(r.Execs, a.Reply)
+		}
+		r.Attempts = append(r.Attempts, a)
+		return a
+	}
+	hook := func(what, name string, at T, seq int, parent, head string) *Exec {
+		r.Execs = append(r.Execs, &Exec{At: at, What: what, ID: "B", Key: "a/k", Host: "x", DC: "x", Pid: 1, Gen: 1, Name: name, Seq: seq, Parent: parent, Head: head})
+		return r.Execs[len(r.Execs)-1]
+	}
+	add("create", "A", "x", 0, "", "")  // 0
+	add("add", "A", "x", 1, "", "p")    // 1
+	add("add", "A", "x", 1, "p", "q")   // 2
+	add("move", "A", "y", 0, "", "")    // 3
+	add("get", "A", "y", 2, "q", "q")   // 4
+	add("auth", "A", "y", 0, "", "")    // 5
+	add("destroy", "A", "y", 0, "", "") // 6
+	add("create", "B", "x", 0, "", "")  // 7
+	add("lookup", "B", "x", 0, "", "")  // 8
+	set := add("set", "B", "x", 1, "", "r").Reply
+	set.Name, set.Due = "bell", 10*sec // 9
+	hook("ring", "bell", 10*sec+ms, 0, "r", "s").Due = 10 * sec
+	hook("connect", "w", 11*sec, 0, "s", "t")
+	hook("message", "w", 12*sec, 1, "t", "u")
+	hook("message", "w", 13*sec, 2, "u", "v")
+	hook("close", "w", 14*sec, 0, "v", "z")
+	r.Sockets = []*Socket{{Name: "w", Key: "a/k", ID: "B", Node: "x-node-1", Opened: 11 * sec, Closed: 14 * sec, Sent: 2, Drained: true,
+		Got: []Heard{{11*sec + ms, "t", "s"}, {12*sec + ms, "u", "t"}, {13*sec + ms, "v", "u"}}}}
+	for _, a := range []*Attempt{add("auth", "B", "x", 0, "", ""), add("get", "B", "x", 1, "z", "z")} { // 10, 11
+		a.Class, a.Sent, a.Wrote, a.Done = "sweep", a.Sent+50*sec, a.Wrote+50*sec, a.Done+50*sec
+		if a.Reply != nil {
+			a.Pin, a.Reply.At = "B", a.Sent
+		}
+	}
+	return r
+}
+
+func TestDoctoredRecordsFail(t *testing.T) {
+	if v := check(sound()); len(v.broken) > 0 {
+		t.Fatal(v.broken)
+	}
+	delay := func(a *Attempt) { a.Sent, a.Wrote, a.Done = a.Sent+20*sec, a.Wrote+20*sec, a.Done+20*sec }
+	refuse := func(a *Attempt, code string) {
+		a.Outcome, a.Code, a.Retryable, a.Status = "no", code, statuses[code] < 0, max(statuses[code], -statuses[code])
+	}
+	write := func(r *Record, head string) *Exec {
+		return r.Execs[slices.IndexFunc(r.Execs, func(e *Exec) bool { return e.Head == head && e.What != "get" })]
+	}
+	read := func(a *Attempt, head string) { a.Reply.Parent, a.Reply.Head = head, head }
+	// lose has disks go back to before the write q. If asOf is not 0, the actor is told so at that time, and then answers a[4].
+	lose := func(r *Record, at, asOf T) {
+		r.Lost["x"], r.Faults = 3*sec, []*Fault{{"rollback", "x-node-2", 3 * sec, 3 * sec}}
+		r.Problems = []string{"lost"}
+		if read(r.Attempts[4], "p"); asOf != 0 {
+			r.Execs = append(r.Execs, &Exec{At: at, What: "told", ID: "A", Key: "a/k", DC: "y", Pid: 2, Gen: 2, Parent: "p", Head: "told", Due: asOf})
+			read(r.Attempts[4], "told")
+		}
+	}
+	r := sound()
+	if lose(r, 4*sec, 2*sec); len(check(r).broken) > 0 {
+		t.Fatal("a loss that was told of in time: ", check(r).broken)
+	}
+	for _, c := range []struct {
+		item, name string
+		doctor     func(r *Record, a []*Attempt)
+	}{
+		{"K1", "a second actor", func(r *Record, a []*Attempt) { a[0].ID = "Z" }},
+		{"K1", "a refused destroy took effect", func(r *Record, a []*Attempt) { refuse(a[6], "unavailable") }},
+		{"K4", "two histories", func(r *Record, a []*Attempt) {
+			a[2].Reply.Parent = ""
+			read(a[4], "p")
+		}},
+		{"K5", "an ID of two keys", func(r *Record, a []*Attempt) { a[5].Key = "b/k" }},
+		{"K5", "a successor inherits state", func(r *Record, a []*Attempt) { a[9].Reply.Parent = "q" }},
+		{"K6", "an actor that nobody asked for", func(r *Record, a []*Attempt) { a[7].Kind = "auth" }},
+		{"K9", "an invented ID", func(r *Record, a []*Attempt) { a[8].ID = "Z" }},
+		{"K9", "stale for long", func(r *Record, a []*Attempt) { a[8].ID = "A"; delay(a[8]) }},
+		{"K9", "listed twice", func(r *Record, a []*Attempt) { r.Listings["x"] = []string{"a/k B", "a/k B"} }},
+		{"A1", "a create is forgotten", func(r *Record, a []*Attempt) { refuse(a[10], "not_found") }},
+		{"A3", "a move undone", func(r *Record, a []*Attempt) { a[5].Home = "x" }},
+		{"K8", "no ID", func(r *Record, a []*Attempt) { refuse(a[5], "not_found") }},
+		{"X2", "a stale read", func(r *Record, a []*Attempt) {
+			a[2].Kind, a[2].Reply.What = "get", "get"
+			read(a[2], "")
+			read(a[4], "p")
+		}},
+		{"X3", "an old generation ran", func(r *Record, a []*Attempt) {
+			r.Execs = append(r.Execs, &Exec{ID: "A", Key: "a/k", What: "get", Gen: 1, Pid: 1, At: 6 * sec, Turn: 6 * sec})
+		}},
+		{"X4", "a generation on two hosts", func(r *Record, a []*Attempt) { a[2].Reply.Pid = 9 }},
+		{"X4", "a generation went back", func(r *Record, a []*Attempt) { a[1].Reply.Gen = 5 }},
+		{"X5", "an inspection lags", func(r *Record, a []*Attempt) { a[5].Kind, a[5].Gen = "inspect", 1 }},
+		{"X6", "a generation outlived its move", func(r *Record, a []*Attempt) { a[4].Reply.Gen, a[4].Reply.Pid = 1, 1 }},
+		{"X7", "a call after the destroy", func(r *Record, a []*Attempt) { delay(a[4]) }},
+		{"X7", "an unseen run after the destroy", func(r *Record, a []*Attempt) {
+			r.Execs = append(r.Execs, &Exec{ID: "A", Key: "a/k", What: "get", Gen: 3, At: 8 * sec, Turn: 8 * sec})
+		}},
+		{"X8", "the old ID", func(r *Record, a []*Attempt) { delay(a[5]) }},
+		{"D1", "a write vanishes", func(r *Record, a []*Attempt) { read(a[4], "p") }},
+		{"D1", "a write that only a socket heard of vanishes", func(r *Record, a []*Attempt) { read(a[11], "u") }},
+		{"D2", "a write from after the loss vanishes", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); r.Faults[0].From = sec }},
+		{"D4-late", "an unwitnessed loss, and then a destroy", func(r *Record, a []*Attempt) { lose(r, 0, 0) }},
+		{"D4", "an unwitnessed loss", func(r *Record, a []*Attempt) { r.Lost["x"] = 20 * sec; read(a[11], "u") }},
+		{"D4-late", "told only afterwards", func(r *Record, a []*Attempt) {
+			lose(r, 5*sec, 2*sec)
+			late := *a[4].Reply
+			read(a[4], "p")
+			late.Op, late.At, a[5].Kind, a[5].Reply = a[5].Op, a[5].Sent, "get", &late
+		}},
+		{"D4", "never told after a false vouch", func(r *Record, a []*Attempt) { r.Lost["x"], r.Lie = 20*sec, [2]T{20 * sec, 99 * sec}; read(a[11], "u") }},
+		{"D5", "told too late a time", func(r *Record, a []*Attempt) { lose(r, 4*sec, 3500*ms) }},
+		{"D7", "the status is silent", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); r.Problems = nil }},
+		{"D8", "told with no cause", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); clear(r.Lost) }},
+		{"D9", "torn state", func(r *Record, a []*Attempt) { a[4].Reply.Torn = "an entry is missing" }},
+		{"D9", "a failed handler's write", func(r *Record, a []*Attempt) { a[1].Reply.What = "fail" }},
+		{"B2", "missed by a backup", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			write(r, "told").Due, write(r, "told").Parent, r.Round[0] = 0, "", 2500*ms
+		}},
+		{"E1", "the wrong status", func(r *Record, a []*Attempt) { refuse(a[8], "unavailable"); a[8].Status = 500 }},
+		{"E2", "a refused write was saved", func(r *Record, a []*Attempt) { refuse(a[1], "unavailable") }},
+		{"E2", "a refused move took effect", func(r *Record, a []*Attempt) { refuse(a[3], "unavailable") }},
+		{"E3", "a hang", func(r *Record, a []*Attempt) { a[8].Done += 13 * sec }},
+		{"E4", "a final error", func(r *Record, a []*Attempt) { refuse(a[4], "unknown_method") }},
+		{"E5", "one request was saved twice", func(r *Record, a []*Attempt) { write(r, "u").Op = a[9].Op }},
+		{"E6", "a repeat was saved", func(r *Record, a []*Attempt) { a[2].Op, a[2].Reply.Op = a[1].Op, a[1].Op }},
+		{"E6", "a reply is cut short", func(r *Record, a []*Attempt) { a[2].Pad = 9; a[2].reply([]byte("{}\nq/q")) }},
+		{"E7", "a key is taken twice", func(r *Record, a []*Attempt) { a[2].Reuses = a[1].Op }},
+		{"E9", "a destroy hit the successor", func(r *Record, a []*Attempt) { a[6].Pin = "older" }},
+		{"E10", "a late start", func(r *Record, a []*Attempt) { a[11].Timeout = ms; a[11].Reply.At += 2 * sec }},
+		{"E10", "served from a frozen node", func(r *Record, a []*Attempt) {
+			r.Faults, a[2].Timeout = []*Fault{{"pause", "x-node-1", sec, 4 * sec}}, 100*ms
+		}},
+		{"C4", "a minority decided", func(r *Record, a []*Attempt) { r.Phases[0].Minority = []string{"x"} }},
+		{"C1", "unserved in a cut", func(r *Record, a []*Attempt) {
+			r.Phases[0].Owed, r.Phases[0].Minority = "C1", []string{"x"}
+			refuse(a[4], "unavailable")
+		}},
+		{"R8", "slow after a heal", func(r *Record, a []*Attempt) { a[8].Done += 5 * sec }},
+		{"R8", "never served again", func(r *Record, a []*Attempt) { refuse(a[11], "unavailable") }},
+		{"T1", "an alarm never rang", func(r *Record, a []*Attempt) { write(r, "s").What = "add" }},
+		{"T1", "an alarm waited for a call", func(r *Record, a []*Attempt) { write(r, "s").At = 50 * sec }},
+		{"T2", "an early alarm", func(r *Record, a []*Attempt) { write(r, "s").At -= 200 * ms }},
+		{"T3", "an alarm rang twice", func(r *Record, a []*Attempt) { e := write(r, "z"); e.What, e.Name, e.Due = "ring", "bell", 10*sec }},
+		{"W1", "a message was skipped", func(r *Record, a []*Attempt) { write(r, "v").Seq = 3 }},
+		{"W2", "a broadcast was skipped", func(r *Record, a []*Attempt) { r.Sockets[0].Got = slices.Delete(r.Sockets[0].Got, 1, 2) }},
+		{"W3", "a socket closed for nothing", func(r *Record, a []*Attempt) { r.Sockets[0].Code = 1012 }},
+		{"W4", "a live actor's socket closed as destroyed", func(r *Record, a []*Attempt) { r.Sockets[0].Code = 4410 }},
+		{"W5", "a close hook's writes were dropped", func(r *Record, a []*Attempt) { read(a[11], "v") }},
+		{"W6", "a part was skipped", func(r *Record, a []*Attempt) { a[2].Kind = "stream"; a[2].events("data: q 0\n\ndata: q 2\n\n") }},
+		{"H1", "an inner call was saved twice", func(r *Record, a []*Attempt) { write(r, "u").Op, write(r, "v").Op = -1, -1 }},
+		{"H3", "a lower version", func(r *Record, a []*Attempt) { a[1].Reply.Version = 2 }},
+		{"H5", "an innocent is locked out", func(r *Record, a []*Attempt) { refuse(a[4], "unavailable"); a[4].Detail = "the actor is quarantined" }},
+	} {
+		r := sound()
+		c.doctor(r, r.Attempts)
+		if v := check(r); v.broken[c.item] == nil {
+			t.Errorf("%s: %s held; %v broke", c.name, c.item, slices.Collect(maps.Keys(v.broken)))
+		}
+	}
+}

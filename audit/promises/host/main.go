@@ -1,0 +1,286 @@
+//go:build linux
+
+// Host runs the actors of the audit of promises, or its bridge to the Go client.
+//
+// Its actor logs every execution before it returns. Each write names the write that it follows,
+// so one reply and the log give the whole history that the actor stood on.
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"berth.dev/berth/actor"
+	"berth.dev/berth/client"
+)
+
+type state struct {
+	N     int64
+	Head  string          // the last write
+	Slots map[string]slot // what the key-value space must hold
+}
+
+type slot struct {
+	Head string
+	Size int
+}
+
+// order and exec mirror Order and Exec in ../record.go.
+type order struct {
+	Op             int64
+	Pad, Fat, Seq  int
+	Work, In       time.Duration
+	Name, Relation string
+}
+
+type exec struct {
+	At, Turn, Due            time.Duration `json:",omitempty"`
+	Op, N, Wall              int64         `json:",omitempty"`
+	What, ID, Key, Host, DC  string
+	Head, Parent, Name, Torn string `json:",omitempty"`
+	Gen, Version             uint64 `json:",omitempty"`
+	Pid, Seq                 int    `json:",omitempty"`
+	Backup                   bool   `json:",omitempty"`
+	Inner                    *exec  `json:",omitempty"`
+}
+
+func now() time.Duration {
+	var t syscall.Timespec
+	_, _, _ = syscall.Syscall(syscall.SYS_CLOCK_GETTIME, 1, uintptr(unsafe.Pointer(&t)), 0)
+	return time.Duration(t.Nano())
+}
+
+// epoch is the wall time at which the monotonic clock read zero. It changes if the wall clock is set.
+func epoch() (best time.Time) {
+	for i, least := 0, time.Hour; i < 4; i++ {
+		before, wall := now(), time.Now().Round(0)
+		if took := now() - before; took < least {
+			least, best = took, wall.Add(-before)
+		}
+	}
+	return best
+}
+
+func filler(head string, size int) []byte {
+	return bytes.Repeat([]byte(head+"/"), size/(len(head)+1)+1)[:size]
+}
+
+var (
+	file        *os.File
+	callTimeout = 5 * time.Second
+	// checked makes each generation compare its whole key-value space with its typed state, once.
+	checked = actor.NewLocal(func(*actor.Context) (*bool, error) { return new(bool), nil })
+)
+
+func torn(c *actor.Context, s *state) string {
+	if _, found := c.Get("poison"); found {
+		return "the write of a failed handler is there"
+	}
+	done, _ := checked.Get(c)
+	if done == nil || *done {
+		return ""
+	}
+	*done = true
+	n := 0
+	for key, value := range c.Scan("") {
+		if want, known := s.Slots[key]; !known || !bytes.Equal(value, filler(want.Head, want.Size)) {
+			return fmt.Sprintf("entry %q has %d bytes, %.14q; the typed state expects %+v", key, len(value), value, want)
+		}
+		n++
+	}
+	if n != len(s.Slots) {
+		return fmt.Sprintf("%d entries; the typed state expects %d", n, len(s.Slots))
+	}
+	return ""
+}
+
+// step is the body of every handler. Finish may add to the record before it is logged.
+func step(kind string, c *actor.Context, s *state, what string, o order, finish func(*exec)) []byte {
+	e := &exec{At: now(), Op: o.Op, What: what, ID: c.ID(), Key: kind + "/" + c.Key(), Host: c.Host(), DC: c.Datacenter(),
+		Gen: c.Generation(), Version: c.HostVersion(), Pid: os.Getpid(), Parent: s.Head, Name: o.Name, Seq: o.Seq}
+	if deadline, ok := c.Deadline(); ok && what != "stream" { // it was given its turn no earlier than this
+		limit := map[string]time.Duration{"sleep": time.Second, "destroy": 2 * time.Second}[what]
+		if limit == 0 {
+			limit = callTimeout
+		}
+		e.Turn = min(e.At, e.At+time.Until(deadline)-limit)
+	}
+	if e.Torn = torn(c, s); what != "get" {
+		s.N, s.Head = s.N+1, rand.Text()[:14]
+		if s.Slots == nil {
+			s.Slots = map[string]slot{}
+		}
+		key := fmt.Sprint("small", s.N%3)
+		if o.Fat > 0 {
+			key = fmt.Sprint("fat", s.N%12)
+		}
+		s.Slots[key] = slot{s.Head, 15 + o.Fat}
+		c.Put(key, filler(s.Head, 15+o.Fat))
+	}
+	if e.N, e.Head = s.N, s.Head; finish != nil {
+		finish(e)
+	}
+	line, _ := json.Marshal(e)
+	if _, err := file.Write(append(line, '\n')); err != nil {
+		log.Fatal(err)
+	}
+	if kind == "s" && what != "get" && what != "connect" {
+		c.Broadcast(actor.Text(string(line)))
+	}
+	time.Sleep(o.Work)
+	return append(append(line, '\n'), filler(s.Head, o.Pad)...)
+}
+
+func spec(kind string, sleepAfter time.Duration) actor.Kind {
+	methods := actor.Methods[state]{"crash": func(*actor.Context, *state, []byte) ([]byte, error) { os.Exit(3); return nil, nil }}
+	for _, what := range []string{"add", "get", "fail", "set", "cancel", "relay", "stream"} {
+		methods[what] = func(c *actor.Context, s *state, body []byte) (_ []byte, err error) {
+			var o order
+			if err := json.Unmarshal(body, &o); err != nil {
+				return nil, actor.ErrBadRequest
+			}
+			var head string
+			reply := step(kind, c, s, what, o, func(e *exec) {
+				switch head = e.Head; what {
+				case "fail":
+					c.Put("poison", []byte(e.Head))
+					err = errors.New("as ordered")
+				case "set":
+					e.Due, e.Wall = e.At+o.In, time.Now().Add(o.In).UnixMilli()
+					c.SetAlarm(o.Name, time.UnixMilli(e.Wall), nil)
+				case "cancel":
+					c.CancelAlarm(o.Name)
+				case "relay":
+					name, key, _ := strings.Cut(o.Relation, "/")
+					var reply []byte
+					if reply, err = c.Call(name, key, "add", fmt.Appendf(nil, `{"Op":%d}`, -o.Op)); err == nil {
+						err = json.Unmarshal(reply, &e.Inner)
+					}
+				}
+			})
+			for i := 0; what == "stream" && i < o.Seq && err == nil; i++ {
+				err = c.Emit(fmt.Appendf(nil, "%s %d", head, i))
+				time.Sleep(20 * time.Millisecond)
+			}
+			return reply, err
+		}
+	}
+	hook := func(what string) func(*actor.Context, *state) error {
+		return func(c *actor.Context, s *state) error { step(kind, c, s, what, order{}, nil); return nil }
+	}
+	attached := func(conn actor.Conn, name string) func(*exec) {
+		return func(e *exec) {
+			if got := string(conn.Attachment()); got != name {
+				e.Torn = "the attachment is " + got
+			}
+		}
+	}
+	k := actor.Spec[state]{Name: kind, SleepAfter: sleepAfter, CallTimeout: callTimeout, Methods: methods,
+		OnStateLost: func(c *actor.Context, s *state) error {
+			step(kind, c, s, "told", order{}, func(e *exec) {
+				if asOf, older := c.StateAsOf(); older {
+					e.Due = max(1, asOf.Round(0).Sub(epoch()))
+				}
+				_, e.Backup = c.BackupTime()
+			})
+			return nil
+		},
+		OnAlarm: func(c *actor.Context, s *state, a actor.Alarm) error {
+			step(kind, c, s, "ring", order{Name: a.Name}, func(e *exec) { e.Due, e.Wall = a.At.Round(0).Sub(epoch()), a.At.UnixMilli() })
+			return nil
+		}}
+	switch kind {
+	case "h":
+		k.OnWake, k.OnSleep, k.OnDestroy = hook("wake"), hook("sleep"), hook("destroy")
+	case "s":
+		k.OnConnect = func(c *actor.Context, s *state, conn actor.Conn, r actor.ConnectRequest) error {
+			conn.Attach([]byte(r.Query.Get("name")))
+			line := bytes.TrimSpace(step(kind, c, s, "connect", order{Name: r.Query.Get("name")}, nil))
+			conn.Send(actor.Text(string(line)))
+			c.Broadcast(actor.Text(string(line)), conn)
+			return nil
+		}
+		k.OnMessage = func(c *actor.Context, s *state, conn actor.Conn, m actor.Message) error {
+			var o order
+			err := json.Unmarshal(m.Data, &o)
+			step(kind, c, s, "message", o, attached(conn, o.Name))
+			return err
+		}
+		k.OnClose = func(c *actor.Context, s *state, conn actor.Conn, _ int, _ string) error {
+			step(kind, c, s, "close", order{Name: string(conn.Attachment()), Work: 20 * time.Millisecond}, nil)
+			return nil
+		}
+	}
+	return k
+}
+
+// bridge serves /DC/NAME/KEY?kind=… by one request of the Go client, and answers as a node would.
+func bridge(listen string, datacenters []string) {
+	clients := map[string]*client.Client{}
+	for _, dc := range datacenters {
+		name, nodes := strings.Split(dc, "=")[0], strings.Split(dc, "=")[1]
+		c, err := client.Dial(context.Background(), client.Config{Nodes: strings.Split(nodes, ",")})
+		if err != nil {
+			log.Fatal(err)
+		}
+		clients[name] = c
+	}
+	ops := map[string]client.Op{"create": client.OpGetOrCreate, "lookup": client.OpLookup, "auth": client.OpLookupAuthoritative,
+		"destroy": client.OpDestroy, "move": client.OpMove, "reschedule": client.OpReschedule}
+	http.HandleFunc("/{dc}/{name}/{key}", func(w http.ResponseWriter, r *http.Request) {
+		q := r.URL.Query()
+		req := client.Request{Op: ops[q.Get("kind")], Home: q.Get("home"), IdempotencyKey: r.Header.Get("Idempotency-Key"), NoCreate: q.Has("create")}
+		if _, known := ops[q.Get("kind")]; !known {
+			req.Op, req.Method = client.OpCall, q.Get("kind")
+			req.Body, _ = io.ReadAll(r.Body)
+		}
+		ref := clients[r.PathValue("dc")].Actor("default", r.PathValue("name"), r.PathValue("key")).Pin(r.Header.Get("Berth-Actor-Id"))
+		got, err := ref.Do(r.Context(), req)
+		h := w.Header()
+		h.Set("Berth-Actor-Id", got.ID)
+		h.Set("Berth-Home", got.Home)
+		h.Set("Berth-Host", got.Host)
+		h.Set("Berth-Generation", fmt.Sprint(got.Generation))
+		if e, failed := errors.AsType[*client.Error](err); failed {
+			h.Set("Berth-Actor-Id", e.ID)
+			w.WriteHeader(599)
+			_ = json.NewEncoder(w).Encode(map[string]any{"code": e.Code, "detail": e.Detail, "retryable": e.Retryable,
+				"executed": map[bool]string{true: "maybe", false: "no"}[e.Maybe]})
+			return
+		}
+		_, _ = w.Write(got.Body)
+	})
+	log.Fatal(http.ListenAndServe(listen, nil))
+}
+
+func main() {
+	if os.Args[1] == "bridge" {
+		bridge(os.Args[2], os.Args[3:])
+	}
+	if limit, err := time.ParseDuration(os.Getenv("AUDIT_LIMIT_MS") + "ms"); err == nil {
+		callTimeout = limit
+	}
+	var err error
+	if file, err = os.OpenFile(os.Args[1], os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644); err != nil {
+		log.Fatal(err)
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	ready := func() { _ = os.WriteFile(fmt.Sprint(os.Args[1], ".", os.Getpid(), ".ready"), nil, 0o644) }
+	if err := actor.Serve(ctx, actor.Config{Ready: ready, Grace: 3 * time.Second}, spec("a", 2*time.Second), spec("b", 2*time.Second),
+		spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond), spec("s", 300*time.Millisecond)); err != nil {
+		log.Fatal(err)
+	}
+}

@@ -1,0 +1,170 @@
+//go:build linux
+
+// Promises holds a `berth dev` to PROMISES.md from the outside. See the README.
+package main
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+var cleanUp = func() {}
+
+// must ends a run that could not be carried out, which is not a verdict.
+func must(err error) {
+	if err != nil {
+		fmt.Println("ERROR", strings.TrimSpace(err.Error()))
+		cleanUp()
+		os.Exit(2)
+	}
+}
+
+func main() {
+	var (
+		berth    = flag.String("berth", "berth", "the product's binary")
+		host     = flag.String("host", "audit-host", "the binary built from host/main.go, or host/host.mjs")
+		port     = flag.Int("port", 18000, "the first of 500 ports")
+		seed     = flag.Uint64("seed", 1, "fixes the schedule of faults")
+		shards   = flag.Int("shards", 6, "in each datacenter")
+		duration = flag.Duration("duration", 0, "of the scenario's main part; default: its own")
+		scenario = flag.String("scenario", "chaos", strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
+		out      = flag.String("out", "", "a new folder for the record and logs; default: a temporary one")
+		recheck  = flag.String("check", "", "only check this record.json.gz again")
+		key      = flag.String("key", "", "with -check, print all that befell this name/key")
+		examples = flag.Int("examples", 3, "how many violations of each promise to print")
+		summary  = flag.String("summary", "", "only print a verdict for each promise, from this summary of run-all")
+	)
+	flag.Parse()
+	if *summary != "" {
+		lines, err := os.ReadFile(*summary)
+		must(err)
+		os.Exit(summarize(os.Stdout, string(lines)))
+	}
+	if *recheck != "" {
+		rec, err := load(*recheck)
+		if must(err); *key != "" {
+			story(rec, *key)
+			return
+		}
+		os.Exit(report(check(rec), *examples))
+	}
+	s, known := scenarios[*scenario]
+	if !known {
+		must(fmt.Errorf("no scenario %q", *scenario))
+	}
+	if *scenario == "blinks" {
+		os.Setenv("AUDIT_LIMIT_MS", "700")
+	}
+	if *scenario == "rebuild" {
+		nodesPerDC = 4
+	}
+	dir, _ := filepath.Abs(cmp.Or(*out, filepath.Join(os.TempDir(), fmt.Sprint("audit-", os.Getpid()))))
+	must(os.Mkdir(dir, 0o755))
+	fmt.Println("the record and logs go to", dir)
+	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, rng: rand.New(rand.NewPCG(*seed, 0)),
+		rec: Record{Scenario: *scenario, Seed: *seed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
+	cleanUp = sync.OnceFunc(r.stop)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() { must(fmt.Errorf("%v", <-signals)) }()
+	r.start(*port)
+	s.run(r, cmp.Or(*duration, s.lasts))
+	r.finish()
+	cleanUp()
+	r.mu.Lock()
+	must(r.rec.save(dir + "/record.json.gz"))
+	os.Exit(report(check(&r.rec), *examples))
+}
+
+func report(v *verdict, examples int) (status int) {
+	fmt.Println(strings.Join(v.table, "\n"))
+	for _, name := range slices.Sorted(maps.Keys(v.counts)) {
+		fmt.Printf("%8d %s\n", v.counts[name], name)
+	}
+	for _, p := range v.Problems {
+		fmt.Println("status:", p)
+	}
+	word, items := "PASS", ""
+	for _, item := range slices.Sorted(maps.Keys(v.broken)) {
+		all := v.broken[item]
+		for _, why := range all[:min(len(all), examples)] {
+			fmt.Printf("%s: %s\n", item, why)
+		}
+		if items += fmt.Sprintf(" %s=%d", item, len(all)); !strings.HasPrefix(item, "(") { // those in parentheses are only notes
+			word, status = "FAIL", 1
+		}
+	}
+	faults := len(groupBy(v.Faults, func(f *Fault) (*Fault, bool) {
+		return f, f.Verb != "berth" && f.Verb != "freeze" && f.Verb != "snapshot"
+	}))
+	fmt.Printf("%s scenario=%s seed=%d requests=%d executions=%d faults=%d load=%.0f stalls=%d%s\n", word, v.Scenario+map[bool]string{true: "/ts"}[v.TypeScript], v.Seed, len(v.Attempts), len(v.Execs),
+		faults, slices.Max(append(v.Load, 0)), len(v.Stalls), items)
+	return status
+}
+
+// story prints the faults, and one key's requests, sockets and executions, in order.
+func story(r *Record, key string) {
+	var lines []string
+	add := func(at T, line string) { lines = append(lines, fmt.Sprintf("%012.3f %s", at.Seconds(), line)) }
+	for _, f := range r.Faults {
+		add(f.From, fmt.Sprintf("FAULT %s %s, for %v", f.Verb, f.Name, (f.To-f.From).Round(ms)))
+	}
+	for _, a := range r.Attempts {
+		if a.Key == key {
+			add(a.Sent, a.String())
+		}
+	}
+	for _, e := range r.Execs {
+		if e.Key == key {
+			add(e.At, "    "+e.String())
+		}
+	}
+	for _, s := range r.Sockets {
+		if s.Key == key {
+			add(s.Closed, s.String())
+		}
+	}
+	slices.Sort(lines)
+	fmt.Println(strings.Join(lines, "\n"))
+}
+
+func (a *Attempt) String() string {
+	s := fmt.Sprintf("op %d %s %s", a.Op, a.Kind, a.Key)
+	for _, f := range [][2]string{{"pin", a.Pin}, {"to", a.To}, {"place", a.Place}, {"name", a.Name}, {"keyed", map[bool]string{true: "yes"}[a.Keyed]},
+		{"timeout", strings.TrimPrefix(a.Timeout.Round(ms).String(), "0s")}, {"pad", strings.TrimPrefix(fmt.Sprint(a.Pad), "0")}} {
+		if f[1] != "" {
+			s += " " + f[0] + "=" + f[1]
+		}
+	}
+	s += fmt.Sprintf(" at %s %.3f..%.3f: %s %s id=%s home=%s gen=%d", strings.Replace(a.Node, "sdk", a.DC+"-sdk", 1), a.Sent.Seconds(), a.Done.Seconds(), a.Outcome, a.Code, a.ID, a.Home, a.Gen)
+	if a.Reply != nil {
+		s += fmt.Sprintf(" n=%d head=%s host=%s", a.Reply.N, a.Reply.Head, a.Reply.Host)
+	}
+	return strings.TrimSpace(s + " " + a.Detail)
+}
+
+func (e *Exec) String() string {
+	s := fmt.Sprintf("%s of %s (%s) ran at %.3f on %s/%d: op=%d gen=%d n=%d %s->%s %s", e.What, e.Key, e.ID, e.At.Seconds(), e.Host, e.Pid, e.Op, e.Gen, e.N, e.Parent, e.Head, e.Name)
+	if e.Due != 0 {
+		s += fmt.Sprintf(" due=%.3f", e.Due.Seconds())
+	}
+	if e.Seq != 0 {
+		s += fmt.Sprint(" seq=", e.Seq)
+	}
+	return strings.TrimSpace(s + map[bool]string{true: " backup"}[e.Backup])
+}
+
+func (s *Socket) String() string {
+	return fmt.Sprintf("%s to %s (%s) at %s %.3f..%.3f: sent %d, got %d, drained=%v, closed with %d %s", s.Name, s.Key, s.ID, s.Node,
+		s.Opened.Seconds(), s.Closed.Seconds(), s.Sent, len(s.Got), s.Drained, s.Code, s.Reason)
+}

@@ -1,0 +1,127 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// tenants spot-checks tokens, revocation, a quota and a poison call, in every datacenter and across a power cut.
+// It is no attack. Its own requests are not in the record, so their keys are apart from the load's.
+func tenants(r *run, _ T) {
+	o := r.begin(0)
+	cli := func(args ...string) string { out, err := r.cli(args...); must(err); return strings.TrimSpace(out) }
+	ask := func(dc, token, method, path, body string, headers ...string) (int, string) {
+		req, _ := http.NewRequest(method, r.nodes[r.pickNode(dc, false)].URL+"/v1/"+path, strings.NewReader(body))
+		for i := 0; i < len(headers); i += 2 {
+			req.Header.Set(headers[i], headers[i+1])
+		}
+		if token != "" {
+			req.Header.Set("Authorization", "Bearer "+token)
+		}
+		resp, err := (&http.Client{Timeout: patience}).Do(req)
+		if err != nil {
+			return 0, err.Error()
+		}
+		defer resp.Body.Close()
+		data, _ := io.ReadAll(resp.Body)
+		return resp.StatusCode, string(data)
+	}
+	expect := func(promise string, status int, token, method, path, body string, headers ...string) {
+		each(dcs, func(dc string) {
+			if got, text := ask(dc, token, method, path, body, headers...); got != status {
+				r.saw(promise, "%s %s in %s: %d %.200s; want %d", method, path, dc, got, text, status)
+			}
+		})
+	}
+	const acme, open = "namespaces/acme/actors/", "namespaces/default/actors/"
+	cli("namespace", "create", "acme")
+	client := cli("token", "client", "-n", "acme", "--subject", "backend")
+	brief := cli("token", "client", "-n", "acme", "--ttl", "1s")
+	narrowed := func(subject string, more ...string) string {
+		return cli(append([]string{"token", "client", "-n", "default", "--actor", "a", "--prefix", "apart-", "--subject", subject}, more...)...)
+	}
+	ann, bob, reader := narrowed("ann"), narrowed("bob"), narrowed("cy", "--no-create")
+	time.Sleep(2500 * ms)
+	forged := client[:strings.LastIndex(client, ".")] + brief[strings.LastIndex(brief, "."):]
+	for _, token := range []string{"", brief, forged, "eyJhbGciOiJub25lIn0." + strings.Split(client, ".")[1] + "."} {
+		expect("S1", 401, token, "GET", acme+"a/k", "")
+	}
+	expect("S1", 404, client, "GET", acme+"a/k", "")
+	expect("S1", 403, client, "GET", "admin/status", "")
+	expect("S1", 403, client, "GET", "admin/"+acme+"a/k", "")
+	expect("S1", 403, client, "POST", "admin/restore/hold", "")
+	expect("S3", 403, ann, "GET", acme+"a/apart-1", "")
+	expect("S2", 200, ann, "POST", open+"a/apart-1/call/add", "{}")
+	expect("S2", 403, ann, "POST", open+"a/hot-0/call/get", "{}", "Berth-Actor-Id", r.idOf("a/hot-0"))
+	expect("S2", 409, ann, "POST", open+"a/apart-1/call/get", "{}", "Berth-Actor-Id", r.idOf("a/hot-0"))
+	expect("S2", 403, ann, "POST", open+"b/apart-1/call/get", "{}")
+	expect("S2", 403, ann, "DELETE", open+"a/apart-1", "")
+	expect("S2", 200, reader, "POST", open+"a/apart-1/call/get", "{}")
+	expect("S2", 403, reader, "POST", open+"a/apart-2/call/get", "{}")
+	reply := func(dc, token string) string {
+		_, text := ask(dc, token, "POST", open+"a/apart-1/call/add", "{}", "Idempotency-Key", "shared")
+		return text
+	}
+	if first := reply(o[0], ann); first == reply(o[1], bob) || first == reply(o[2], "") || first != reply(o[3], ann) {
+		r.saw("S4", "an idempotency key is not its subject's own: %s", first)
+	}
+	if _, text := ask(o[0], "", "POST", open+"a/apart-1/call/relay", `{"Relation":"a/apart-1"}`); !strings.Contains(text, "call_cycle") {
+		r.saw("H1", "an actor called itself: %s", text)
+	}
+
+	cli("namespace", "revoke", "default", "bob")
+	cli("namespace", "suspend", "acme")
+	r.phase(Phase{Name: "revoked"}, 5*sec, nil)
+	for range 2 {
+		expect("S5", 403, bob, "POST", open+"a/apart-1/call/get", "{}")
+		expect("S5", 403, client, "GET", acme+"a/k", "")
+		expect("S5", 200, ann, "POST", open+"a/apart-1/call/get", "{}")
+		r.power("kill", o[0])
+		r.power("start", o[0])
+		for end := now() + 30*sec; !r.allReady(o[0]) && now() < end; time.Sleep(5 * ms) { // a client need not wait for /readyz
+			go func() {
+				if got, text := ask(o[0], bob, "POST", open+"a/apart-1/call/get", "{}"); got == 200 {
+					r.saw("S5", "a revoked subject was served as %s restarted: %.100s", o[0], text)
+				}
+			}()
+		}
+	}
+
+	r.phase(Phase{Name: "poison"}, 0, nil)
+	ask(o[1], "", "POST", open+"a/apart-poison/call/add", "{}")
+	for _, name := range hostsOf(o[1]) {
+		h, _ := r.hosts.Load(name)
+		h.(*host).doomed.Store(true)
+	}
+	_, text := ask(o[1], "", "POST", open+"a/apart-poison/call/crash", "{}")
+	time.Sleep(4 * sec)
+	dead := 0
+	for _, name := range hostsOf(o[1]) {
+		h, _ := r.hosts.Load(name)
+		select {
+		case <-h.(*host).ended:
+			dead++
+			r.note("poison", name, 0)
+			r.do("start", name)
+		default:
+		}
+	}
+	if status := fmt.Sprint(r.problems(o[1])); dead != 2 || !strings.Contains(text, "quarantined") || !strings.Contains(status, "apart-poison") {
+		r.saw("H4", "a poison call killed %d hosts, and got %s; the status has %s", dead, text, status)
+	}
+
+	r.stopped.Store(true)
+	r.busy.Wait()
+	r.phase(Phase{Name: "quota"}, 2*sec, func() { cli("namespace", "set", "default", "--limit", "actors=10") })
+	expect("S9", 403, "", "PUT", open+"a/apart-3", "")
+	expect("S9", 200, "", "POST", open+"a/apart-1/call/get", "{}")
+	if got, text := ask(o[0], "", "DELETE", open+"a/apart-1", ""); got != 200 {
+		r.saw("S9", "a destroy over the quota: %d %s", got, text)
+	}
+	cli("namespace", "set", "default", "--limit", "actors=0")
+}

@@ -1,0 +1,165 @@
+//go:build linux
+
+package main
+
+import (
+	_ "embed"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+//go:embed PROMISES.md
+var promisesPage string
+
+// promises returns their ids, in the order of the page.
+func promises() (ids []string) {
+	for _, match := range regexp.MustCompile(`(?m)^- \*\*([A-Z]\d+)\.\*\*`).FindAllStringSubmatch(promisesPage, -1) {
+		ids = append(ids, match[1])
+	}
+	return ids
+}
+
+const (
+	withCuts   = "faults cut cutrestart chaos mayhem rebuild storms vouch"
+	withLosses = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie"
+)
+
+// testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed, and none tests one that has "".
+var testedBy = map[string]string{
+	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
+	"D3": "second latedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "",
+	"E12": "",
+	"C1":  "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
+	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter",
+	"R5": "vouch", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "",
+	"L1": "lose1 lose2 zombie backup", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
+	"B1": "backup", "B2": "backup", "B3": "backup", "B4": "backup", "B5": "backup", "B6": "backup",
+	"H3": "routine", "H4": "tenants",
+	"S1": "tenants", "S2": "tenants", "S3": "tenants", "S4": "tenants", "S5": "tenants", "S6": "", "S7": "", "S8": "", "S9": "tenants",
+}
+
+// showsAs lists, for a promise that has no check of its own, the checks that fail when it is broken.
+var showsAs = map[string]string{
+	"K2": "K1", "A2": "X7 X8", "A4": "K1 K8 A1 A3 X7 X8", "X1": "X2 X3 X7 E4", "C3": "K1 K4", "D3": "D1 D2 D4", "D10": "D1 D2 D4", "D11": "D1 K4 X2",
+	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4",
+}
+
+// givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
+var givenUp = map[string]string{}
+
+// A result is one line of a summary, which is the name of a run and the last line that it printed.
+type result struct {
+	name, word, scenario string
+	numbers              map[string]int // requests, faults and the like, and the violations of each item
+}
+
+func parseResult(line string) result {
+	name, rest, _ := strings.Cut(line, ": ")
+	word, rest, _ := strings.Cut(strings.TrimSpace(rest), " ")
+	r := result{name: name, word: word, numbers: map[string]int{}}
+	r.scenario, _, _ = strings.Cut(name, "-")
+	for field := range strings.FieldsSeq(rest) {
+		key, value, _ := strings.Cut(field, "=")
+		if n, err := strconv.Atoi(value); err == nil && word != "ERROR" {
+			r.numbers[key] = n
+		}
+	}
+	return r
+}
+
+// verdictOf judges one promise by the runs that were made.
+func verdictOf(id string, runs []result) (word, detail string, tested []result) {
+	scenarios, listed := testedBy[id]
+	var broke, details []string
+	notes := map[string]int{}
+	for _, r := range runs {
+		tests, violations := !listed || slices.Contains(strings.Fields(scenarios), r.scenario), r.numbers[id]+r.numbers[id+"-late"]
+		for _, other := range strings.Fields(showsAs[id]) {
+			if tests {
+				violations += r.numbers[other] + r.numbers[other+"-late"]
+			}
+		}
+		if tests || violations > 0 {
+			tested = append(tested, r)
+		}
+		if violations > 0 {
+			broke = append(broke, fmt.Sprintf("%s (%d)", r.name, violations))
+		}
+		for item, n := range r.numbers {
+			if of, note, is := strings.Cut(strings.Trim(item, "()"), ","); is && strings.TrimSuffix(of, "-late") == id {
+				notes[note] += n
+			}
+		}
+	}
+	switch {
+	case broke != nil:
+		word, details = "**broken**", []string{"In " + strings.Join(broke, ", ") + "."}
+	case givenUp[id] != "":
+		word = "given up in part"
+	case tested == nil:
+		word = "not checked"
+	case len(notes) > 0:
+		word = "held, with notes"
+	default:
+		word = "held"
+	}
+	if givenUp[id] != "" {
+		details = append(details, "Given up for "+givenUp[id]+".")
+	}
+	if showsAs[id] != "" {
+		details = append(details, "Judged by "+strings.ReplaceAll(showsAs[id], " ", ", ")+".")
+	}
+	for _, note := range slices.Sorted(maps.Keys(notes)) {
+		details = append(details, fmt.Sprintf("`%s`: %d.", note, notes[note]))
+	}
+	return word, strings.Join(details, " "), tested
+}
+
+func total(runs []result, of string) (sum int) {
+	for _, r := range runs {
+		sum += r.numbers[of]
+	}
+	return sum
+}
+
+// summarize writes a verdict for each promise, as Markdown. It returns 1 if one was broken, or else 2 if a run could not be made.
+func summarize(out io.Writer, summary string) (status int) {
+	var runs []result
+	var unmade []string
+	passed, load := 0, 0
+	for _, line := range slices.Sorted(strings.Lines(summary)) {
+		switch r := parseResult(line); r.word {
+		case "PASS":
+			runs, passed, load = append(runs, r), passed+1, max(load, r.numbers["load"])
+		case "FAIL":
+			runs, status, load = append(runs, r), 1, max(load, r.numbers["load"])
+		default:
+			unmade = append(unmade, r.name)
+		}
+	}
+	fmt.Fprintf(out, "%d of %d runs passed, with %d requests, %d runs of handlers and %d faults, at a load average of up to %d.\n",
+		passed, len(runs)+len(unmade), total(runs, "requests"), total(runs, "executions"), total(runs, "faults"), load)
+	if unmade != nil {
+		fmt.Fprintf(out, "These could not be made, and count for nothing: %s.\n", strings.Join(unmade, ", "))
+	}
+	table, byWord := "| Promise | Verdict | Runs | Requests | Faults | |\n|---|---|--:|--:|--:|---|\n", map[string][]string{}
+	for _, id := range promises() {
+		word, detail, tested := verdictOf(id, runs)
+		byWord[word] = append(byWord[word], id)
+		table += fmt.Sprintf("| %s | %s | %d | %d | %d | %s |\n", id, word, len(tested), total(tested, "requests"), total(tested, "faults"), detail)
+	}
+	fmt.Fprintln(out)
+	for _, word := range slices.Sorted(maps.Keys(byWord)) {
+		fmt.Fprintf(out, "- %s, %d: %s\n", word, len(byWord[word]), strings.Join(byWord[word], ", "))
+	}
+	fmt.Fprint(out, "\n", table)
+	if status == 0 && (unmade != nil || runs == nil) {
+		return 2
+	}
+	return status
+}
