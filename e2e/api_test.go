@@ -125,6 +125,14 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		a.expect(c.status, node, c.line, c.body, c.headers...)
 	}
 
+	// A first try that comes after its repeat has only read.
+	read := "POST " + listing + "/counter/k/call/get"
+	pinned := []string{"Idempotency-Key", "read", "Berth-Actor-Id", fetch("GET", node+listing+"/counter/k?consistent=true", "").ID}
+	a.expect(200, node, read, "", append(pinned, "Berth-Attempt", "first")...)
+	a.expect(200, node, read, "", append(pinned, "Berth-Attempt", "repeat")...)
+	a.expect(503, node, read, "", append(pinned, "Berth-Attempt", "first")...)
+	a.expect(400, node, read, "", append(pinned, "Berth-Attempt", "repeat", "Berth-Fence", "none")...)
+
 	ann := bearing(w.sign(w.cluster.Manifest(), "ann", auth.Scope{Role: auth.RoleClient, Namespace: "default"}, time.Hour))
 	w.until("the status has a subject's traffic", func() bool {
 		a.expect(200, node, "GET "+notesAt+"k", "", ann...)
