@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -20,8 +19,11 @@ type Kind interface {
 	compile() (*program, error)
 }
 
-// Spec describes a kind of actor whose typed state is an S. A new actor starts with the zero S,
-// and only what encoding/json keeps of it lasts from one call to the next.
+// Spec describes a kind of actor whose typed state is an S. A new actor starts with the zero S.
+//
+// The state is saved as JSON. A type with an unexported field, or an interface with methods, is refused unless that field is
+// tagged `json:"-"`. A call fails if its state would read back as another, as an int in an any or a string that is not UTF-8 would.
+// Fields of a saved state that S lacks are kept, except inside an element of a slice that the handler changes.
 type Spec[S any] struct {
 	// Name is the actor name by which callers know the kind.
 	Name string
@@ -130,6 +132,10 @@ func (s Spec[S]) compile() (*program, error) {
 		}
 	}
 	zero, err := json.Marshal(new(S))
+	err = cmp.Or(checkStateType(reflect.TypeFor[S](), "state", map[reflect.Type]bool{}), err)
+	if err == nil {
+		err = json.Unmarshal(zero, new(S))
+	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: its state cannot be saved: %w", p.kind.Name, err)
@@ -176,11 +182,11 @@ func withState[S any](method Method[S], zero []byte) handler {
 		if err != nil {
 			return nil, err
 		}
-		after, err := json.Marshal(state)
+		after, err := encodeChange(state, before)
 		if err != nil {
-			return nil, fmt.Errorf("encoding the actor's state: %w", err)
+			return nil, fmt.Errorf("the actor's state cannot be saved: %w", err)
 		}
-		if !bytes.Equal(before, after) {
+		if after != nil {
 			ctx.put(stateKey, after)
 		}
 		watch.start()

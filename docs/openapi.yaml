@@ -486,6 +486,7 @@ paths:
                 required: [urls]
                 properties:
                   urls: {type: array, items: {type: string}}
+                  self: {type: string, description: "The URL of the node that the request named as its host. If the client dialled another, a proxy has rewritten the request, and the client should ignore the list."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/frames:
     get:

@@ -34,7 +34,6 @@ func sdkServe(w *world, version uint64, kind actor.Kind) (stop func()) {
 
 // A deploy adds a field to the state, is rolled back as the documents say, and is then made again.
 func TestACallThatOnlyReadsWritesNothing(t *testing.T) {
-	knownBug(t, "read-erases-fields")
 	type older struct{ Name string }
 	type newer struct{ Name, Email string }
 	olderKind := actor.Spec[older]{Name: "profile", Methods: actor.Methods[older]{

@@ -64,7 +64,6 @@ func TestANodeThatWasDownHonoursARevocation(t *testing.T) {
 // Every other command takes `--dir cluster` for the folder of `berth init`. `berth dev` takes its cluster.json for one that a
 // killed run has left, and deletes it. The other commands need that file for the cluster's ID, its nodes and its keys.
 func TestDevLeavesAnInitFolderAlone(t *testing.T) {
-	knownBug(t, "commands-delete-files")
 	p := newPlant(t)
 	p.sh("berth init plan.json")
 	manifest := filepath.Join(p.dir, "cluster", provision.ManifestFile)
@@ -83,9 +82,8 @@ func TestDevLeavesAnInitFolderAlone(t *testing.T) {
 	}
 }
 
-// `berth init` says that "a cluster's identity is never overwritten". It empties OUT.draft without a look, whatever that holds.
+// `berth init` says that "a cluster's identity is never overwritten". That holds for one in OUT.draft too.
 func TestInitDeletesNoOtherFolder(t *testing.T) {
-	knownBugInSoak(t, "commands-delete-files")
 	p := newPlant(t)
 	p.sh("berth init plan.json --out cluster.draft; berth init plan.json || true")
 	if _, err := os.Stat(filepath.Join(p.dir, "cluster.draft", "ca-key.pem")); err != nil {

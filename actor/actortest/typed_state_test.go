@@ -9,7 +9,6 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
-	"berth.dev/berth/internal/knownbug"
 )
 
 // sdkCheckState has one call change a state, and the next describe it. Berth may refuse the kind, or the call.
@@ -46,7 +45,6 @@ func sdkCheckState[S any](t *testing.T, body string, change func(*S, []byte) err
 
 // After each of these, every call of the actor fails for good.
 func TestAnAnsweredCallLeavesAStateThatCanBeRead(t *testing.T) {
-	knownbug.Expect(t, "state-does-not-read-back")
 	type settings struct{ Value json.RawMessage }
 	store := func(s *settings, body []byte) error { return json.Unmarshal(body, &s.Value) }
 	size := func(s *settings) string { return fmt.Sprint(strings.Count(string(s.Value), "["), " levels") }
@@ -67,7 +65,6 @@ func TestAnAnsweredCallLeavesAStateThatCanBeRead(t *testing.T) {
 }
 
 func TestATypedStateComesBackAsItWasLeft(t *testing.T) {
-	knownbug.Expect(t, "state-does-not-read-back")
 	t.Run("an unexported field", func(t *testing.T) {
 		type room struct{ visitors int }
 		sdkCheckState(t, "", func(r *room, _ []byte) error { r.visitors++; return nil }, func(r *room) string { return fmt.Sprint(*r) })

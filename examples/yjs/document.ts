@@ -11,6 +11,8 @@ const SYNC = 0;
 const MAX_UPDATES = 200;
 /** A new client gets the whole document in one message. */
 const MAX_BYTES = 1_000_000;
+/** An update can add far more to a document than its own size: to delete a character splits an item in three. */
+const MAX_GROWTH = 32;
 
 /** Made from the saved updates when it is first needed, and again if a handler that used it fails. */
 const replica = local((c) => {
@@ -57,17 +59,17 @@ export const document = actor({
   onStateLost() {},
 });
 
-/** Appends an update to those saved. Now and then it replaces them all with one. */
+/** Appends an update to those saved. Now and then it replaces them all with one, and so learns the true size. */
 function save(c: Context<{ updates: number; bytes: number }>, update: Uint8Array): void {
   const doc = c.local(replica);
   Y.applyUpdate(doc, update);
-  if (c.state.updates >= MAX_UPDATES || c.state.bytes + update.length > MAX_BYTES) {
+  c.state.bytes += MAX_GROWTH * update.length;
+  if (c.state.updates >= MAX_UPDATES || c.state.bytes > MAX_BYTES) {
     for (const [key] of c.kv.bytes.scan({ prefix: "update/" })) c.kv.delete(key);
-    c.state = { updates: 0, bytes: 0 };
     update = Y.encodeStateAsUpdate(doc);
+    c.state = { updates: 0, bytes: update.length };
     if (update.length > MAX_BYTES) throw new Error("the document is full"); // which undoes all of this
   }
-  c.state.bytes += update.length;
   c.kv.bytes.put(`update/${String(c.state.updates++).padStart(3, "0")}`, update);
 }
 

@@ -24,6 +24,9 @@ type folder struct {
 
 // lockFolder makes dir if need be. The kernel drops the lock however this process ends.
 func lockFolder(dir string) (*folder, error) {
+	if err := checkManifestIsOurs(filepath.Join(dir, provision.ManifestFile)); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Join(dir, "logs"), 0o700); err != nil {
 		return nil, err
 	}
@@ -41,6 +44,17 @@ func lockFolder(dir string) (*folder, error) {
 		return nil, errors.Join(err, unlockFile(lock))
 	}
 	return f, nil
+}
+
+// checkManifestIsOurs refuses a folder whose manifest `berth dev` did not write, since it would delete that file.
+func checkManifestIsOurs(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if manifest, err := provision.ReadManifest(path); err != nil || manifest.Control == "" {
+		return fmt.Errorf("%s was not written by `berth dev`, and has been left as it is: choose another --dir", path)
+	}
+	return nil
 }
 
 func (f *folder) unlock() error { return errors.Join(f.removeManifest(), unlockFile(f.lock)) }

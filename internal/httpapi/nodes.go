@@ -54,11 +54,15 @@ func (h *handler) amend(w http.ResponseWriter, r *http.Request, m *wire.Amend) {
 // serveURLs lets a client that knows one node find the others. Whoever comes by another name, such as a load balancer's, is told of none.
 func (h *handler) serveURLs(w http.ResponseWriter, r *http.Request, _ target) {
 	urls, nodes := []string{}, h.backend.Neighbours()
-	direct := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return strings.HasSuffix(n.URL, "://"+r.Host) })
+	asked := slices.IndexFunc(nodes, func(n cluster.Node) bool { return strings.HasSuffix(n.URL, "://"+r.Host) })
 	for _, n := range nodes {
-		if direct && n.Standing == cluster.Active && n.URL != "" {
+		if asked >= 0 && n.Standing == cluster.Active && n.URL != "" {
 			urls = append(urls, n.URL)
 		}
 	}
-	write(w, http.StatusOK, "application/json", marshal(map[string][]string{"urls": urls}))
+	listing := map[string]any{"urls": urls}
+	if asked >= 0 {
+		listing["self"] = nodes[asked].URL // a proxy may have rewritten the Host, which only the client can tell
+	}
+	write(w, http.StatusOK, "application/json", marshal(listing))
 }

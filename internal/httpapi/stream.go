@@ -45,6 +45,9 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 	req.Stream = true
 	namespace, _, _ := wire.SplitKey(req.Key)
 	due := time.Now().Add(headersDue)
+	if timeout := time.Duration(req.TimeoutMs) * time.Millisecond; timeout > 0 && timeout < headersDue {
+		due = time.Now().Add(timeout) // or the caller would give up on a stream that has started
+	}
 	h.backend.Stream(req, func(reply *wire.Reply, flow func(*wire.Flow)) {
 		if reply.Opened {
 			in.Store(inbox.New(func(m *wire.Flow) {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/durable"
@@ -50,18 +51,22 @@ func WriteConfig(dir, node, listen, http string, view cluster.Cluster, access cl
 }
 
 // Atomically has fill make a folder that appears as dir only once it is whole.
-// Dir must be missing or empty. What an interrupted attempt left is discarded.
+// Dir must be missing or empty. The draft gets a new name, since any folder that exists may be somebody else's.
 func Atomically(dir string, fill func(draft string) error) error {
-	draft := filepath.Clean(dir) + ".draft"
-	if err := os.RemoveAll(draft); err != nil {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(draft, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
 		return err
 	}
-	err := fill(draft)
+	draft, err := os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".draft-")
+	if err != nil {
+		return err
+	}
+	err = fill(draft)
 	if err == nil {
-		_ = os.Remove(dir) // succeeds only if it is empty; otherwise the rename says what is wrong
+		_ = syscall.Rmdir(dir) // succeeds only for an empty folder; otherwise the rename says what is wrong
 		err = os.Rename(draft, dir)
 	}
 	return errors.Join(err, os.RemoveAll(draft))

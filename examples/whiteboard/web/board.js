@@ -97,7 +97,8 @@ export class Board {
     if (edition !== this.#edition) [this.#edition, this.marks] = [edition, []];
     if (from !== this.marks.length) return; // drawn while we are loading: it comes again in its turn
     this.marks.push(...marks);
-    this.#saved = marks.findLast((mark) => mark.pen === this.#pen)?.n ?? this.#saved;
+    // It never falls, even if the board has gone back: the drafts up to it are gone, and cannot be sent again.
+    this.#saved = Math.max(this.#saved, marks.findLast((mark) => mark.pen === this.#pen)?.n ?? 0);
     if (this.#saved === this.#drawn) this.drafts = [];
     if (more) this.#send({ read: this.marks.length });
     this.#sendMarks();

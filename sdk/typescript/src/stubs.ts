@@ -59,7 +59,8 @@ export const json: Codec = {
   decode: (bytes) => (bytes.length > 0 ? JSON.parse(decoder.decode(bytes)) : undefined),
 };
 
-const bytes: Codec = { encode: (value) => value as Uint8Array, decode: (value) => value };
+/** It copies, since a caller may reuse its buffer before the request has left, or is repeated. */
+const bytes: Codec = { encode: (value) => new Uint8Array(value as Uint8Array), decode: (value) => value };
 
 /** A caller has no definition to look at, but only a raw method takes bytes. */
 const codecFor = (input: unknown) => (input instanceof Uint8Array ? bytes : json);
@@ -103,9 +104,11 @@ export function streamStubs<D, Options>(
   });
 }
 
+/** JavaScript calls these by itself: when it awaits a value, makes JSON of it for a log, or makes text of it. */
+const IMPLICIT = new Set(["then", "toJSON", "toString", "valueOf"]);
+
 function stubs<T, Options>(invoke: (method: string, input: unknown, options?: Options) => unknown): T {
   return new Proxy(Object.create(null), {
-    // With a `then`, the stubs would pass for a promise.
-    get: (_, name) => (typeof name === "string" && name !== "then" ? invoke.bind(undefined, name) : undefined),
+    get: (_, name) => (typeof name === "string" && !IMPLICIT.has(name) ? invoke.bind(undefined, name) : undefined),
   });
 }

@@ -72,7 +72,8 @@ export class Tokens {
     });
     try {
       const source = this.#source;
-      this.#token = (await Promise.race([typeof source === "string" ? source : source(), tooLong])) || this.#token;
+      const answer = await Promise.race([typeof source === "string" ? source : source(), tooLong]);
+      if (answer) this.#token = checkToken(answer.trim(), this.#token);
     } catch (cause) {
       if (!this.#token) throw new BerthError("unauthenticated", "the token's source failed", { cause });
     } finally {
@@ -84,6 +85,12 @@ export class Tokens {
     this.#due = this.#asked + Math.min(rest, this.#longestRest);
     return this.#token;
   }
+}
+
+/** A source may return whatever its backend answered, such as a proxy's error page. That must not replace a good token. */
+function checkToken(token: string, last: string): string {
+  if (/^[\w.-]+$/.test(token) && (expiry(token) > 0 || expiry(last) === 0)) return token;
+  throw new Error("what it returned is not a token");
 }
 
 /** It is long ago for what is not a JWT. */

@@ -224,7 +224,7 @@ test("a client in use takes up new nodes, and leaves one that is no longer liste
   const asked: string[] = [];
   const fetch: typeof globalThis.fetch = async (url, init) => {
     asked.push(`${new URL(String(url)).host} ${new Headers(init?.headers).get("Authorization")}`);
-    return Response.json(String(url).endsWith("/v1/nodes") ? { urls: ["http://new"] } : 1);
+    return Response.json(String(url).endsWith("/v1/nodes") ? { urls: ["http://new"], self: "http://old" } : 1);
   };
   const handle = new Client({ url: "http://old", fetch, token: "t" }).actor<typeof probe>("probe", "k", { id: "a" });
   t.mock.timers.tick(5000);

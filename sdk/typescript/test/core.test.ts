@@ -228,8 +228,15 @@ test("a slow call to another actor is not repeated so often that its host refuse
 test("reading a state that another language saved does not write it", async () => {
   const s = new Story(actor({ name: "ledger", state: { id: 0, added: 0 }, methods: { get: (c) => c.state.added } }));
   await s.lease();
-  await s.state([create(EntrySchema, { key: Buffer.from("u"), value: Buffer.from(`{"id":9007199254740993}`) })]);
+  await s.state([create(EntrySchema, { key: Buffer.from("u"), value: Buffer.from(`{"id":9007199254740991}`) })]);
   deepEqual(await s.call("get"), ["reply 1: 0"]);
+});
+
+test("a state with an integer that would be rounded is neither shown nor written", async () => {
+  const s = new Story(actor({ name: "ledger", state: { id: 0, added: 0 }, methods: { add: (c) => ++c.state.added } }));
+  await s.lease();
+  await s.state([create(EntrySchema, { key: Buffer.from("u"), value: Buffer.from(`{"id":9007199254740993}`) })]);
+  deepEqual(await s.call("add"), ["reply 1: actor_panic"]);
 });
 
 const dueAlarm = (key: Buffer) => create(EntrySchema, { key, value: toBinary(AlarmSchema, create(AlarmSchema)) });

@@ -9,6 +9,7 @@ import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { WebSocketServer } from "ws";
+import { NodeList } from "../src/client/node-list.js";
 import { Link } from "../src/framed/link.js";
 import { Multiplexer } from "../src/framed/multiplexer.js";
 import { now } from "../src/host/clock.js";
@@ -69,13 +70,13 @@ async function twoNodes(t: TestContext, { refusals = 0, pieces = 1 }) {
 
 test("a node whose reply is still arriving over a slow link is not taken for silent", async (t) => {
   const nodes = await twoNodes(t, { pieces: 15 });
-  const outcome = await new Multiplexer(nodes.urls, undefined, () => {}).send(call);
+  const outcome = await new Multiplexer(new NodeList(nodes.urls), undefined, () => {}).send(call);
   equal(outcome?.id, "id");
 });
 
 test("a client that could not learn of the other nodes asks again", async (t) => {
   const nodes = await twoNodes(t, { refusals: 1 });
-  await new Multiplexer(nodes.urls.slice(0, 1), undefined, () => {}).send(call);
+  await new Multiplexer(new NodeList(nodes.urls.slice(0, 1)), undefined, () => {}).send(call);
   for (let waited = 0; waited < 10_000 && nodes.greeted < 2; waited += 20) await sleep(20);
   equal(nodes.greeted, 2);
 });

@@ -4,7 +4,6 @@ import { ok } from "node:assert/strict";
 import { test } from "node:test";
 import { actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
 
 const LEASE = 1200;
 const keyOf = (n: number) => `e/${String(n).padStart(9, "0")}`;
@@ -43,7 +42,7 @@ test("control: deleting keys is quick in an actor that has never scanned", async
   ok(took < LEASE, `it took ${took} ms`);
 });
 
-knownBug("large-commit-freezes-host", "deleting keys does not freeze the host", async () => {
+test("deleting keys does not freeze the host", async () => {
   const took = await timeToTrim(true);
   ok(took < LEASE, `the host's event loop was blocked for ${took} ms, and its lease is ${LEASE} ms`);
 });

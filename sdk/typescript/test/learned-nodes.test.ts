@@ -11,7 +11,6 @@ import { WebSocketServer } from "ws";
 import { Client } from "../src/framed/index.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
 import { PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
-import { knownBug } from "./known-bug.js";
 
 /** Two nodes that name each other, and answer every call, stream and socket. */
 async function twoNodes(t: TestContext) {
@@ -85,11 +84,11 @@ test("control: streams and sockets go on to another node that the client was giv
   ok(socketOpened);
 });
 
-knownBug("client-loses-its-nodes", "streams and sockets use the nodes that the client has learned", async (t) => {
+test("streams and sockets use the nodes that the client has learned", async (t) => {
   deepEqual(await afterTheFirstNodeHasGone(t, 1), { parts: [1], socketOpened: true });
 });
 
-knownBug("client-loses-its-nodes", "an idle client remembers the nodes that it has learned", async (t) => {
+test("an idle client remembers the nodes that it has learned", async (t) => {
   const nodes = await twoNodes(t);
   const handle = new Client({ url: nodes.urls[0] }).actor("room", "k");
   await handle.call.say?.();

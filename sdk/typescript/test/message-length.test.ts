@@ -1,15 +1,15 @@
 // A handler that passes on a caller's "string" must not let that caller choose how much the host allocates.
 
 import { ok, rejects } from "node:assert/strict";
+import { test } from "node:test";
 import { actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
 
 const quiet = { info() {}, warn() {}, error() {} };
 const chat = actor({ name: "chat", methods: { say: (c, text: string) => c.broadcast(text) } });
 
 // Buffer.from takes this for an array of so many bytes. With a length of 1e9, a host takes 4 GB and is frozen for a minute.
-knownBug("small-body-freezes-host", "a small body cannot freeze the host", async () => {
+test("a small body cannot freeze the host", async () => {
   const handle = new TestCluster([chat], { log: quiet }).actor(chat, "k");
   const before = process.cpuUsage();
   const call = handle.call.say({ length: 1e8 } as never);

@@ -13,7 +13,6 @@ import { Client as HttpClient } from "../src/client/index.js";
 import { Client as NodeClient } from "../src/framed/index.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
 import { PingSchema, ReplySchema, WelcomeSchema } from "../src/wire/messages.js";
-import { knownBug } from "./known-bug.js";
 
 /** What a client sees of a node behind a proxy. Its own port takes no connection from outside. */
 async function proxiedNode(t: TestContext, rewritesHost: boolean) {
@@ -79,10 +78,10 @@ test("control: both clients go on through a proxy that keeps the Host", async (t
   equal(await onNode(t, false), "answered");
 });
 
-knownBug("client-loses-its-nodes", "the http client keeps the url that it was given", async (t) => {
+test("the http client keeps the url that it was given", async (t) => {
   equal(await inABrowser(t, true), "answered");
 });
 
-knownBug("client-loses-its-nodes", "the node client keeps the url that it was given", async (t) => {
+test("the node client keeps the url that it was given", async (t) => {
   equal(await onNode(t, true), "answered");
 });

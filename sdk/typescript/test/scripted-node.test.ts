@@ -1,16 +1,15 @@
 // The client, against nodes that follow a script.
 
-import { deepEqual, equal, ok } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
-import type { TestContext } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocketServer } from "ws";
 import { Client } from "../src/client/index.js";
 import { failure, Plan, replyWith } from "../src/framed/plan.js";
 import { actor, raw } from "../src/index.js";
 import { Op } from "../src/wire/messages.js";
-import { knownBug } from "./known-bug.js";
 
 const file = actor({ name: "file", methods: { append: raw((_, body) => body) } });
 
@@ -24,7 +23,7 @@ async function socketNode(t: TestContext) {
     for (const client of server.clients) client.terminate();
     server.close();
   });
-  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, messages };
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, messages, server };
 }
 
 /** A node that answers every request, and records the bodies of calls. */
@@ -42,7 +41,7 @@ async function until(holds: () => boolean): Promise<void> {
   for (let waited = 0; waited < 10_000 && !holds(); waited += 20) await sleep(20);
 }
 
-knownBug("client-crashes-process", "a socket outlasts one bad answer of its token source", async (t) => {
+test("a socket outlasts one bad answer of its token source", async (t) => {
   const node = await socketNode(t);
   // The README's function returns whatever the backend answers, such as a proxy's page.
   const answers = ["<html>502 Bad Gateway</html>"];
@@ -56,7 +55,7 @@ knownBug("client-crashes-process", "a socket outlasts one bad answer of its toke
   ok(socket.isOpen);
 });
 
-knownBug("client-reuses-buffer", "a call sends the bytes that it was given", async () => {
+test("a call sends the bytes that it was given", async () => {
   const { client, calls } = callNode();
   const handle = client.actor<typeof file>("file", "k");
   const buffer = Buffer.alloc(1);
@@ -68,7 +67,7 @@ knownBug("client-reuses-buffer", "a call sends the bytes that it was given", asy
   deepEqual(calls.toSorted(), ["append a", "append b", "append c"]);
 });
 
-knownBug("client-reuses-buffer", "a socket sends the bytes that it was given", async (t) => {
+test("a socket sends the bytes that it was given", async (t) => {
   const node = await socketNode(t);
   const socket = new Client({ url: node.url }).actor("room", "k").connect();
   t.after(() => socket.close());
@@ -81,7 +80,7 @@ knownBug("client-reuses-buffer", "a socket sends the bytes that it was given", a
   deepEqual(node.messages, ["a", "b", "c"]);
 });
 
-knownBug("socket-drops-silently", "a socket that drops what it accepted says so", async (t) => {
+test("a socket that drops what it accepted says so", async (t) => {
   const node = await socketNode(t);
   const socket = new Client({ url: node.url }).actor("room", "k").connect();
   ok(socket.send("Hello"));
@@ -92,14 +91,14 @@ knownBug("socket-drops-silently", "a socket that drops what it accepted says so"
   deepEqual(node.messages, ["Hello"], "the socket closed with 1000, and never sent its message");
 });
 
-knownBug("client-crashes-process", "logging a handle calls nothing", async () => {
+test("logging a handle calls nothing", async () => {
   const { client, calls } = callNode();
   JSON.stringify({ message: "a line of a log", handle: client.actor("file", "k") });
   await sleep(200);
   deepEqual(calls, []);
 });
 
-knownBug("client-differs-from-documents", "the node client repeats a call that finds the disk full", () => {
+test("the node client repeats a call that finds the disk full", () => {
   const intent = { key: "n/a/k", pin: "", home: "", method: "m", body: new Uint8Array(), idempotencyKey: "key" };
   const plan = new Plan(
     { ...intent, op: Op.CALL, keepReceipt: false, noCreate: false, trace: undefined },
@@ -114,4 +113,44 @@ knownBug("client-differs-from-documents", "the node client repeats a call that f
     step = plan.answered(replyWith(failure("disk_full", "")), now);
   }
   equal(attempts, 3);
+});
+
+test("a pinned handle refuses getOrCreate", async () => {
+  await rejects(callNode().client.actor("file", "k", { id: "a" }).getOrCreate(), { code: "bad_request" });
+});
+
+test("a key with half of a surrogate pair is refused", () => {
+  throws(() => callNode().client.actor("file", "ab😀".slice(0, 3)), { code: "bad_request" });
+});
+
+test("a socket that is closed just after a send says whether its node got that", async (t) => {
+  for (const cut of [false, true]) {
+    const node = await socketNode(t);
+    const socket = new Client({ url: node.url }).actor("room", "k").connect();
+    await until(() => socket.isOpen);
+    if (cut) for (const client of node.server.clients) client.terminate();
+    socket.send("Hello");
+    socket.close();
+    deepEqual([(await socket.closed).code, node.messages], cut ? [1006, []] : [1000, ["Hello"]]);
+  }
+});
+
+test("a socket's callbacks and arguments cannot end the process", async (t) => {
+  t.mock.method(console, "error", () => {});
+  const node = await socketNode(t);
+  const fail = (): never => {
+    throw new Error("a bug");
+  };
+  let queries = 0;
+  const socket = new Client({ url: node.url }).actor("room", "k").connect({
+    query: () => (queries++ === 0 ? fail() : {}),
+    onInterrupt: fail,
+    onMessage: async () => fail(),
+    onClose: fail,
+  });
+  await until(() => socket.isOpen);
+  throws(() => socket.close(1000, "x".repeat(124)), RangeError);
+  throws(() => socket.send({ length: 1e9 } as never), TypeError);
+  for (const client of node.server.clients) client.send("Hello");
+  deepEqual(await socket.closed, { code: 1011, reason: "onMessage failed" });
 });

@@ -1,10 +1,11 @@
 // What is saved must read back as it is, or be refused.
 
-import { equal } from "node:assert/strict";
+import { deepEqual, equal, throws } from "node:assert/strict";
 import { test } from "node:test";
+import { parseState } from "../src/host/context.js";
+import { checkStorable } from "../src/host/storable.js";
 import { actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
 
 const quiet = { info() {}, warn() {}, error() {} };
 
@@ -23,7 +24,7 @@ test("control: outside Berth, a dictionary with no prototype takes any key", () 
 });
 
 // A Map is refused, and Object.create(null) is the other usual way to take keys from strangers.
-knownBug("prototype-pollution", "a dictionary with no prototype does not come back with one", async (t) => {
+test("a dictionary with no prototype does not come back with one", async (t) => {
   t.after(() => delete (Object.prototype as Record<string, unknown>).sdkAdmin);
   const settings = actor({
     name: "settings",
@@ -36,4 +37,14 @@ knownBug("prototype-pollution", "a dictionary with no prototype does not come ba
     // Refusing the kind or the call is as good.
   }
   equal(polluted().sdkAdmin, undefined, "one call has given every object of the host a property");
+});
+
+test("an integer that another language saved is refused, and not rounded", () => {
+  throws(() => parseState('{"id":1152921504606846977}', undefined), RangeError);
+  const exact = { text: '"1152921504606846977', own: 2 ** 60, fraction: 0.12345678901234568, safe: -(2 ** 53) };
+  deepEqual(parseState(JSON.stringify(exact), undefined), exact);
+});
+
+test("an array with named properties is refused", () => {
+  throws(() => checkStorable(Object.assign([1], { total: 1 }), "state"), TypeError);
 });

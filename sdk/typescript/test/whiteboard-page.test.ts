@@ -3,7 +3,6 @@
 import { equal } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
-import { knownBug } from "./known-bug.js";
 
 const source = readFileSync(new URL("../../../../examples/whiteboard/web/board.js", import.meta.url), "utf8");
 const { Board } = await import(`data:text/javascript,${encodeURIComponent(source)}`);
@@ -59,6 +58,6 @@ test("control: a page goes on drawing after its board has lost 100 of its marks"
   equal(drawAfterALoss(t, 100), 301);
 });
 
-knownBug("examples-lose-edits", "a page goes on drawing after its board has gone back", (t) => {
+test("a page goes on drawing after its board has gone back", (t) => {
   equal(drawAfterALoss(t, 150), 301);
 });

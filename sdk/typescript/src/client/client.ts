@@ -2,6 +2,7 @@ import type { ActorDefinition } from "../definition.js";
 import { Pursuer } from "../retry/pursue.js";
 import { type TokenSource, Tokens } from "../token.js";
 import { ActorHandle, type ActorOptions, type Connections, idempotencyKeys } from "./handle.js";
+import { NodeList } from "./node-list.js";
 import { Nodes } from "./nodes.js";
 import type { Transport } from "./transport.js";
 
@@ -38,10 +39,11 @@ export class Client {
     const urls = typeof url === "string" ? url.split(",") : url;
     if (!urls?.[0]) throw new TypeError("no node to call: give the Client a url, or set BERTH_URL");
     const token = options.token ?? global.process?.env.BERTH_TOKEN;
-    const nodes = new Nodes(urls, options.fetch, token ? new Tokens(token, LONGEST_REST) : undefined);
+    const list = options.fetch ? new NodeList(urls) : this.nodeList(urls);
+    const nodes = new Nodes(list, options.fetch, token ? new Tokens(token, LONGEST_REST) : undefined);
     this.#shared = {
       nodes,
-      transport: options.fetch ? undefined : this.transport(nodes.urls, token, nodes.tokens),
+      transport: options.fetch ? undefined : this.transport(list, token, nodes.tokens),
       pursuer: new Pursuer(),
       namespace: options.namespace ?? "default",
       timeout: options.timeout,
@@ -50,7 +52,12 @@ export class Client {
   }
 
   /** @internal */
-  protected transport(_urls: readonly string[], _token?: TokenSource, _tokens?: Tokens): Transport | undefined {
+  protected nodeList(urls: readonly string[]): NodeList {
+    return new NodeList(urls);
+  }
+
+  /** @internal */
+  protected transport(_list: NodeList, _token?: TokenSource, _tokens?: Tokens): Transport | undefined {
     return undefined;
   }
 

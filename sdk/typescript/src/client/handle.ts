@@ -1,4 +1,5 @@
 import { BerthError } from "../errors.js";
+import { isWellFormed } from "../input.js";
 import type { Pursuer } from "../retry/pursue.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import { readParts } from "./events.js";
@@ -93,6 +94,7 @@ export class ActorHandle<D> {
 
   /** Returns the key's actor, creating it if there is none. Callers that race, anywhere, get the same. */
   async getOrCreate(options: RequestOptions = {}): Promise<ActorInfo & { readonly created: boolean }> {
+    if (this.#options.id) throw new BerthError("bad_request", "a pinned request never creates");
     const { pursuer } = this.#shared;
     const { id, home, created } = await this.#do("getOrCreate", { home: this.#options.home }, options, async (rest) => {
       const found = await pursuer.repeat(this.#limits(rest), (left) => this.#find("create", left(), rest.signal));
@@ -266,5 +268,6 @@ export function idempotencyKeys(): () => string {
 function segment(part: string): string {
   // A URL parser resolves the last two however they are escaped, which would name some other route.
   if (part === "" || part === "." || part === "..") throw new BerthError("bad_request", `a URL cannot hold "${part}"`);
+  if (!isWellFormed(part)) throw new BerthError("bad_request", "a key or name cannot hold half of a surrogate pair");
   return encodeURIComponent(part);
 }

@@ -2,6 +2,7 @@ import { BerthError } from "../errors.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
 import { type Answer, type Exchange, type Http, overFetch, overNode } from "./http.js";
+import type { NodeList } from "./node-list.js";
 
 /** A node that is silent for this long may be frozen, so the next is asked as well. */
 const PATIENCE = 2000;
@@ -36,33 +37,33 @@ export interface Attempt {
 /** The nodes that a client knows. It stays with one until that fails, or says that it is slow. */
 export class Nodes {
   readonly tokens: Tokens | undefined;
-  #urls: readonly string[];
+  readonly #list: NodeList;
   readonly #forStreams: Http;
   readonly #http: Http;
-  #current: number;
+  #current: string;
+  /** The learned URLs among which that was chosen. */
+  #chosenFrom: readonly string[] = [];
   #learnAt = Date.now() + LEARN_EVERY;
 
-  constructor(urls: readonly string[], ownFetch: typeof fetch | undefined, tokens: Tokens | undefined) {
-    // "localhost:7710" would pass for a URL, whose scheme is localhost.
-    const bad = urls.find((url) => !/^\s*https?:\/\//i.test(url));
-    if (bad !== undefined) throw new TypeError(`a node's URL starts with http:// or https://, and "${bad}" does not`);
-    this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+  constructor(list: NodeList, ownFetch: typeof fetch | undefined, tokens: Tokens | undefined) {
+    this.#list = list;
     this.#forStreams = overFetch(ownFetch);
     this.#http = (ownFetch ? undefined : overNode()) ?? this.#forStreams;
     this.tokens = tokens;
-    this.#current = Math.floor(Math.random() * urls.length);
-  }
-
-  get urls(): readonly string[] {
-    return this.#urls;
+    this.#current = anyOf(list.given);
   }
 
   get url(): string {
-    return this.#urls[this.#current] as string;
+    const { learned } = this.#list;
+    if (learned !== this.#chosenFrom && this.#list.isSpare(this.#current)) this.#current = anyOf(learned);
+    this.#chosenFrom = learned;
+    return this.#current;
   }
 
   leave(url: string): void {
-    if (url === this.url) this.#current = (this.#current + 1) % this.#urls.length;
+    if (url !== this.url) return;
+    const urls = [...new Set(this.#list.all)];
+    this.#current = urls[(urls.indexOf(url) + 1) % urls.length] as string;
   }
 
   /**
@@ -73,7 +74,7 @@ export class Nodes {
     let probe: Exchange | undefined;
     const timer = setInterval(() => {
       if (probe) return silent();
-      if (this.#urls.length === 1) return; // a silent node is still the best hope
+      if (this.#list.all.length === 1) return; // a silent node is still the best hope
       probe = this.#http(`${url}/healthz`, { method: "GET", headers: {}, body: undefined });
       const heard = () => {
         probe = undefined;
@@ -114,7 +115,7 @@ export class Nodes {
     const { url } = this;
     const flights: Flight[] = [{}];
     const first = this.#request(url, attempt, read, flights[0] as Flight);
-    if (this.#urls.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
+    if (this.#list.all.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
 
     let timer: ReturnType<typeof setTimeout> | undefined;
     const second = new Promise<T>((resolve) => {
@@ -145,10 +146,7 @@ export class Nodes {
     const { answer, hangUp } = this.#http(`${url}/v1/nodes`, { method: "GET", headers, body: undefined });
     const timer = setTimeout(hangUp, PATIENCE);
     try {
-      const { urls } = JSON.parse(await (await answer).text()) as { urls: string[] };
-      if (urls.length === 0) return;
-      const stay = urls.indexOf(this.url);
-      [this.#urls, this.#current] = [urls, stay >= 0 ? stay : Math.floor(Math.random() * urls.length)];
+      this.#list.learn(url, JSON.parse(await (await answer).text()));
     } catch {
       // It asks again later.
     } finally {
@@ -189,6 +187,8 @@ export class Nodes {
     }
   }
 }
+
+const anyOf = (urls: readonly string[]) => urls[Math.floor(Math.random() * urls.length)] as string;
 
 function traceHeaders(): Record<string, string> | undefined {
   const trace = activeTrace();

@@ -1,4 +1,5 @@
 import type { Message, SocketClose } from "../context.js";
+import { copyMessage } from "../input.js";
 import { backoff, pause } from "../retry/wait.js";
 import type { ActorOptions } from "./handle.js";
 import { Heartbeats } from "./heartbeat.js";
@@ -12,6 +13,8 @@ const OPEN_TIMEOUT = 10_000;
 const STEADY = 5000;
 const MAX_EARLY_MESSAGES = 1024;
 const MAX_BUFFERED = 16 << 20;
+/** In bytes. A WebSocket can carry no more. */
+const MAX_REASON = 123;
 
 /** A browser cannot read an HTTP refusal, so a node refuses by opening and closing. It names one of these to say which it is doing. */
 const ACCEPTED = "berth.accepted";
@@ -41,9 +44,14 @@ export interface SocketOptions {
   readonly onMessage?: (message: Message) => void;
   /** The connection broke, or could not be made, and the socket will try again. */
   readonly onInterrupt?: (close: SocketClose) => void;
-  /** The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). */
+  /**
+   * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` the
+   * code is 1006 if a message that `send` took may not have reached a node. It is 1011 if `onOpen` or `onMessage` threw.
+   */
   readonly onClose?: (close: SocketClose) => void;
 }
+
+type Callback = "onOpen" | "onMessage" | "onInterrupt" | "onClose";
 
 /** The part of the standard WebSocket that is used here. */
 interface Raw {
@@ -77,6 +85,9 @@ export class Socket {
   #interrupt: ((reason: string) => void) | undefined;
   /** What was sent before the first connection. There is none after that. */
   #early: Message[] | undefined = [];
+  #hasSent = false;
+  /** Why the socket ended itself. */
+  #failure: SocketClose | undefined;
 
   /** @internal */
   constructor(nodes: Nodes, path: string, target: ActorOptions, options: SocketOptions) {
@@ -84,10 +95,12 @@ export class Socket {
     const close = () => this.close();
     if (options.signal?.aborted) close();
     options.signal?.addEventListener("abort", close);
-    this.closed = this.#keep(nodes, path, target).then((end) => {
+    this.closed = this.#keep(nodes, path, target).then((ended) => {
+      const unsent = this.#closing.signal.aborted && this.#early?.length;
+      const end = this.#failure ?? (unsent ? { code: 1006, reason: "closed before its messages were sent" } : ended);
       options.signal?.removeEventListener("abort", close);
       this.#early = undefined;
-      options.onClose?.(end);
+      this.#notify("onClose", end);
       return end;
     });
   }
@@ -100,18 +113,46 @@ export class Socket {
    * Sends a message, or keeps it for the first connection. It returns false, and drops the message,
    * during an interruption: earlier ones may be lost, so only `onOpen` can know what should come next.
    */
-  send(message: Message): boolean {
+  send(original: Message): boolean {
+    const message = copyMessage(original);
+    if (typeof message === "string" && message.startsWith(REFRESH)) {
+      throw new RangeError("a node would take this message for a token, and not pass it on");
+    }
+    if (this.#closing.signal.aborted) return false;
     if (this.#open && this.#open.bufferedAmount >= MAX_BUFFERED) this.#interrupt?.("too much is waiting to be sent");
     if (this.#open) this.#open.send(message);
     else if (this.#early && this.#early.length < MAX_EARLY_MESSAGES) this.#early.push(message);
     else return false;
+    this.#hasSent = true;
     return true;
   }
 
-  /** The code is 1000, or 3000 to 4999. */
+  /** The code is 1000, or 3000 to 4999, and the reason at most 123 bytes. */
   close(code = 1000, reason = ""): void {
-    if (code !== 1000 && (code < 3000 || code > 4999)) throw new RangeError("a close code is 1000, or 3000 to 4999");
+    if (code !== 1000 && !(Number.isInteger(code) && code >= 3000 && code <= 4999)) {
+      throw new RangeError("a close code is 1000, or 3000 to 4999");
+    }
+    if (typeof reason !== "string" || new TextEncoder().encode(reason).length > MAX_REASON) {
+      throw new RangeError(`a close's reason is a string of at most ${MAX_REASON} bytes`);
+    }
     this.#closing.abort({ code, reason });
+  }
+
+  /** Runs one of the program's callbacks. An exception that escaped from here would end a Node.js process. */
+  #notify<K extends Callback>(name: K, event: Parameters<Required<SocketOptions>[K]>[0]): void {
+    const failed = (error: unknown) => {
+      console.error(`berth: a socket's ${name} failed:`, error);
+      if (name !== "onOpen" && name !== "onMessage") return;
+      // To go on would leave a gap in what the program has handled.
+      this.#failure ??= { code: 1011, reason: `${name} failed` };
+      this.close();
+    };
+    try {
+      const result = (this.#options[name] as ((event: unknown) => unknown) | undefined)?.call(this.#options, event);
+      if (result instanceof Promise) result.catch(failed);
+    } catch (error) {
+      failed(error);
+    }
   }
 
   async #keep(nodes: Nodes, path: string, target: ActorOptions): Promise<SocketClose> {
@@ -124,12 +165,17 @@ export class Socket {
       const token = (await tokens?.get().catch(() => "")) ?? "";
       if (signal.aborted) break;
       const protocols = token ? [ACCEPTED, REFUSED, TOKEN + token] : [ACCEPTED, REFUSED];
-      const raw = new WebSocket(`${url.replace(/^http/, "ws")}${path}?${this.#query(target)}`, protocols);
-      const end = await this.#use(raw, nodes, url, () => tokens?.follow(token, (next) => raw.send(REFRESH + next)));
+      let end: SocketClose;
+      try {
+        const raw = new WebSocket(`${url.replace(/^http/, "ws")}${path}?${this.#query(target)}`, protocols);
+        end = await this.#use(raw, nodes, url, () => tokens?.follow(token, (next) => raw.send(REFRESH + next)));
+      } catch (error) {
+        end = { code: 1006, reason: `could not connect: ${error}` }; // as when the function for the query throws
+      }
       const wantsToken = tokens?.renewable && end.reason.startsWith("unauthenticated:");
       if (wantsToken) tokens.doubt();
       if (signal.aborted || !(wantsToken || RETRYABLE.has(end.code))) return end;
-      this.#options.onInterrupt?.(end);
+      this.#notify("onInterrupt", end);
       nodes.leave(url);
       if (performance.now() - began > STEADY) failures = 0;
       await pause(backoff(failures, FIRST_BACKOFF, LONGEST_BACKOFF), signal);
@@ -167,14 +213,21 @@ export class Socket {
       };
       const close = () => {
         raw.close(signal.reason.code, signal.reason.reason);
-        finish(signal.reason);
+        if (!this.#open || !this.#hasSent) return finish(signal.reason);
+        // Only the node's answer to the close shows that it has read the messages before it.
+        stopRefreshing?.();
+        heartbeats?.stop();
+        this.#open = undefined;
+        raw.onmessage = null;
+        raw.onclose = (event) => finish([1000, 1005, signal.reason.code].includes(event.code) ? signal.reason : event);
+        timer = setTimeout(() => this.#interrupt?.("the node did not answer the close"), OPEN_TIMEOUT);
       };
       this.#interrupt = (reason) => {
         if (raw.terminate) raw.terminate();
         else raw.close();
         finish({ code: 1006, reason });
       };
-      const timer = setTimeout(this.#interrupt, OPEN_TIMEOUT, "the node did not answer in time");
+      let timer = setTimeout(this.#interrupt, OPEN_TIMEOUT, "the node did not answer in time");
       const onSilence = () => this.#interrupt?.("the node is silent");
       const unwatch = nodes.watch(url, onSilence);
       const stopWaiting = () => {
@@ -185,10 +238,11 @@ export class Socket {
 
       raw.binaryType = "arraybuffer";
       raw.onerror = () => {}; // a close follows
+      if (signal.aborted) return close(); // the function for the query may have closed it
       raw.onclose = finish;
       raw.onmessage = (event) => {
         const data = heartbeats ? heartbeats.take(event.data) : event.data;
-        if (data !== undefined) this.#options.onMessage?.(typeof data === "string" ? data : new Uint8Array(data));
+        if (data !== undefined) this.#notify("onMessage", typeof data === "string" ? data : new Uint8Array(data));
       };
       raw.onopen = () => {
         if (raw.protocol !== ACCEPTED) return;
@@ -198,7 +252,7 @@ export class Socket {
         const early = this.#early;
         [this.#open, this.#early] = [raw, undefined];
         for (const message of early ?? []) raw.send(message);
-        this.#options.onOpen?.({ missed: !early });
+        this.#notify("onOpen", { missed: !early });
       };
     });
   }

@@ -11,6 +11,7 @@ import { Runner } from "./runner.js";
 import type { Shard } from "./shard.js";
 import { decodeSlot } from "./slots.js";
 import { Storage } from "./storage.js";
+import { Table } from "./table.js";
 import { Suspect } from "./trials.js";
 
 /** Where a generation is in its life: see docs/host-protocol.md. It only ever moves on. */
@@ -135,7 +136,8 @@ export class Actor implements Generation {
     this.locals?.clear();
     this.storage.receipts?.expire(Number.POSITIVE_INFINITY);
     // Timers keep this object for up to half a minute, and its state must not stay with it.
-    this.storage.entries.clear();
+    // The table is replaced and not emptied, since a handler that runs on would otherwise see an empty actor.
+    this.storage.entries = new Table();
     this.encodedState = undefined;
     this.shard.busy.delete(this);
   }

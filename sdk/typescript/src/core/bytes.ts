@@ -1,3 +1,5 @@
+import { isWellFormed } from "../input.js";
+
 declare const brand: unique symbol;
 
 /**
@@ -14,7 +16,12 @@ export const fromArray = (array: Uint8Array): Bytes => view(array).toString("lat
 
 export const toArray = (bytes: Bytes): Buffer => Buffer.from(bytes, "latin1");
 
-export const fromText = (text: string): Bytes => (isAscii(text) ? (text as Bytes) : fromArray(Buffer.from(text)));
+export function fromText(text: string): Bytes {
+  if (typeof text !== "string") throw new TypeError("a key or name must be a string");
+  if (isAscii(text)) return text as Bytes;
+  if (!isWellFormed(text)) throw new RangeError("a key or name cannot hold half of a surrogate pair");
+  return fromArray(Buffer.from(text));
+}
 
 export const toText = (bytes: Bytes): string => (isAscii(bytes) ? bytes : toArray(bytes).toString());
 

@@ -45,7 +45,7 @@ class Backlog {
 /** An actor's entries: how they are loaded, and how its writes become Saves. */
 export class Storage {
   /** With every finished call's writes, saved or not. */
-  readonly entries = new Table<Bytes>();
+  entries = new Table<Bytes>();
   /** The size of the handlers' entries and alarms among those. */
   stateBytes = 0;
   readonly numbering: Numbering;

@@ -16,7 +16,7 @@ export function* scan(entries: Entries, prefix: string, from = prefix): Generato
 /** A map that can be read in order. It pays for the order only once someone has asked for it. */
 export class Table<V> {
   readonly #values = new Map<Bytes, V>();
-  #sorted: Bytes[] | undefined;
+  #sorted: SortedKeys | undefined;
 
   get size(): number {
     return this.#values.size;
@@ -27,27 +27,67 @@ export class Table<V> {
   }
 
   set(key: Bytes, value: V): void {
-    if (this.#sorted && !this.#values.has(key)) this.#sorted.splice(rank(this.#sorted, key), 0, key);
+    if (this.#sorted && !this.#values.has(key)) this.#sorted.add(key);
     this.#values.set(key, value);
   }
 
   delete(key: Bytes): void {
-    if (this.#values.delete(key)) this.#sorted?.splice(rank(this.#sorted, key), 1);
-  }
-
-  clear(): void {
-    this.#values.clear();
-    this.#sorted = undefined;
+    if (this.#values.delete(key)) this.#sorted?.delete(key);
   }
 
   ceiling(from: Bytes): Bytes | undefined {
-    this.#sorted ??= [...this.#values.keys()].sort();
-    return this.#sorted[rank(this.#sorted, from)];
+    this.#sorted ??= new SortedKeys([...this.#values.keys()].sort());
+    return this.#sorted.ceiling(from);
   }
 
   /** In no particular order. */
   [Symbol.iterator](): Iterator<[Bytes, V]> {
     return this.#values.entries();
+  }
+}
+
+const MAX_PAGE = 512;
+
+/**
+ * Keys in pages, none of them empty. In a single array each insertion or deletion would move all later keys,
+ * and a commit of many would hold up the host for longer than its lease.
+ */
+class SortedKeys {
+  readonly #pages: Bytes[][] = [];
+
+  constructor(sorted: Bytes[]) {
+    for (let at = 0; at < sorted.length; at += MAX_PAGE / 2) this.#pages.push(sorted.slice(at, at + MAX_PAGE / 2));
+  }
+
+  ceiling(from: Bytes): Bytes | undefined {
+    const page = this.#pages[this.#find(from)];
+    return page?.[rank(page, from)];
+  }
+
+  add(key: Bytes): void {
+    const at = this.#find(key);
+    const page = this.#pages[at];
+    if (!page) this.#pages.push([key]);
+    else page.splice(rank(page, key), 0, key);
+    if (page && page.length > MAX_PAGE) this.#pages.splice(at + 1, 0, page.splice(MAX_PAGE / 2));
+  }
+
+  delete(key: Bytes): void {
+    const at = this.#find(key);
+    const page = this.#pages[at] as Bytes[];
+    page.splice(rank(page, key), 1);
+    if (page.length === 0) this.#pages.splice(at, 1);
+  }
+
+  /** The first page that ends at or after the key, or else the last. */
+  #find(key: Bytes): number {
+    let [low, high] = [0, this.#pages.length - 1];
+    while (low < high) {
+      const middle = (low + high) >>> 1;
+      if ((this.#pages[middle]?.at(-1) as Bytes) < key) low = middle + 1;
+      else high = middle;
+    }
+    return low;
   }
 }
 

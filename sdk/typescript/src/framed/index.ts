@@ -1,6 +1,7 @@
 // @berth/sdk/client as Node.js sees it. It is the same, except that requests share one connection to each node.
 
 import { Client as HttpClient } from "../client/client.js";
+import type { NodeList } from "../client/node-list.js";
 import type { Transport } from "../client/transport.js";
 import type { TokenSource, Tokens } from "../token.js";
 import { Multiplexer } from "./multiplexer.js";
@@ -9,14 +10,24 @@ export * from "../client/index.js";
 
 /** Clients with the same URLs and fixed token share connections, so a program that makes one for each request still has few. */
 const shared = new Map<string, Multiplexer>();
+/** Clients with the same URLs share what they learn of the nodes, which outlasts their connections. */
+const lists = new Map<string, NodeList>();
 
 export class Client extends HttpClient {
   /** @internal */
-  protected override transport(urls: readonly string[], token?: TokenSource, tokens?: Tokens): Transport {
-    if (typeof token === "function") return new Multiplexer(urls, tokens, () => {});
-    const key = JSON.stringify([urls, token]);
+  protected override nodeList(urls: readonly string[]): NodeList {
+    const key = JSON.stringify(urls);
+    const list = lists.get(key) ?? super.nodeList(urls);
+    lists.set(key, list);
+    return list;
+  }
+
+  /** @internal */
+  protected override transport(list: NodeList, token?: TokenSource, tokens?: Tokens): Transport {
+    if (typeof token === "function") return new Multiplexer(list, tokens, () => {});
+    const key = JSON.stringify([list.given, token]);
     const open = () => {
-      const made = new Multiplexer(urls, tokens, () => shared.delete(key));
+      const made = new Multiplexer(list, tokens, () => shared.delete(key));
       shared.set(key, made);
       return made;
     };

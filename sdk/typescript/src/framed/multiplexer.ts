@@ -2,6 +2,7 @@
 
 import { create } from "@bufbuild/protobuf";
 import xxhash from "xxhash-wasm";
+import type { NodeList } from "../client/node-list.js";
 import type { Operation, Outcome, Transport } from "../client/transport.js";
 import { BerthError } from "../errors.js";
 import { now } from "../host/clock.js";
@@ -78,9 +79,9 @@ export class Multiplexer implements Transport {
   /** It runs while the pool is open, and keeps the process alive while there are requests. */
   #sweeper: NodeJS.Timeout | undefined;
 
-  constructor(urls: readonly string[], tokens: Tokens | undefined, onIdle: () => void) {
+  constructor(list: NodeList, tokens: Tokens | undefined, onIdle: () => void) {
     this.#onIdle = onIdle;
-    this.#pool = new Pool(urls, tokens, {
+    this.#pool = new Pool(list, tokens, {
       replied: (reply) => this.#replied(reply),
       changed: () => this.#reconsider(now()),
     });

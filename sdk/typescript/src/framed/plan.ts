@@ -24,6 +24,7 @@ const MAX_MARGIN = 100;
 const RELINK_TIME = 1500;
 /** The caller must have its answer within 10 s, and a deadline is always noticed late. */
 const MAX_TIMEOUT = 9700;
+const DISK_FULL_RETRIES = 2;
 
 /** Copying this costs less than `create`. */
 const EMPTY_REQUEST = create(RequestSchema);
@@ -36,6 +37,7 @@ const RETRYABLE = new Set([
   "overloaded",
   "timeout",
   "held_for_restore",
+  "disk_full",
   "stale_route",
   "confirm_actor",
   "stream_broken",
@@ -271,6 +273,11 @@ export class Plan {
       // An attempt with no time to be answered would turn a sure no into a maybe.
       limit = Math.min(MAX_BACKOFF << Math.min(this.#failures, 2), left - this.#lastTry);
       if (limit <= this.#lastTry / 2) return this.#fail(error);
+    }
+    if (error.code === "disk_full") {
+      // A pause in writes is soon over, but a full disk is not, and each attempt runs the handler again.
+      if (this.#failures >= DISK_FULL_RETRIES && !this.#maybe) return this.#fail(error);
+      limit = Math.min(MAX_BACKOFF / 2, left / 2);
     }
     this.#failures++;
     return (limit / 2) * (1 + this.#random());

@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { overFetch, overNode } from "../client/http.js";
+import type { NodeList } from "../client/node-list.js";
 import { now } from "../host/clock.js";
 import { backoff } from "../retry/wait.js";
 import type { Tokens } from "../token.js";
@@ -37,7 +38,7 @@ export class Pool {
   /** How many shards the cluster has, or 0 until a node has said. */
   shards = 0;
 
-  readonly #seeds: readonly string[];
+  readonly #list: NodeList;
   readonly #tokens: Tokens | undefined;
   readonly #listener: PoolListener;
   readonly #dialers = new Set<Dialer>();
@@ -45,19 +46,17 @@ export class Pool {
   #links: Link[] = [];
   /** For each shard, the index in #links of the node that leads it. */
   #leaders: number[] = [];
-  /** The nodes' own URLs, as last learned. Behind a load balancer there are none. */
-  #learned: readonly string[] = [];
-  /** The list of nodes for which those were asked. */
+  /** The names of the nodes whose URLs were last asked for. */
   #roster = "";
 
-  constructor(seeds: readonly string[], tokens: Tokens | undefined, listener: PoolListener) {
-    this.#seeds = seeds;
+  constructor(list: NodeList, tokens: Tokens | undefined, listener: PoolListener) {
+    this.#list = list;
     this.#tokens = tokens;
     this.#listener = listener;
   }
 
   open(): void {
-    this.#dial(this.#learned.length > 0 ? [...new Set([...this.#learned, ...this.#seeds])] : this.#seeds);
+    this.#dial(this.#list.all);
   }
 
   /** Hangs up. It may be opened again. */
@@ -137,7 +136,8 @@ export class Pool {
   async #keep(dialer: Dialer): Promise<void> {
     for (let failures = 0; this.#dialers.has(dialer); failures++) {
       const began = now();
-      const fruitless = await this.#connect(dialer);
+      const needless = this.#links.length > 0 && this.#list.isSpare(dialer.url);
+      const fruitless = !needless && (await this.#connect(dialer));
       dialer.tried = true;
       this.#listener.changed();
       if (now() - began > (fruitless ? MAX_FRUITLESS_REDIAL : MAX_REDIAL)) failures = 0;
@@ -199,25 +199,30 @@ export class Pool {
     this.#roster = roster;
     // It keeps asking, since a client that knows only one node would have nowhere to go when that fails.
     for (let failures = 0; this.#roster === roster; failures++) {
-      const urls = await this.#askForUrls(this.#links[failures % this.#links.length]?.url ?? url).catch(() => {});
-      if (urls && this.#roster === roster) {
-        this.#learned = urls;
-        const each = Math.min(Math.ceil(nodes.filter(Boolean).length / this.#seeds.length), MAX_PER_URL);
-        this.#dial(urls.length > 0 ? urls : this.#seeds.flatMap((seed) => new Array<string>(each).fill(seed)));
+      const answered = await this.#askForUrls(this.#links[failures % this.#links.length]?.url ?? url, roster);
+      if (answered && this.#roster === roster) {
+        const { given, learned, all } = this.#list;
+        const each = Math.min(Math.ceil(nodes.filter(Boolean).length / given.length), MAX_PER_URL);
+        this.#dial(learned.length > 0 ? all : given.flatMap((seed) => new Array<string>(each).fill(seed)));
         return;
       }
       await sleep(backoff(failures, MAX_REDIAL, MAX_FRUITLESS_REDIAL), 0, { ref: false });
     }
   }
 
-  async #askForUrls(url: string): Promise<string[]> {
-    const token = await this.#tokens?.get();
+  /** Reports whether the node answered. */
+  async #askForUrls(url: string, roster: string): Promise<boolean> {
+    const token = await this.#tokens?.get().catch(() => "");
     const headers: Record<string, string> = token ? { Authorization: `Bearer ${token}` } : {};
     const http = overNode() ?? overFetch();
     const { answer, hangUp } = http(`${url}/v1/nodes`, { method: "GET", headers, body: undefined });
     const timer = setTimeout(hangUp, LEARN_TIMEOUT);
     try {
-      return [...JSON.parse(await (await answer).text()).urls];
+      const listing = JSON.parse(await (await answer).text());
+      if (this.#roster === roster) this.#list.learn(url, listing);
+      return true;
+    } catch {
+      return false;
     } finally {
       clearTimeout(timer);
     }

@@ -1,7 +1,7 @@
 import type { Alarm, Alarms } from "../context.js";
 import { cancelAlarm, getAlarm, listAlarms, type NamedAlarm, setAlarm } from "../core/alarms.js";
 import type { Turn } from "../core/turn.js";
-import { decodeJson, encodeStorable } from "./codecs.js";
+import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
 
@@ -11,7 +11,7 @@ export const toAlarm = ({ name, saved }: NamedAlarm): Alarm => ({
   failures: saved.failures,
   // Only when asked for, since another language's host may have set one that is not JSON.
   get payload() {
-    return decodeJson(saved.payload);
+    return decodeStored(saved.payload);
   },
 });
 

@@ -3,6 +3,7 @@ import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { MAX_BODY, MAX_TIMEOUT } from "../core/host.js";
 import type { Turn } from "../core/turn.js";
 import { BerthError } from "../errors.js";
+import { isWellFormed } from "../input.js";
 import type { Trace } from "../tracing.js";
 import { Op, type Reply, RequestSchema } from "../wire/messages.js";
 import type { Program } from "./context.js";
@@ -23,6 +24,7 @@ export class Caller {
     const { actor, call, task, deadline, signal } = this.#turn;
     const key = `${this.#program.namespace}/${name}/${targetKey}`;
     if (name.includes("/")) throw new BerthError("bad_request", `"${name}" is not an actor name`);
+    if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
     if (key === actor.key) throw new BerthError("call_cycle", "an actor cannot call itself");
     if (body.length > MAX_BODY) throw new BerthError("too_large", `a body is at most ${MAX_BODY} bytes`);
     const request = {

@@ -1,5 +1,5 @@
 import { view } from "../core/bytes.js";
-import { checkStorable } from "./storable.js";
+import { checkStorable, parseStored } from "./storable.js";
 
 // No bytes stand for undefined. Buffer's own methods are several times cheaper than TextEncoder's for short texts.
 
@@ -13,3 +13,6 @@ export function encodeStorable(value: unknown, name: string): Uint8Array {
 
 export const decodeJson = (bytes: Uint8Array): unknown =>
   bytes.length > 0 ? JSON.parse(view(bytes).toString()) : undefined;
+
+export const decodeStored = (bytes: Uint8Array): unknown =>
+  bytes.length > 0 ? parseStored(view(bytes).toString()) : undefined;

@@ -14,7 +14,7 @@ import { keyValuesOf } from "./kv.js";
 import { isLate, logLate, watchObjects } from "./late.js";
 import type { Log } from "./options.js";
 import { ActorConnection, encodeMessage } from "./sockets.js";
-import { checkStorable, objectsIn } from "./storable.js";
+import { checkStorable, objectsIn, parseStored } from "./storable.js";
 
 const STATE_KEY = USER as Bytes;
 
@@ -200,7 +200,7 @@ export class ActorContext implements Context<unknown, unknown> {
     }
   }
 
-  /** What another language or version saved may encode otherwise here, and a large integer would be rounded. */
+  /** What another language or version saved may encode otherwise here. */
   #onlyRespells(after: string | undefined): boolean {
     const saved = this.#turn.draft.get(STATE_KEY);
     if (saved === undefined || saved === this.#turn.actor.encodedState) return false;
@@ -223,5 +223,5 @@ export class ActorContext implements Context<unknown, unknown> {
 export function parseState(saved: string | undefined, initial: string | undefined): unknown {
   if (saved === undefined) return undefined;
   const merges = saved !== initial && saved[0] === "{" && initial?.[0] === "{";
-  return merges ? { ...JSON.parse(initial), ...JSON.parse(saved) } : JSON.parse(saved);
+  return merges ? { ...JSON.parse(initial), ...(parseStored(saved) as object) } : parseStored(saved);
 }

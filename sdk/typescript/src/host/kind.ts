@@ -8,6 +8,7 @@ import { MAX_PART } from "../core/stream.js";
 import type { Job, Turn } from "../core/turn.js";
 import { type ActorDefinition, type ActorSpec, RAW } from "../definition.js";
 import { BadRequest } from "../errors.js";
+import { checkBytes } from "../input.js";
 import { Pursuer } from "../retry/pursue.js";
 import { handleInNoSpan, handleInSpan, type Trace } from "../tracing.js";
 import { SocketEvent_Kind } from "../wire/messages.js";
@@ -196,7 +197,8 @@ function decodeInput(body: Uint8Array): unknown {
 }
 
 /** A copy, since the handler may go on to change its own. */
-const encodeBytes = (value: unknown): Uint8Array => (value === undefined ? NO_REPLY : Buffer.from(value as Uint8Array));
+const encodeBytes = (value: unknown): Uint8Array =>
+  value === undefined ? NO_REPLY : Buffer.from(checkBytes(value, "what a raw method returns"));
 
 const isGenerator = (value: unknown): value is AsyncGenerator<unknown, unknown> =>
   typeof value === "object" && value !== null && Symbol.asyncIterator in value && "next" in value;

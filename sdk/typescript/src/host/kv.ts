@@ -3,9 +3,10 @@ import { type Bytes, fromArray, fromText, successor, toArray, toText } from "../
 import { USER } from "../core/storage.js";
 import { scan } from "../core/table.js";
 import type { Turn } from "../core/turn.js";
+import { checkBytes } from "../input.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
-import { checkStorable } from "./storable.js";
+import { checkStorable, parseStored } from "./storable.js";
 
 const MAX_KEY = 1 << 10;
 
@@ -19,11 +20,14 @@ const json: Codec<unknown> = {
     checkStorable(value, "value");
     return fromText(JSON.stringify(value));
   },
-  decode: (bytes) => JSON.parse(toText(bytes)),
+  decode: (bytes) => parseStored(toText(bytes)),
 };
 
 // Not a Buffer, whose memory would be shared with strangers'.
-const bytes: Codec<Uint8Array> = { encode: fromArray, decode: (value) => new Uint8Array(toArray(value)) };
+const bytes: Codec<Uint8Array> = {
+  encode: (value) => fromArray(checkBytes(value, "a value of kv.bytes")),
+  decode: (value) => new Uint8Array(toArray(value)),
+};
 
 export const keyValuesOf = (turn: Turn, program: Program): KeyValues =>
   Object.assign(new TurnSpace(turn, program, json), { bytes: new TurnSpace(turn, program, bytes) });

@@ -1,13 +1,14 @@
 import type { Connection, Message } from "../context.js";
 import { attach, close, findConnection, loseSend, MAX_REASON, send } from "../core/sockets.js";
 import type { Turn } from "../core/turn.js";
-import { decodeJson, encodeStorable } from "./codecs.js";
+import { checkBytes } from "../input.js";
+import { decodeStored, encodeStorable } from "./codecs.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
 
 /** A copy, since the handler may go on to change its own. */
 export const encodeMessage = (message: Message): [data: Uint8Array, text: boolean] => [
-  Buffer.from(message),
+  Buffer.from(typeof message === "string" ? message : checkBytes(message, "a message that is not a string")),
   typeof message === "string",
 ];
 
@@ -30,7 +31,7 @@ export class ActorConnection implements Connection<unknown> {
 
   get attachment(): Readonly<unknown> {
     const saved = findConnection(this.#turn, this.id)?.attachment ?? this.#lastAttachment;
-    return decodeJson(saved.length > 0 ? saved : this.#program.initialAttachment) as Readonly<unknown>;
+    return decodeStored(saved.length > 0 ? saved : this.#program.initialAttachment) as Readonly<unknown>;
   }
 
   attach(attachment: unknown): void {

@@ -21,7 +21,10 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
   if (typeof value !== "object") return value === undefined ? " is undefined" : ` is a ${typeof value}`;
   if (depth === MAX_DEPTH) throw new TypeError(`a value to be saved is circular, or over ${MAX_DEPTH} levels deep`);
 
+  // It would come back with one, through which the key "__proto__" changes every object of the host.
+  if (Object.getPrototypeOf(value) === null) return " has no prototype (use c.kv for keys that callers choose)";
   if (Array.isArray(value)) {
+    if (Object.keys(value).length > value.length) return " is an array with named properties";
     for (let i = 0; i < value.length; i++) {
       const flaw = findFlaw(value[i], visit, depth + 1);
       if (flaw) return `[${i}]${flaw}`;
@@ -42,7 +45,20 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
 /** It also knows the plain objects of another realm, in which some test runners put a program. */
 function isPlain(value: object): value is Record<string, unknown> {
   const prototype = Object.getPrototypeOf(value);
-  return prototype === Object.prototype || prototype === null || Object.getPrototypeOf(prototype) === null;
+  return prototype === Object.prototype || Object.getPrototypeOf(prototype) === null;
+}
+
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
+/** Parses what was saved. It throws at an integer that a host in another language saved, and that JavaScript would round. */
+export function parseStored(text: string): unknown {
+  const value = JSON.parse(text);
+  if (!/\d{16}/.test(text)) return value;
+  for (const [token] of text.matchAll(STRING_OR_NUMBER)) {
+    if (!/^-?\d{16,}$/.test(token) || String(Number(token)) === token) continue;
+    throw new RangeError("a saved value holds an integer over 2^53, which JavaScript would round: save it as a string");
+  }
+  return value;
 }
 
 /** Returns every object and array in a value that JSON.parse has made. */
