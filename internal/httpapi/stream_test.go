@@ -109,15 +109,22 @@ func TestAStreamsHeadersComeInTime(t *testing.T) {
 	})
 }
 
+// silentOpener opens a stream at once, and sends no part.
+type silentOpener struct{ slowOpener }
+
+func (b *silentOpener) Stream(_ *wire.Request, done func(*wire.Reply, func(*wire.Flow)), _ func(*wire.Part)) {
+	done(&wire.Reply{Id: id, Opened: true}, func(*wire.Flow) {})
+}
+
 // A caller's timeout bounds only the start of a stream, so it must hear by then that its stream has started.
 func TestAStreamsHeadersComeWithinTheCallersTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, leave := context.WithTimeout(t.Context(), 8*time.Second)
+		ctx, leave := context.WithTimeout(t.Context(), 800*time.Millisecond)
 		defer leave()
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "POST", "http://localhost"+actors+"k/call/ask", nil)
 		r.Header.Set("Accept", eventStream)
-		r.Header.Set("Berth-Timeout-Ms", "7700")
-		if Handler(new(slowOpener), http.HandlerFunc(ok)).ServeHTTP(w, r); !w.Flushed {
+		r.Header.Set("Berth-Timeout-Ms", "720")
+		if Handler(new(silentOpener), http.HandlerFunc(ok)).ServeHTTP(w, r); !w.Flushed {
 			t.Errorf("by its timeout the caller had %v and %q", w.Header(), w.Body)
 		}
 	})
