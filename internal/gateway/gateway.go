@@ -108,7 +108,7 @@ type request struct {
 	host     wire.Addr     // the last that it was sent to
 	maybe    bool          // some attempt may have taken effect
 	doubted  uint64        // the version whose successor such an attempt may have made
-	void     uint64        // attempts up to this one went to an actor that is dead, and did nothing there
+	void     uint64        // attempts up to this one did nothing and never will: their actor is dead, or has fenced them off
 	learned  *wire.Binding // newer than what the local shard last said
 	lastErr  *wire.Error
 	refused  int
@@ -237,10 +237,10 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.Transmit(wire.Frame{From: g.Self, To: from, Via: via, Shard: g.Shard, Body: reply})
 		})
 	case *wire.Reply:
-		if f.From.IsHost() {
-			m.Binding = nil // only a node's word makes a decision
-		}
 		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
+			if f.From.IsHost() {
+				r.correct(m)
+			}
 			g.onReply(r, f.From, m)
 		} else if m.Opened {
 			g.cancel(hop{f.From, m.Seq})
