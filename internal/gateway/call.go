@@ -40,7 +40,7 @@ func (g *Gateway) call(r *request, route *route) {
 	r.acts, r.id = true, id
 	switch {
 	case route.host != 0:
-		m.Generation, r.host = route.generation, route.host
+		m.Generation, r.host, r.hostsActor = route.generation, route.host, id
 		r.generation, m.StateSent = route.generation, route.woke
 		g.pass(r, route.host, m, wire.HostPatience)
 	case g.reachable(r, route.home):
@@ -76,7 +76,7 @@ func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
 // correct replaces all in a host's reply that is not the host's to say. Sockets follow the actor and the home that a reply
 // names, and clients pin their retries to that actor.
 func (r *request) correct(m *wire.Reply) {
-	m.Id, m.Home = r.id, "" // onReply names this datacenter
+	m.Id, m.Home = r.hostsActor, "" // onReply names this datacenter
 	m.Binding, m.Created, m.SettledMs, m.Ticket = nil, false, 0, 0
 }
 

@@ -116,6 +116,7 @@ type request struct {
 	line     *line // that it has places in
 	position int   // among its key's calls at the host, when it joined them
 
+	hostsActor   string // the ID that it was sent to host under. That may answer late, when the current attempt names no actor.
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
 	unreachable  uint64 // the last generation whose host this node had no connection to
