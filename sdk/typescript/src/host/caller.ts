@@ -3,6 +3,7 @@ import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { MAX_BODY, MAX_TIMEOUT } from "../core/host.js";
 import type { Turn } from "../core/turn.js";
 import { BerthError } from "../errors.js";
+import { isWellFormed } from "../input.js";
 import type { Trace } from "../tracing.js";
 import { Op, type Reply, RequestSchema } from "../wire/messages.js";
 import type { Program } from "./context.js";
@@ -23,6 +24,7 @@ export class Caller {
     const { actor, call, task, deadline, signal } = this.#turn;
     const key = `${this.#program.namespace}/${name}/${targetKey}`;
     if (name.includes("/")) throw new BerthError("bad_request", `"${name}" is not an actor name`);
+    if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
     if (key === actor.key) throw new BerthError("call_cycle", "an actor cannot call itself");
     if (body.length > MAX_BODY) throw new BerthError("too_large", `a body is at most ${MAX_BODY} bytes`);
     const request = {
@@ -32,6 +34,7 @@ export class Caller {
       body: Buffer.from(body),
       trace,
       idempotencyKey: this.#nextKey(key, method),
+      failsOver: true, // so that its gateway takes no stray attempt past a fence
       keepReceipt: call?.request.keepReceipt || task.job.type === "alarm",
       chain: [...((call ?? task.before)?.request.chain ?? []), actor.id],
     };
@@ -40,7 +43,10 @@ export class Caller {
       signal,
       timeout: Math.min(deadline - actor.shard.host.now(), MAX_TIMEOUT),
       resolve: (left) => this.#resolve(key, left, trace),
-      attempt: async (id, left) => succeeded(await this.#ask({ ...request, id }, left)).body,
+      attempt: async (id, left, past) => {
+        const repeat = past.repeat || actor.shard.host.now() < actor.doubtUntil;
+        return succeeded(await this.#ask({ ...request, id, repeat, fence: past.fence }, left)).body;
+      },
     });
   }
 
@@ -78,7 +84,7 @@ export class Caller {
 
 function succeeded(reply: Reply): Reply {
   if (!reply.error) return reply;
-  const { code, detail, maybe, cutOff } = reply.error;
+  const { code, detail, maybe, cutOff, fence } = reply.error;
   const internal = code === "confirm_actor" || code === "stale_route";
-  throw new BerthError(internal ? "unavailable" : code, detail, { executed: maybe ? "maybe" : "no", cutOff });
+  throw new BerthError(internal ? "unavailable" : code, detail, { executed: maybe ? "maybe" : "no", cutOff, fence });
 }
