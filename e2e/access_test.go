@@ -98,7 +98,7 @@ var (
 			"Acknowledge": anyone, // names no key, and a ticket cannot be guessed
 		},
 		wire.Hello_HOST: {
-			"Heartbeat": "host", "Load": "host", "Save": "host", "Nudge": "host", "Recall": "host", "Stopped": "host", "Trial": "host",
+			"Heartbeat": "host", "Load": "host", "Save": "host", "Recall": "host", "Stopped": "host", "Trial": "host",
 			"Request": anyone, "Refresh": anyone, "Ping": anyone,
 			// These name no key. See TestOnlyTheHostThatWasCalledCanAnswer and TestAHostCannotClaimABeatThatItNeverSaw.
 			"Reply": anyone, "Part": anyone, "Witness": anyone,

@@ -66,6 +66,13 @@ func TestConformance(t *testing.T) {
 		})
 	}
 	all.Wait()
+
+	// The stories have had Saves repeated to new leaders, and made after wakes, moves, losses and restores.
+	for _, event := range []string{"a host named no Save", "refused a Save that did not follow the last"} {
+		if count := w.events(event); count > 0 {
+			t.Errorf("%d times: %s", count, event)
+		}
+	}
 }
 
 func buildProbes(t *testing.T) []language {

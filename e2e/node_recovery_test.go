@@ -64,7 +64,7 @@ func promisesUntilAll(w *world, node dev.Process, kind, method, suffix string) (
 // "Each handler is a transaction", and state that is merely older is an older state: one that the actor has had.
 // Two disks go back by under a second beside a running third, and the host runs on. No link between datacenters is cut.
 func TestStateIsNeverASpliceOfTwoHistories(t *testing.T) {
-	knownBugInSoak(t, "spliced-state")
+	soak(t)
 	w, nodes, lossy := promisesStartWithLossyLinks(t)
 	w.host(usEast, promisesJournal)
 	promisesUntilAll(w, nodes[0], "journal", "POST", "/call/get")

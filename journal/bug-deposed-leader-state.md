@@ -19,7 +19,7 @@ Every other frame that a leader sends was checked for the same mistake:
 | `Copy` | The generation that names the copy is durable. |
 | A lookup's answer, a listing, the feed | Durable records, which may be old. |
 | An inspection, an inquest, a restore's verdicts, a vote on a read, a survey, the answer to a `Follow`, a backup | A commit proves the lead. |
-| A candidate, a backlog, the echo of a `Trial` or `Nudge`, a request for a `Witness` | They promise nothing. |
+| A candidate, a backlog, the echo of a `Trial`, a request for a `Witness` | They promise nothing. |
 
 One more was found: the refusal to add or remove a node left at once, perhaps from a deposed leader that lacked the last change. It now waits for a proof of the lead.
 

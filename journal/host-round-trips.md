@@ -27,6 +27,8 @@ So it now also checks that every receipt first commits while its generation is c
 
 ## Saved waits for company
 
+This was undone, since it kept a host from witnessing a write for 200 ms: see [the bug](bug-spliced-state.md).
+
 Nobody waits for most `Saved`s now. One that is *lazy* is queued without waking the connection, and leaves with the next frame, or within 200 ms.
 The next call to the same actor usually comes by the same connection, and so behind it. If it arrives first, the host sends a `Nudge`. That costs the call up to one
 round trip, which is what the write before it saved. An actor that was called in the last 100 ms is not lazy at all, so hot actors pay nothing.

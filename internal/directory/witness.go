@@ -36,8 +36,8 @@ func (d *Directory) gapSince(life uint32, since uint64) gap {
 	return g
 }
 
-// witnessLoss saves that data of the present life has been lost. The shard reports that at the end of its next rejoin.
-func (d *Directory) witnessLoss() {
+// WitnessLoss saves that data of the present life has been lost. The shard reports that at the end of its next rejoin.
+func (d *Directory) WitnessLoss() {
 	if d.Serving() { // the writes may have been lost before some earlier rejoin, however new the disks are now
 		d.witnessGap(d.gapAfter(d.servedLife(), d.t.Progress.FirstGap))
 	} else {
@@ -131,7 +131,7 @@ func (d *Directory) Outdated() bool {
 // Witness takes in the highest of this shard's beats that a host has heard.
 func (d *Directory) Witness(beat uint64) {
 	if beat > d.own().Beat {
-		d.witnessLoss()
+		d.WitnessLoss()
 	}
 }
 
@@ -167,7 +167,7 @@ func (d *Directory) BeatFor(dc wire.DC) uint64 {
 // onEcho takes from a Grant the highest beat that a peer has heard.
 func (d *Directory) onEcho(from *peer, m *wire.Grant) {
 	if m.Beat > from.seat.Told {
-		d.witnessLoss()
+		d.WitnessLoss()
 		return
 	}
 	if m.HolderTerm == d.t.NumberInLife() {

@@ -11,7 +11,8 @@
 //   - choose.go picks a host for an actor that wakes. generation.go bounds its generations.
 //   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
-//   - load.go sends an actor its state, and state.go takes its Saves. receipt.go drops the replies that callers have received.
+//   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
+//     receipt.go drops the replies that callers have received.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
@@ -80,7 +81,7 @@ type actor struct {
 	generation uint64
 	session    *session
 	saved      uint64 // the last Save taken in this term
-	patient    bool   // its host is in no hurry for the acknowledgement of that
+	refused    bool   // one could not be taken, so the generation is being ended
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
@@ -150,8 +151,6 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onRecall(from, m)
 	case *wire.Acknowledge:
 		h.onAcknowledge(m)
-	case *wire.Nudge:
-		h.onNudge(from, m)
 	case *wire.Stopped:
 		h.onStopped(from, m)
 	case *wire.Trial:
@@ -187,6 +186,11 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 	asleep := a == nil || a.inherited
 	if asleep && h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
 		return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
+	}
+	if a != nil && a.refused {
+		h.refuseSaves(a)
+		h.NoteOverdue(b, a.generation, 0)
+		return Route{}, errBetweenHosts()
 	}
 	if a != nil && a.inherited {
 		if err := h.wakeInherited(a, gateway); err != nil {
@@ -330,7 +334,7 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	if revoked {
 		return
 	}
-	a := h.current(host, m.Key, m.Id, m.Generation)
+	a := h.heardFrom(host, m.Key, m.Id, m.Generation, m.LastSave)
 	if a == nil || a.session.number != m.Session {
 		return
 	}
@@ -383,6 +387,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 			h.removeAwake(a)
 		}
 		h.t.Delete(lead.Placements, old.Key)
+		h.t.Delete(lead.LastSaves, old.Id)
 		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
 		h.forgetSuspect(old.Key)

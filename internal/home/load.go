@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
 )
@@ -34,8 +35,12 @@ type loader struct {
 }
 
 func (h *Home) onLoad(host wire.Addr, m *wire.Load) {
-	a := h.current(host, m.Key, m.Id, m.Generation)
+	a := h.heardFrom(host, m.Key, m.Id, m.Generation, m.LastSave)
 	if a == nil || a.session.number != m.Session {
+		return
+	}
+	if a.refused { // its host had the EVICT but not the STOP, and has since forgotten it
+		h.refuseSaves(a)
 		return
 	}
 	if a.repeats(m.From) && !h.mayReadAgain(m.Key) {
@@ -147,8 +152,11 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		From: from, Lost: h.stateLost(a.binding), Quota: h.quota(wire.NamespaceOf(a.binding.Key)), Crashes: h.crashesBefore(a),
 	}
 	m.Restored = m.Lost && h.restoration(a.binding).Token != 0
+	var last []byte
 	if !blank {
+		last, _ = h.t.StoredValue(lead.LastSaves, a.binding.Id)
 		m.Entries, m.Next = h.readPage(a.binding, wire.RestorationKey[0]+1, from)
 	}
+	m.LastSave = h.nameSave(m.Id, m.Generation, parseSaveNumber(last))
 	return m
 }

@@ -135,6 +135,10 @@ func (h *Home) withdraw(a *actor, next *session) *wire.Error {
 	h.withdrawals[a.binding.Key] = next
 	h.order(wire.Order_STOP, a)
 	h.NoteOverdue(a.binding, a.generation, 0)
+	return errBetweenHosts()
+}
+
+func errBetweenHosts() *wire.Error {
 	return wire.Errorf(wire.CodeUnavailable, "the actor is between hosts")
 }
 

@@ -39,18 +39,27 @@ func (h *Home) onRecall(host wire.Addr, m *wire.Recall) {
 	h.chargeRead(m.Key, read)
 }
 
-// onSave writes what an actor's handlers have written, if its generation is still current. Once that has committed, it sends
-// the replies that came with it, which are its riders, and tells the host.
+// onSave writes what an actor's handlers have written, if its generation is still current. Once that has committed, it tells
+// the host, and sends the replies that came with it, which are its riders.
 func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	if m.Term != h.t.Number() || !h.wellFormed(m) {
 		return
 	}
-	a := h.current(host, m.Key, m.Id, m.Generation)
+	a := h.heardFrom(host, m.Key, m.Id, m.Generation, m.LastSave)
 	// A suspended session has no record, so on disk its actors are asleep. The host repeats the Save.
 	if a == nil || a.session.suspended() {
 		return
 	}
-	a.patient = m.Patient
+	last := h.lastSave(a)
+	if a.refused || !follows(m, last) {
+		h.t.Note("refused a Save that did not follow the last")
+		h.refuseSaves(a)
+		return
+	}
+	if len(m.LastSave) == 0 {
+		h.t.Note("a host named no Save")
+	}
+	this := saveNumber{m.Generation, m.Seq}
 	if a.session.trial.actor == a {
 		a.session.trial.saved = true
 	}
@@ -62,12 +71,13 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	// The first Save of a term may repeat the last of the term before, which changes nothing.
 	before := a.size
 	var tickets []uint64
-	if m.Seq > a.saved {
+	if m.Seq > a.saved && (last.generation != m.Generation || m.Seq >= last.seq) {
 		size, fits := h.sizeAfter(a, m)
 		if !fits {
 			return // its host repeats it, and it is taken once there is room
 		}
 		a.saved = m.Seq
+		h.t.PutValue(lead.LastSaves, m.Id, this.encode())
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
 		tickets = h.issueTickets(a, m)
@@ -82,19 +92,17 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		Term: h.t.Number(), Id: m.Id, Generation: m.Generation, Seq: m.Seq,
 		Beat: h.t.Progress.Seats[h.t.DC()].Beat, Replied: !h.alone,
 	}
-	saved.Seal = h.t.Seal(saved.Beat)
+	saved.Seal, saved.LastSave = h.t.Seal(saved.Beat), h.nameSave(m.Id, m.Generation, this)
 	if a.size != before || a.tenant != nil && h.limitsDisk(&a.tenant.space) {
 		saved.Quota = h.quota(wire.NamespaceOf(m.Key))
 	}
 	arrived := h.t.Now
 	a.committing++
 	h.t.Then(func() {
+		h.t.SendNow(host, saved) // first, so that the host is a witness of the write by the time that its callers hear of it
 		if saved.Replied {
 			h.sendRiders(m, tickets, a.session, wire.Microseconds(h.t.Now-arrived))
 		}
-		f := h.t.Frame(host, saved)
-		f.Lazy = a.patient && saved.Replied
-		h.t.Transmit(f)
 		a.committing--
 	})
 }
@@ -106,15 +114,6 @@ func (h *Home) countSave() {
 		h.stampProgress()
 		h.t.Beat()
 	}
-}
-
-// onNudge hears that a host is now waiting for a Saved, which it had said might be lazy. The echo is not, and takes along
-// any that is queued.
-func (h *Home) onNudge(host wire.Addr, m *wire.Nudge) {
-	if a := h.awake[m.Key]; a != nil {
-		a.patient = false
-	}
-	h.t.SendNow(host, m)
 }
 
 // wellFormed bounds a Save, since a host is a tenant's program, and may send anything.

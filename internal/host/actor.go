@@ -34,6 +34,7 @@ type actor struct {
 	size       wire.Size // with every finished call's writes
 	watch      Watch     // on what its last handler may still change
 	saved      uint64    // the last Save acknowledged
+	lastSave   []byte    // the home's name for that, or for the last of the state that was loaded
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration
@@ -69,7 +70,6 @@ type work struct {
 	load    *load
 	backlog backlog    // for the next Save
 	saving  *wire.Save // in flight
-	patient bool       // the leader was told that Saved may wait
 
 	askedIn uint64        // the term in which its Load, Save or Stopped was last sent
 	askAt   time.Duration // when to send it again
@@ -154,23 +154,19 @@ func (s *Shard) ask(a *actor) {
 		return
 	}
 	if w.askedIn == s.term && s.now < w.askAt {
-		if w.patient && !a.onlyRiderWaits() {
-			w.patient = false
-			s.send(s.leader, &wire.Nudge{Key: a.key})
-		}
 		return
 	}
 	switch {
 	case a.phase == loading && s.leased():
-		s.send(s.leader, &wire.Load{Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, From: w.load.from})
+		s.send(s.leader, &wire.Load{Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, From: w.load.from, LastSave: a.lastSave})
 	case w.saving != nil:
-		w.patient = w.askAt == 0 && w.bulky.bytes == 0 && a.onlyRiderWaits() && s.now-a.lastUsed >= brisk
-		w.saving.Term, w.saving.Patient = s.term, w.patient
+		w.saving.Term = s.term
 		s.send(s.leader, w.saving)
 	case a.phase == stopped:
 		assert(w.quiet(), "a stopped actor has nothing left to release")
 		s.send(s.leader, &wire.Stopped{
 			Session: s.session, Key: a.key, Id: a.id, Generation: a.generation, ReadyToDestroy: w.farewell == readyToDestroy,
+			LastSave: a.lastSave,
 		})
 	default:
 		return
@@ -181,12 +177,6 @@ func (s *Shard) ask(a *actor) {
 		w.repeats++
 	}
 	w.askedIn, w.askAt = s.term, s.now+min(w.bulky.patience()<<w.repeats, resendEvery<<maxResendDoublings)
-}
-
-// onlyRiderWaits reports whether the actor has just one call, whose reply rides with the Save in flight.
-func (a *actor) onlyRiderWaits() bool {
-	c := a.work.held.head
-	return a.phase == serving && a.work.admitted.calls == 1 && c != nil && c.riding && len(c.attempts) == 1
 }
 
 func (s *Shard) stop(a *actor) {

@@ -52,8 +52,6 @@ const (
 	statePatience = 50 * time.Millisecond
 	// A lease with this much left can wait for a lazy heartbeat and a lazy answer.
 	ampleLease = 2*wire.MaxLaziness + 100*time.Millisecond
-	// An actor that was called this recently will probably be called again before a lazy Saved arrives.
-	brisk = 100 * time.Millisecond
 
 	// Calls that were admitted and are not yet answered.
 	maxActorCalls, maxActorBytes = 8 << 10, 32 << 20

@@ -3,8 +3,6 @@ package host
 import (
 	"testing"
 	"time"
-
-	"berth.dev/berth/internal/wire"
 )
 
 func TestOnlyAWritesFirstAttemptRides(t *testing.T) {
@@ -36,44 +34,4 @@ func TestAnAttemptThatFollowsATimedOutRiderIsAnswered(t *testing.T) {
 	s.skip()
 	s.carry()
 	s.want("home: #1 A", "#2 A")
-}
-
-func TestASaveIsPatientOnlyWhileNothingButItsRiderWaits(t *testing.T) {
-	for name, disturb := range map[string]func(*story){
-		"another call":    func(s *story) { s.call("b"); s.call("c") },
-		"another attempt": func(s *story) { s.call("a") },
-		"a stop":          func(s *story) { s.order(wire.Order_STOP) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := awakeStory(t)
-			s.pass(brisk)
-			s.call("a")
-			s.finish("A", "x=1")
-			s.pass(wire.MaxLaziness)
-			s.want("run a", "save 1 in term 1: x=1 slot0")
-			if !s.save.Patient {
-				t.Error("the Save is not patient")
-			}
-			if disturb(s); name == "another call" {
-				s.want("run b", "nudge")
-			} else {
-				s.want("nudge")
-			}
-		})
-	}
-}
-
-func TestABriskActorsSaveOrARepeatIsNotPatient(t *testing.T) {
-	s := awakeStory(t)
-	s.pass(brisk)
-	s.call("a")
-	s.finish("A", "x=1")
-	if s.pass(resendEvery); s.save.Patient {
-		t.Error("a repeat is patient")
-	}
-	s.carry()
-	s.call("b")
-	if s.finish("B", "x=2"); s.save.Patient {
-		t.Error("the Save of an actor that has just been called is patient")
-	}
 }

@@ -62,7 +62,11 @@ func (s *Shard) onState(m *wire.State) {
 
 func (s *Shard) takePage(a *actor, m *wire.State) {
 	w := a.work
-	a.size = a.size.Plus(wire.SizeOf(m.Entries))
+	if len(m.From) > 0 && !bytes.Equal(m.LastSave, a.lastSave) { // it is a page of another state than those before it
+		s.stop(a)
+		return
+	}
+	a.size, a.lastSave = a.size.Plus(wire.SizeOf(m.Entries)), m.LastSave
 	for _, e := range m.Entries {
 		if len(e.Key) > 0 && e.Key[0] == prefixUser {
 			a.state.put(string(e.Key[1:]), present(e.Value))
@@ -136,7 +140,9 @@ func (s *Shard) flush(a *actor) {
 	if w.saving != nil || w.backlog.empty() {
 		return
 	}
-	w.saving = &wire.Save{Key: a.key, Id: a.id, Generation: a.generation, Seq: a.saved + 1, Entries: make([]*wire.Entry, 0, 4)}
+	w.saving = &wire.Save{
+		Key: a.key, Id: a.id, Generation: a.generation, Seq: a.saved + 1, LastSave: a.lastSave, Entries: make([]*wire.Entry, 0, 4),
+	}
 	for key, value := range w.backlog.writes.all() {
 		stored := append(append(make([]byte, 0, 1+len(key)), prefixUser), key...)
 		w.saving.Entries = append(w.saving.Entries, &wire.Entry{Key: stored, Value: value, Deleted: value == nil})
@@ -157,7 +163,7 @@ func (s *Shard) onSaved(m *wire.Saved) {
 		return
 	}
 	w := a.work
-	a.saved, w.saving, w.patient = m.Seq, nil, false
+	a.saved, a.lastSave, w.saving = m.Seq, m.LastSave, nil
 	for c := w.held.head; c != nil && c.release <= a.saved; c = c.next {
 		if c.riding && m.Replied {
 			c.attempts = c.attempts[1:]

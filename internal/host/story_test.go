@@ -97,8 +97,6 @@ func (s *story) Send(f wire.Frame) {
 	case *wire.Trial:
 		s.trial = m
 		s.note("%s", describeTrial(m))
-	case *wire.Nudge:
-		s.note("nudge%s", to)
 	case *wire.Reply:
 		s.note("#%d %s%s%s", m.Seq, resultOf(m.Body, m.Error), map[bool]string{true: "opened"}[m.Opened], to)
 	case *wire.Part:

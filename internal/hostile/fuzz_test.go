@@ -109,7 +109,8 @@ func (a *attack) asHost(h *host, move int, bulk []byte) {
 		forged.Body = nil
 		h.say(wiretest.Spoil(a.Dice, wiretest.Pick[wire.Message](a.Dice,
 			h.reply(), forged, &wire.Reply{Seq: h.call.GetSeq(), Error: &wire.Error{Code: wire.CodeTimeout}},
-			&wire.Part{Seq: h.call.GetSeq()}, &wire.Witness{Beat: h.saved.GetBeat(), Seal: h.saved.GetSeal()}, &wire.Nudge{Key: m.Key},
+			&wire.Part{Seq: h.call.GetSeq()}, &wire.Witness{Beat: h.saved.GetBeat(), Seal: h.saved.GetSeal()},
+			&wire.Stopped{Key: m.Key, Id: m.Id, Generation: m.Generation, LastSave: h.saved.GetLastSave()},
 			&wire.Load{Session: h.lease.GetSession(), Key: m.Key, Id: m.Id, Generation: m.Generation},
 			&wire.Stopped{Session: h.lease.GetSession(), Key: m.Key, Id: m.Id, Generation: m.Generation},
 			&wire.Recall{Key: m.Key, Id: m.Id, Generation: m.Generation, EntryKey: []byte{wire.ReceiptPrefix}},

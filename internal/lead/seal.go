@@ -15,3 +15,11 @@ func (t *Term) Seal(beat uint64) uint64 {
 	}
 	return t.sealed.seal
 }
+
+// SealSave is Seal for the number of an actor's Save, as told to the host of one generation.
+func (t *Term) SealSave(id string, generation uint64, number []byte) uint64 {
+	var room [96]byte
+	sealed := binary.BigEndian.AppendUint64(append(room[:0], t.Progress.Secret...), generation)
+	sum := sha256.Sum256(append(append(sealed, number...), id...))
+	return binary.BigEndian.Uint64(sum[:])
+}

@@ -30,6 +30,7 @@ const (
 	Ages       Table = 't' // one duration: see Term.Age
 	Usages     Table = 'u' // namespace → Usage: how much of this shard it takes
 	Votes      Table = 'v' // key → Vote: its version in flight
+	LastSaves  Table = 'w' // ID → the generation and number of its last Save: see home/sequence.go
 	Losses     Table = 'x' // one Losses: when this shard has lost data; and key → Loss: see home/late.go
 	Suspects   Table = 'z' // key → Suspect: it may have killed a host
 )
@@ -61,9 +62,14 @@ func (t *Term) Read(table Table, key string) ([]byte, bool) {
 	return t.Reader.Get(full)
 }
 
+// StoredValue is Read without the writes that are not yet durable.
+func (t *Term) StoredValue(table Table, key string) ([]byte, bool) {
+	return t.Reader.Get(append([]byte{byte(table)}, key...))
+}
+
 // Stored is Get without the writes that are not yet durable.
 func (t *Term) Stored(table Table, key string, m wire.Message) bool {
-	value, ok := t.Reader.Get(append([]byte{byte(table)}, key...))
+	value, ok := t.StoredValue(table, key)
 	if ok {
 		Decode(value, m)
 	}

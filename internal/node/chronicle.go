@@ -21,10 +21,11 @@ var notable = map[string]struct {
 	level   slog.Level
 	message string
 }{
-	hostLapsed:                         {slog.LevelWarn, "a host's lease lapsed: its actors will wake elsewhere"},
-	dataLost:                           {slog.LevelError, "the shard lost data: its actors here keep what is left of their state, and will be told"},
-	"rejoined":                         {slog.LevelInfo, "the shard has surveyed the other datacenters, and serves again"},
-	"surveyed in place of a lost feed": {slog.LevelInfo, "the shard is too far behind another datacenter, and copies its bindings"},
+	hostLapsed:                          {slog.LevelWarn, "a host's lease lapsed: its actors will wake elsewhere"},
+	dataLost:                            {slog.LevelError, "the shard lost data: its actors here keep what is left of their state, and will be told"},
+	"a host named a Save that was lost": {slog.LevelError, "a host has saved more than the shard's disks have: the shard stops, and rejoins"},
+	"rejoined":                          {slog.LevelInfo, "the shard has surveyed the other datacenters, and serves again"},
+	"surveyed in place of a lost feed":  {slog.LevelInfo, "the shard is too far behind another datacenter, and copies its bindings"},
 }
 
 func (l *leader) note(event string) {

@@ -143,7 +143,7 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 			} else if int(f.Shard) < len(n.lanes) {
 				n.deliverFor(from, f)
 			}
-		case *wire.Load, *wire.Save, *wire.Nudge, *wire.Recall, *wire.Stopped, *wire.Trial:
+		case *wire.Load, *wire.Save, *wire.Recall, *wire.Stopped, *wire.Trial:
 			if g.hosts(m.(interface{ GetKey() string }).GetKey()) && int(f.Shard) < len(n.lanes) {
 				n.deliverFor(from, f)
 			}

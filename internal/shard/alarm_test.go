@@ -14,11 +14,11 @@ type alarmStage struct {
 	*stage
 	due    time.Duration
 	rungAt map[string]time.Duration // first
-	saves  uint64
+	saves  map[string]uint64        // by key
 }
 
 func newAlarmStage(t *testing.T, actors int) *alarmStage {
-	s := &alarmStage{stage: newStage(t, 3), rungAt: map[string]time.Duration{}}
+	s := &alarmStage{stage: newStage(t, 3), rungAt: map[string]time.Duration{}, saves: map[string]uint64{}}
 	for i := range actors {
 		s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, i), Create: true}})
 	}
@@ -44,8 +44,8 @@ func (s *alarmStage) hook(run func(*host, *wire.Ring)) {
 
 // setAlarm saves when an actor's earliest is due, or with 0 that it has none.
 func (s *alarmStage) setAlarm(h *host, of *wire.Ring, due time.Duration) {
-	s.saves++
-	s.say(h, &wire.Save{Term: h.term, Key: of.Key, Id: of.Id, Generation: of.Generation, Seq: s.saves, Entries: []*wire.Entry{
+	s.saves[of.Key]++
+	s.say(h, &wire.Save{Term: h.term, Key: of.Key, Id: of.Id, Generation: of.Generation, Seq: s.saves[of.Key], Entries: []*wire.Entry{
 		{Key: []byte(wire.DueKey), Value: binary.BigEndian.AppendUint64(nil, uint64((due - prologue).Milliseconds())), Deleted: due == 0},
 	}})
 }

@@ -127,7 +127,7 @@ func TestAnAlarmThatKillsHostsIsPutOffAndKept(t *testing.T) {
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
 	s.route(poison, 0)
-	alarms := &alarmStage{stage: s.stage}
+	alarms := &alarmStage{stage: s.stage, saves: map[string]uint64{}}
 	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
 	s.run(100 * time.Millisecond)
 	s.crash()
@@ -187,7 +187,7 @@ func TestAnAlarmThatKilledTwoHostsStaysGivenUp(t *testing.T) {
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
 	s.route(poison, 0)
-	alarms := &alarmStage{stage: s.stage}
+	alarms := &alarmStage{stage: s.stage, saves: map[string]uint64{}}
 	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
 	s.run(100 * time.Millisecond)
 	s.kill()

@@ -63,7 +63,7 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	switch m := f.Body.(type) {
 	case *wire.Ask:
 		l.onAsk(f.From, m)
-	case *wire.Heartbeat, *wire.Load, *wire.Save, *wire.Nudge, *wire.Recall, *wire.Stopped, *wire.Trial:
+	case *wire.Heartbeat, *wire.Load, *wire.Save, *wire.Recall, *wire.Stopped, *wire.Trial:
 		if l.dir.ServingAsHome() {
 			l.home.Receive(f.From, m)
 		} else if heartbeat, ok := m.(*wire.Heartbeat); ok {

@@ -200,6 +200,9 @@ func (s *stage) obey(h *host, body wire.Message) {
 		h.term, h.session = m.Term, m.Session
 		h.leasedUntil = max(h.leasedUntil, time.Duration(m.AskedAt+m.Duration))
 	case *wire.State:
+		if h.woken.GetId() != m.Id || h.woken.GetGeneration() != m.Generation {
+			h.saves = 0
+		}
 		h.woken = m
 	case *wire.Saved:
 		h.beat, h.seal = m.Beat, m.Seal

@@ -125,6 +125,9 @@ type line struct {
 }
 
 func (t *transcript) note(now time.Duration, dc wire.DC, event string) {
+	if event == "a host named no Save" { // the stage's hosts only number theirs
+		return
+	}
 	t.lines = append(t.lines, line{at: now, from: fiveNames[dc : dc+1], text: event})
 }
 

@@ -181,7 +181,6 @@ func TestAMovedActorHasOneCopyThoughTwoDisksGoBack(t *testing.T) {
 // P6's first witness is a host whose save was lost. The caller has its answer at once, but the host's Saved waits up to 200 ms
 // to share a packet. So a host that runs throughout is no witness if the nodes stop in that time.
 func TestARunningHostWitnessesEveryWriteThatWasAnswered(t *testing.T) {
-	knownbug.Expect(t, "spliced-state")
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			knownStory(t, seed, func(w *world, dc *datacenter, k *key) {

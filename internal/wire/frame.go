@@ -58,7 +58,7 @@ var kinds = [...]func() Message{
 	1: of[Hello], 2: of[Welcome], 3: of[Ping], 4: of[Status], 5: of[Replication],
 	10: of[Request], 11: of[Reply], 12: of[Ask], 13: of[Answer], 14: of[Acknowledge],
 	20: of[Heartbeat], 21: of[Lease], 22: of[Order], 23: of[Load], 24: of[State],
-	25: of[Save], 26: of[Saved], 27: of[Stopped], 28: of[Witness], 29: of[Nudge],
+	25: of[Save], 26: of[Saved], 27: of[Stopped], 28: of[Witness],
 	30: of[Recall], 31: of[Recalled],
 	40: of[Consensus], 41: of[Read], 42: of[ReadResult], 43: of[Feed], 44: of[Pull],
 	45: of[Renew], 46: of[Grant], 47: of[Copy], 48: of[Copied], 49: of[Survey], 50: of[Surveyed],

@@ -553,12 +553,14 @@ func (x *Order) GetDestroying() bool {
 
 // Load asks for the page of an actor's state that starts at a key. Only State lets a host run an actor.
 type Load struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	From          []byte                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Key        string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Id         string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	From       []byte                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	// As in the pages that have been taken. Empty if there are none.
+	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,13 @@ func (x *Load) GetFrom() []byte {
 	return nil
 }
 
+func (x *Load) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
+}
+
 // State answers Load. A home that wakes an actor sends the first page unasked.
 type State struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +656,9 @@ type State struct {
 	Restored bool   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	Quota    *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.
-	Crashes       uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	Crashes uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// Names the last Save that the state includes. A host only keeps the name, and gives it back.
+	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +775,13 @@ func (x *State) GetCrashes() uint32 {
 		return x.Crashes
 	}
 	return 0
+}
+
+func (x *State) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
 }
 
 // Trial tells a leader that a suspect is about to run a handler, and that its host runs no other suspect's meanwhile.
@@ -946,9 +964,9 @@ type Save struct {
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The same in every repeat.
 	Riders []*Rider `protobuf:"bytes,7,rep,name=riders,proto3" json:"riders,omitempty"`
-	// Only the riders are waiting, so Saved may wait for company. See Nudge.
-	Patient bool    `protobuf:"varint,8,opt,name=patient,proto3" json:"patient,omitempty"`
-	Outbox  *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
+	// Names the Save before this one, as the last Saved did, or else State. The home writes this one on top of no other.
+	LastSave []byte  `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	Outbox   *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
 	// The actor's size once this is written. See Size in internal/wire/quota.go.
 	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
@@ -1035,11 +1053,11 @@ func (x *Save) GetRiders() []*Rider {
 	return nil
 }
 
-func (x *Save) GetPatient() bool {
+func (x *Save) GetLastSave() []byte {
 	if x != nil {
-		return x.Patient
+		return x.LastSave
 	}
-	return false
+	return nil
 }
 
 func (x *Save) GetOutbox() *Outbox {
@@ -1162,8 +1180,10 @@ type Saved struct {
 	// The leader has sent the riders. Otherwise they are the host's to send.
 	Replied bool `protobuf:"varint,6,opt,name=replied,proto3" json:"replied,omitempty"`
 	// Only if the Save changed the actor's size.
-	Quota         *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
-	Seal          uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	Quota *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
+	Seal  uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Names this Save, for the next to follow.
+	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,49 +1274,11 @@ func (x *Saved) GetSeal() uint64 {
 	return 0
 }
 
-// Nudge says that an actor's patient Save has lost its patience. The leader sends it back, to bring along a Saved that is waiting.
-type Nudge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Nudge) Reset() {
-	*x = Nudge{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Nudge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Nudge) ProtoMessage() {}
-
-func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+func (x *Saved) GetLastSave() []byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.LastSave
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
-func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Nudge) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
+	return nil
 }
 
 // Recall asks for one entry that has been saved: a host need not keep in memory the replies in its receipts.
@@ -1312,7 +1294,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1306,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1319,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recall) GetKey() string {
@@ -1380,7 +1362,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1374,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1387,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recalled) GetId() string {
@@ -1442,7 +1424,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1436,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1449,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1495,13 +1477,15 @@ type Stopped struct {
 	Session uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
 	// It did as a STOP with `destroying` asked.
 	ReadyToDestroy bool `protobuf:"varint,40,opt,name=ready_to_destroy,json=readyToDestroy,proto3" json:"ready_to_destroy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the last Saved, or else in State. Empty if the host has had neither, or has forgotten the generation.
+	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[16]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1497,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[16]
+	mi := &file_berth_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1510,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1562,6 +1546,13 @@ func (x *Stopped) GetReadyToDestroy() bool {
 		return x.ReadyToDestroy
 	}
 	return false
+}
+
+func (x *Stopped) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
 }
 
 var File_berth_v1_host_proto protoreflect.FileDescriptor
@@ -1616,7 +1607,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04STOP\x10\x02\x12\t\n" +
-	"\x05EVICT\x10\x03\"\x04\b\x01\x10\x01\"v\n" +
+	"\x05EVICT\x10\x03\"\x04\b\x01\x10\x01\"\x93\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1624,7 +1615,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\fR\x04from\"\xbc\x02\n" +
+	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\xd9\x02\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1639,7 +1631,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
 	"\brestored\x18( \x01(\bR\brestored\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x19\n" +
-	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\"\xc5\x01\n" +
+	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\x12\x1b\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1654,7 +1647,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xcc\x02\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xd5\x02\n" +
 	"\x04Save\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1664,19 +1657,19 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x12\x10\n" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12)\n" +
 	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12'\n" +
-	"\x06riders\x18\a \x03(\v2\x0f.berth.v1.RiderR\x06riders\x12\x18\n" +
-	"\apatient\x18\b \x01(\bR\apatient\x12(\n" +
+	"\x06riders\x18\a \x03(\v2\x0f.berth.v1.RiderR\x06riders\x12\x1b\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\x12(\n" +
 	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x8c\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytesJ\x04\b\b\x10\t\"\x8c\x01\n" +
 	"\x05Rider\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\rR\x05entry\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x17\n" +
-	"\aheld_us\x18\x06 \x01(\rR\x06heldUs\"\xc6\x01\n" +
+	"\aheld_us\x18\x06 \x01(\rR\x06heldUs\"\xe3\x01\n" +
 	"\x05Saved\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1687,9 +1680,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x18\n" +
 	"\areplied\x18\x06 \x01(\bR\areplied\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x12\n" +
-	"\x04seal\x18F \x01(\x06R\x04seal\"\x19\n" +
-	"\x05Nudge\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"g\n" +
+	"\x04seal\x18F \x01(\x06R\x04seal\x12\x1b\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"g\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1705,7 +1697,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"1\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
-	"\x04seal\x18F \x01(\x06R\x04seal\"\x8f\x01\n" +
+	"\x04seal\x18F \x01(\x06R\x04seal\"\xac\x01\n" +
 	"\aStopped\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1713,7 +1705,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12(\n" +
-	"\x10ready_to_destroy\x18( \x01(\bR\x0ereadyToDestroyB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x10ready_to_destroy\x18( \x01(\bR\x0ereadyToDestroy\x12\x1b\n" +
+	"\tlast_save\x18L \x01(\fR\blastSaveB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_host_proto_rawDescOnce sync.Once
@@ -1728,7 +1721,7 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),   // 0: berth.v1.Order.Kind
 	(*Heartbeat)(nil), // 1: berth.v1.Heartbeat
@@ -1743,12 +1736,11 @@ var file_berth_v1_host_proto_goTypes = []any{
 	(*Save)(nil),      // 10: berth.v1.Save
 	(*Rider)(nil),     // 11: berth.v1.Rider
 	(*Saved)(nil),     // 12: berth.v1.Saved
-	(*Nudge)(nil),     // 13: berth.v1.Nudge
-	(*Recall)(nil),    // 14: berth.v1.Recall
-	(*Recalled)(nil),  // 15: berth.v1.Recalled
-	(*Witness)(nil),   // 16: berth.v1.Witness
-	(*Stopped)(nil),   // 17: berth.v1.Stopped
-	(*Outbox)(nil),    // 18: berth.v1.Outbox
+	(*Recall)(nil),    // 13: berth.v1.Recall
+	(*Recalled)(nil),  // 14: berth.v1.Recalled
+	(*Witness)(nil),   // 15: berth.v1.Witness
+	(*Stopped)(nil),   // 16: berth.v1.Stopped
+	(*Outbox)(nil),    // 17: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	3,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
@@ -1758,7 +1750,7 @@ var file_berth_v1_host_proto_depIdxs = []int32{
 	3,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
 	9,  // 5: berth.v1.Save.entries:type_name -> berth.v1.Entry
 	11, // 6: berth.v1.Save.riders:type_name -> berth.v1.Rider
-	18, // 7: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	17, // 7: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
 	3,  // 8: berth.v1.Saved.quota:type_name -> berth.v1.Quota
 	9,  // 9: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
 	10, // [10:10] is the sub-list for method output_type
@@ -1780,7 +1772,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

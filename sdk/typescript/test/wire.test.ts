@@ -5,10 +5,10 @@ import type { Bytes } from "../src/core/bytes.js";
 import { decodeSlot, encodeSlot, slotKey } from "../src/core/slots.js";
 import { Draft, scan, Table } from "../src/core/table.js";
 import { Decoder, Encoder } from "../src/wire/frame.js";
-import { EntrySchema, NudgeSchema } from "../src/wire/messages.js";
+import { EntrySchema, TrialSchema } from "../src/wire/messages.js";
 
 test("frames survive being cut anywhere", () => {
-  const frames = ["", "a", "b".repeat(300)].map((key, shard) => ({ shard, message: create(NudgeSchema, { key }) }));
+  const frames = ["", "a", "b".repeat(300)].map((key, shard) => ({ shard, message: create(TrialSchema, { key }) }));
   const encoder = new Encoder();
   for (const { shard, message } of frames) encoder.add(shard, message);
   const bytes = encoder.take();

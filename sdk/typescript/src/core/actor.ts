@@ -23,8 +23,6 @@ export interface Generation {
   readonly generation: bigint;
 }
 
-/** An actor that was called this recently will probably be called again before a patient Saved arrives. */
-const BRISK = 100;
 /** How often an idle actor frees its expired receipts. */
 const SWEEP_EVERY = 30_000;
 
@@ -51,8 +49,6 @@ export class Actor implements Generation {
   readonly #question = new Question(this);
   /** It was told to stop for a destroy. */
   #destroying = false;
-  /** The leader was told that the Saved which it owes may wait. */
-  #patient = false;
   /** Its receipts were put in order for the sleep that is due at this time. */
   #tidyFor = 0;
   #timerDue = Number.POSITIVE_INFINITY;
@@ -85,7 +81,10 @@ export class Actor implements Generation {
   onState(page: wire.State): void {
     // Many large actors may have begun to load while there was room. One that owes a hook for its destroy needs all its state.
     if (this.phase === "loading" && this.shard.host.outOfMemory && !this.#destroying) this.stop();
-    if (this.phase === "loading" && page.session === this.shard.session && this.storage.takePage(page)) {
+    const wanted = this.phase === "loading" && page.session === this.shard.session;
+    if (wanted && this.storage.isOfAnotherState(page)) {
+      this.stop();
+    } else if (wanted && this.storage.takePage(page)) {
       this.#question.answered();
       if (!this.storage.loading) {
         this.phase = "serving";
@@ -97,10 +96,9 @@ export class Actor implements Generation {
     this.advance();
   }
 
-  onSaved({ seq, replied }: wire.Saved): void {
-    if (this.phase === "over" || !this.storage.acknowledge(seq)) return;
+  onSaved({ seq, replied, lastSave }: wire.Saved): void {
+    if (this.phase === "over" || !this.storage.acknowledge(seq, lastSave)) return;
     this.#question.answered();
-    this.#patient = false;
     this.calls.saved(replied);
     this.advance();
   }
@@ -194,28 +192,16 @@ export class Actor implements Generation {
     const { loading, inFlight } = this.storage;
     if (this.phase === "loading" && loading && shard.leased) {
       if (!this.#question.isDue(loading.from ? "page" : 0)) return;
-      const from = toArray(loading.from);
-      this.#question.ask(create(wire.LoadSchema, { session: shard.session, key, id, generation, from }));
+      const [from, lastSave] = [toArray(loading.from), toArray(this.storage.lastSave)];
+      this.#question.ask(create(wire.LoadSchema, { session: shard.session, key, id, generation, from, lastSave }));
     } else if (inFlight) {
-      this.#askToSave(inFlight.save, inFlight.bytes);
+      if (!this.#question.isDue(inFlight.bytes)) return;
+      inFlight.save.term = shard.term;
+      this.#question.ask(inFlight.save);
     } else if (this.phase === "stopped" && this.#question.isDue(0)) {
       assert(this.calls.empty, "a stopped actor has nothing left to release");
-      const [session, readyToDestroy] = [shard.session, this.#destroying];
-      this.#question.ask(create(wire.StoppedSchema, { session, key, id, generation, readyToDestroy }));
-    }
-  }
-
-  #askToSave(save: wire.Save, bytes: number): void {
-    const { shard, calls } = this;
-    const onlyRiderWaits = this.phase === "serving" && calls.onlyRiderWaits;
-    if (this.#question.isDue(bytes)) {
-      this.#patient = onlyRiderWaits && this.#question.fresh && shard.host.now() - calls.lastUsed >= BRISK;
-      save.term = shard.term;
-      save.patient = this.#patient;
-      this.#question.ask(save);
-    } else if (this.#patient && !onlyRiderWaits) {
-      this.#patient = false;
-      shard.send(shard.leader, create(wire.NudgeSchema, { key: this.key }));
+      const [session, readyToDestroy, lastSave] = [shard.session, this.#destroying, toArray(this.storage.lastSave)];
+      this.#question.ask(create(wire.StoppedSchema, { session, key, id, generation, readyToDestroy, lastSave }));
     }
   }
 

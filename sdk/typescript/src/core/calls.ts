@@ -51,12 +51,6 @@ export class Calls {
     return this.#heldBytes >= MAX_HELD_BYTES;
   }
 
-  /** Whether there is just one attempt, and its reply rides with the Save in flight. */
-  get onlyRiderWaits(): boolean {
-    const call = this.#held.first;
-    return this.#admitted.calls === 1 && call?.riding === true && call.attempts.length === 1;
-  }
-
   /** Queues a call, or joins it to an earlier attempt, or refuses it. */
   admit(attempt: Attempt, request: Request): void {
     const from = Math.min(attempt.arrived, toMilliseconds(request.timeoutFrom) || attempt.arrived);

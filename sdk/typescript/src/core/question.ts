@@ -23,11 +23,6 @@ export class Question {
     this.#actor = actor;
   }
 
-  /** Whether it is small, and has not been sent before. */
-  get fresh(): boolean {
-    return this.#askedIn === undefined && !this.#ticket;
-  }
-
   get #sentOnThisConnection(): boolean {
     const { shard } = this.#actor;
     return this.#askedIn === shard.term && this.#askedAfter === shard.reconnections;

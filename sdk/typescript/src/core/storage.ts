@@ -62,6 +62,8 @@ export class Storage {
   loading: { from: Bytes; own: Entry[] } | undefined = { from: NO_BYTES, own: [] };
   /** The number of the last Save acknowledged. */
   saved = 0;
+  /** The home's name for that, or for the last of the state that was loaded. */
+  lastSave = NO_BYTES;
   inFlight: { save: Save; bytes: number } | undefined;
 
   readonly #host: Host;
@@ -86,10 +88,16 @@ export class Storage {
     return (this.#backlog?.bytes ?? 0) >= MAX_BACKLOG;
   }
 
+  /** Whether a page is the one that is lacking, but is not of the same state as those before it. */
+  isOfAnotherState({ from, lastSave }: State): boolean {
+    return from.length > 0 && this.loading?.from === fromArray(from) && fromArray(lastSave) !== this.lastSave;
+  }
+
   /** Takes a page if it is the one that is lacking, and reports whether it was. */
   takePage(page: State): boolean {
     if (this.loading?.from !== fromArray(page.from)) return false;
     const { own } = this.loading;
+    this.lastSave = fromArray(page.lastSave);
     for (const entry of page.entries) {
       const key = fromArray(entry.key);
       if (garbled(entry)) this.garbled = true;
@@ -159,6 +167,7 @@ export class Storage {
     if (this.inFlight || !backlog) return false;
     const { key, id, generation } = this.#of;
     const save = create(SaveSchema, { key, id, generation, seq: BigInt(this.saved + 1) });
+    save.lastSave = toArray(this.lastSave);
     let alarms = false;
     let outbox = backlog.posts.length > 0;
     for (const [key, value] of backlog.writes) {
@@ -177,9 +186,10 @@ export class Storage {
   }
 
   /** Reports whether that was the Save in flight. */
-  acknowledge(seq: bigint): boolean {
+  acknowledge(seq: bigint, name: Uint8Array): boolean {
     if (this.inFlight?.save.seq !== seq) return false;
     this.saved++;
+    this.lastSave = fromArray(name);
     this.inFlight = undefined;
     return true;
   }

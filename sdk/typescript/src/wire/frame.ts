@@ -32,7 +32,6 @@ const kinds = {
   26: wire.SavedSchema,
   27: wire.StoppedSchema,
   28: wire.WitnessSchema,
-  29: wire.NudgeSchema,
   30: wire.RecallSchema,
   31: wire.RecalledSchema,
   70: wire.PartSchema,

@@ -1,0 +1,38 @@
+import { deepEqual } from "node:assert/strict";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { actor } from "../src/index.js";
+import { SavedSchema, StateSchema } from "../src/wire/messages.js";
+import { Story } from "./story.js";
+
+const counter = actor({ name: "counter", state: 0, methods: { add: (c) => ++c.state } });
+const named = { term: 1n, key: "default/counter/k", id: "id", generation: 1n };
+const page = (lastSave: string, from = "", next = "") =>
+  create(StateSchema, {
+    ...named,
+    session: 1n,
+    lastSave: Buffer.from(lastSave),
+    from: Buffer.from(from),
+    next: Buffer.from(next),
+  });
+
+test("a Save names the one before it", async () => {
+  const story = new Story(counter);
+  await story.lease();
+  await story.hear(page("loaded"));
+  await story.call("add");
+  await story.hear(create(SavedSchema, { ...named, seq: 1n, lastSave: Buffer.from("first") }));
+  await story.call("add");
+  deepEqual(
+    story.saves.map((save) => Buffer.from(save.lastSave).toString()),
+    ["loaded", "first"],
+  );
+});
+
+test("pages of two states are not joined", async () => {
+  const story = new Story(counter);
+  await story.lease();
+  await story.hear(page("newer", "", "um"));
+  await story.call("add");
+  deepEqual(await story.hear(page("older", "um")), ["reply 1: stale_route", "stopped"]);
+});
