@@ -13,7 +13,7 @@ import (
 // "A destroy is proposed only after the actor's hook for it has run". The nodes of a datacenter all restart, while its
 // host runs on, and callers repeat their destroys until those are acknowledged.
 func TestDestroysAfterAPowerCutRunTheirHooks(t *testing.T) {
-	knownBugInSoak(t, "destroy-skips-hook")
+	soak(t)
 	const actors = 48
 	var ran sync.Map
 	w := start(t, 3)

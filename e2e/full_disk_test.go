@@ -38,7 +38,7 @@ var homeDocument = actor.Spec[actor.NoState]{
 // docs/operations/full-disk.md: "these still work: calls that only read, also of actors that must be woken; lookups; destroys;
 // moves away [...] Hooks for waking, sleeping and destroys are not refused."
 func TestFullDisksLeaveEveryActorReadable(t *testing.T) {
-	knownBugInSoak(t, "dropped-save-hangs")
+	soak(t)
 	const actors, textBytes = 168, 512 << 10
 	w := start(t, 3)
 	s := &story{world: w, kind: homeDocument.Name, dc: usEast}
@@ -96,5 +96,5 @@ func TestFullDisksLeaveEveryActorReadable(t *testing.T) {
 	if a := fetch("POST", s.url(failed[len(failed)-1])+"/move", `{"home": "`+usWest+`"}`); a.Status/100 != 2 {
 		t.Errorf("a move away fails: %d %s", a.Status, a.Body)
 	}
-	t.Logf("the homes dropped a Save %d times", w.events("dropped a Save for lack of disk space"))
+	t.Logf("the homes refused a Save %d times", w.events("refused a Save for lack of disk space"))
 }

@@ -99,7 +99,7 @@ func TestStateIsNeverASpliceOfTwoHistories(t *testing.T) {
 // "A destroy is proposed only after the actor's hook for it has run", unless "no host that may run the actor is alive".
 // The nodes of a datacenter restart together. Its host never stops.
 func TestADestroyRunsItsHookAfterTheNodesRestart(t *testing.T) {
-	knownBugInSoak(t, "destroy-skips-hook")
+	soak(t)
 	w, _, nodes := startSmall(t)
 	var hooked sync.Map
 	w.host(usEast, actor.Spec[actor.NoState]{

@@ -17,7 +17,7 @@ Both hosts give that name back in their next `Save`, `Load` or `Stopped`, so the
 
 **What remains.** The leader does not wait for `Saved` to arrive before it sends the riders and the posts. If that one frame is lost, and every disk that has the write goes back before the host hears of a later commit, the host is no witness of it.
 The state is then still one that handlers made. A host cannot testify from a Save that is unanswered, since after an honest power cut that looks the same.
-To close this, the host must send every reply itself, as it does with one replica, and confirm each post. That removes riders and tickets, and adds a hop to every write. It has not been done.
+To close this, the host must send every reply itself, as it does with one replica, and confirm each post. That removes riders and tickets, and adds a hop to every write. It has not been done, and `TestAHostWitnessesTheLastWriteThoughOneFrameIsLost` is expected to fail, as a case of `unwitnessed-rollback`.
 
 **Tests.** `TestASaveIsNeverWrittenOnTopOfOlderState`, `TestASaveThatDoesNotFollowEndsOnlyItsGeneration` and `TestAHostHearsOfACommitNoLaterThanTheCaller` in `internal/shard`; `TestARunningHostWitnessesEveryWriteThatWasAnswered` in `internal/sim`;
 `sequence_test.go` in `internal/host`, and `sequence.test.ts`; `TestStateIsNeverASpliceOfTwoHistories` in the soak of `e2e`. `TestConformance` fails for a host that names no Save, or the wrong one.

@@ -173,6 +173,9 @@ func (h *Home) stop(c *change) {
 		h.askForHook(c)
 	case a != nil:
 		c.ranOn = a.session
+		if a.refused { // it cannot finish stopping while its Save is unanswered
+			h.order(wire.Order_EVICT, a)
+		}
 		h.order(wire.Order_STOP, a)
 		h.NoteOverdue(c.Binding, a.generation, h.timeInStage(c))
 	case c.restore != nil:
@@ -204,12 +207,23 @@ func (h *Home) stop(c *change) {
 // owesHook reports whether a destroy must wait for its actor's hook. With no host left that has one and may run it, it need not.
 // Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
 func (h *Home) owesHook(c *change, last past) bool {
-	if h.skipsDestroyHook(c.Binding.Key) {
+	key := c.Binding.Key
+	if c.Op != wire.Op_DESTROY || c.ready || h.skipsDestroyHook(key) || h.Cold(key) && h.mayWake(c.Binding, last) != nil {
 		return false
 	}
-	kind := wire.KindOf(c.Binding.Key)
-	return c.Op == wire.Op_DESTROY && !c.ready && (!h.Cold(c.Binding.Key) || h.mayWake(c.Binding, last) == nil) &&
-		slices.ContainsFunc(h.byKind[kind].from(last.hostVersion), func(s *session) bool { return slices.Contains(s.hooked, kind) })
+	kind := wire.KindOf(key)
+	able := h.byKind[kind].from(last.hostVersion)
+	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
+	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength)) {
+		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
+	}
+	return slices.ContainsFunc(able, func(s *session) bool { return slices.Contains(s.hooked, kind) })
+}
+
+// stoppingToDestroy reports whether only a destroy may wake an actor now.
+func (h *Home) stoppingToDestroy(key string) bool {
+	c := h.changes[key]
+	return c != nil && c.Op == wire.Op_DESTROY && c.stage == stopping
 }
 
 // askForHook wakes the actor if it must. If no host is fit for that now, the next nudge tries again.

@@ -207,7 +207,8 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.mayWake(b, last); err != nil {
 			return Route{}, err
 		}
-		if err := h.checkQuarantine(b.Key, &last); err != nil {
+		// A quarantine for some other method is no reason to go without the hook. Calls and alarms wait for the destroy.
+		if err := h.checkQuarantine(b.Key, &last); err != nil && !h.stoppingToDestroy(b.Key) {
 			return Route{}, err
 		}
 		if err := h.needMemory(); err != nil {
@@ -357,7 +358,9 @@ func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
 	})
 	if c := h.changes[m.Key]; c != nil && c.stage == stopping {
 		c.ready = m.ReadyToDestroy
-		h.stop(c)
+		if !a.refused { // else the change waits for its timer, since a hook's Save might be refused again at once
+			h.stop(c)
+		}
 	}
 }
 

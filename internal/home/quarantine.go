@@ -266,11 +266,11 @@ func (h *Home) alarmsWait(key string) bool {
 	return h.t.Age() < time.Duration(h.lastQuarantine(key).GetAlarmsWaitUntil())
 }
 
-// skipsDestroyHook reports whether a destroy goes on without the actor's hook: that hook was on trial, or the wait would be long.
+// skipsDestroyHook reports whether a destroy goes on without the actor's hook: that hook itself is what has killed hosts.
 func (h *Home) skipsDestroyHook(key string) bool {
 	record := h.lastQuarantine(key)
 	left := time.Duration(record.GetQuarantinedUntil()) - h.t.Age()
-	return left > shortQuarantine || left > 0 && record.Method == wire.MethodDestroy
+	return left > 0 && record.Method == wire.MethodDestroy
 }
 
 // checkQuarantine returns an error if an actor may not wake. If a deploy has ended its quarantine, it is sent to the new version.

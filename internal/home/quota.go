@@ -12,7 +12,7 @@ import (
 // so a Save that is repeated to the next leader counts once.
 //
 // Hosts enforce the quotas, since only they can fail one call and keep the rest. The home tells them how much room is left,
-// and has two defenses against a host that does not play along: it audits sizes, and it stops taking Saves that grow.
+// and has two defenses against a host that does not play along: it audits sizes, and it refuses Saves that grow.
 
 const (
 	// receiptStep is how far an actor's receipts may be from what it is charged for. They change with nearly every Save,
@@ -21,7 +21,7 @@ const (
 	// receiptAllowance is how much more than state_bytes a namespace's receipts may take.
 	receiptAllowance = 256 << 20
 	// maxOverrun is how much a namespace may grow in one shard after it has reached a quota. That is for Saves that were
-	// made before their host heard, and for hooks, which are not refused.
+	// made before their host heard, and for hooks, which hosts refuse only once this is used up.
 	maxOverrun = 128 << 20
 )
 
@@ -31,11 +31,22 @@ func (h *Home) quota(namespace string) *wire.Quota {
 		return nil
 	}
 	s := h.t.Standing(namespace)
-	return &wire.Quota{
+	use := &h.audited(namespace).space
+	q := &wire.Quota{
 		Namespace: namespace, ActorBytes: s.Quotas.ActorBytes, StateBytes: s.Quotas.StateBytes,
 		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
-		Disk: h.diskLimit(&h.audited(namespace).space),
+		Disk: h.diskLimit(use),
 	}
+	// A hook whose Save is refused costs a generation, and a hook for waking would cost one after another.
+	if q.Room <= 0 {
+		q.LimitsHooks, q.HookRoom = true, roomWithin(maxOverrun, h.overrun[namespace])
+	}
+	if space := h.t.DiskSpace(); space.RefusesGrowth() {
+		if room := roomWithin(h.tolerance(space), use.grown); !q.LimitsHooks || room < q.HookRoom {
+			q.LimitsHooks, q.HookRoom = true, room
+		}
+	}
+	return q
 }
 
 func receiptsFull(s wire.Standing) bool {
@@ -100,7 +111,7 @@ func (h *Home) mayGrow(a *actor, size wire.Size) bool {
 	}
 	// One actor is counted by itself, so that it cannot stall the namespace's others.
 	own := max(0, a.overrun+max(size.State, s.Quotas.ActorBytes)-max(a.size.State, s.Quotas.ActorBytes))
-	if own > maxOverrun || past > 0 && h.overrun[namespace]+past > maxOverrun {
+	if own > maxOverrun || past > roomWithin(maxOverrun, h.overrun[namespace]) && !isDelete(a.size, size, past) {
 		return false
 	}
 	a.overrun = own

@@ -11,7 +11,7 @@ import (
 // settles at what compactions free, and if they free nothing it falls to zero before the space does.
 //
 // As with quotas, hosts refuse the calls, since only they can fail one call and keep the rest. The home counts what they
-// write, tells them how long to pause, and stops taking the Saves of a namespace whose hosts do not.
+// write, tells them how long to pause, and refuses the Saves of a namespace whose hosts do not.
 
 const (
 	// spaceHorizon is how long the space that is left would last if all shards wrote at their full rate. It is much
@@ -26,6 +26,9 @@ const (
 	minWriteRate = 32 << 10
 	// minTolerance is the least that a namespace may write to a shard after it should have stopped.
 	minTolerance = 4 << 20
+	// Once a tolerance is used up, Saves of up to smallSave get minTolerance more. So large hooks, and writes that were
+	// under way, do not take the room that a read needs for an ordinary hook for waking.
+	smallSave = 16 << 10
 	// shrinkCredit is the bytes that a Save may write at no cost for each that it frees. A delete has a receipt to write.
 	shrinkCredit = 4
 )
@@ -84,14 +87,30 @@ func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
 	if !space.RefusesGrowth() {
 		use.grown = 0
 	}
-	tolerance := max(minTolerance, space.Reserve/int64(8*h.t.Cluster.Shards))
-	overGrown := use.grown > tolerance && refusedGrowth(space, a.size, size) > 0
-	overWritten := use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)) > float64(tolerance) && spaceCost(m, a.size, size) > 0
+	tolerance, growth := h.tolerance(space), refusedGrowth(space, a.size, size)
+	overGrown := growth > roomWithin(tolerance, use.grown) && !isDelete(a.size, size, growth)
+	excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)))
+	overWritten := excess > tolerance && spaceCost(m, a.size, size) > roomWithin(tolerance, excess)
 	if overGrown || overWritten {
-		h.t.Note("dropped a Save for lack of disk space")
+		h.t.Note("refused a Save for lack of disk space")
 		return false
 	}
 	return true
+}
+
+// tolerance is how much a namespace may grow in this shard, or write ahead of its rate, after it should have stopped.
+func (h *Home) tolerance(space *wire.Space) int64 {
+	return max(minTolerance, space.Reserve/int64(8*h.t.Cluster.Shards))
+}
+
+// roomWithin returns the most that one Save may take of a tolerance, of which some is used.
+func roomWithin(tolerance, used int64) int64 {
+	return max(0, tolerance-used, min(smallSave, tolerance+minTolerance-used))
+}
+
+// isDelete reports whether a Save shrinks its actor's state, and counts as growth only by its receipts.
+func isDelete(before, after wire.Size, growth int64) bool {
+	return after.State < before.State && growth <= smallSave
 }
 
 // chargeSpace counts a Save that is being taken.

@@ -51,8 +51,11 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		return
 	}
 	last := h.lastSave(a)
-	if a.refused || !follows(m, last) {
+	if !a.refused && !follows(m, last) {
 		h.t.Note("refused a Save that did not follow the last")
+		a.refused = true
+	}
+	if a.refused {
 		h.refuseSaves(a)
 		return
 	}
@@ -74,7 +77,8 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	if m.Seq > a.saved && (last.generation != m.Generation || m.Seq >= last.seq) {
 		size, fits := h.sizeAfter(a, m)
 		if !fits {
-			return // its host repeats it, and it is taken once there is room
+			h.refuseSaves(a) // if it waited for room, the actor could not be read, moved or destroyed
+			return
 		}
 		a.saved = m.Seq
 		h.t.PutValue(lead.LastSaves, m.Id, this.encode())

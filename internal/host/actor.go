@@ -81,6 +81,7 @@ type work struct {
 
 	farewell farewell
 	parting  bool // the hooks that now run are for a destroy
+	unsaved  bool // one of those had no room. So that the next still runs, their writes stay in memory, and end with the generation
 }
 
 func (w *work) quiet() bool {

@@ -4,13 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
 // docs/operations/full-disk.md: "Hooks for waking, sleeping and destroys are not refused."
 func TestADestroyRunsItsHookWhileTheDisksAreFull(t *testing.T) {
-	knownbug.Expect(t, "destroy-skips-hook")
 	for name, limit := range map[string]*wire.DiskLimit{"control, with room": nil, "full": {NoGrowth: true}} {
 		t.Run(name, func(t *testing.T) {
 			s := hookedStory(t)

@@ -51,6 +51,8 @@ func (s *Shard) runHook(a *actor, hook string, expires time.Duration, before *wi
 func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	a, w, hook := c.actor, c.actor.work, c.Request.Method
 	switch {
+	case err == nil && hook == HookRestore && w.unsaved: // if the destroy fails, the next generation must be told again
+		a.lost = false
 	case err == nil && hook == HookRestore:
 		a.lost, w.backlog.age = false, true // with that one entry it never looks lost again
 		w.backlog.told, a.stateAsOf = a.stateAsOf != 0, 0
@@ -62,7 +64,11 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	case err.Code == wire.CodeTimeout && w.queued.head != w.ring: // a repeat may have given the call more time
 	case hook == HookRestore: // the next call tries the hook again
 		s.putOff(w.queued.head)
-		s.hold(w.queued.pop(), nil, wire.Errorf(wire.CodeStateLost, "the actor's home lost its state, and its hook failed: %s", err.Detail))
+		code := wire.CodeStateLost
+		if err.Code == wire.CodeDiskFull { // which passes
+			code = err.Code
+		}
+		s.hold(w.queued.pop(), nil, wire.Errorf(code, "the actor's home lost its state, and its hook failed: %s", err.Detail))
 	default:
 		s.putOff(w.queued.head)
 		s.hold(w.queued.pop(), nil, wire.Errorf(err.Code, "the actor's hook for waking failed: %s", err.Detail))

@@ -12,6 +12,8 @@ type quota struct {
 	receiptsFull                 bool
 	disk                         *wire.DiskLimit // nil unless the shard is short of disk space
 	pausedUntil                  time.Duration
+	limitsHooks                  bool
+	hookRoom                     int64
 }
 
 func (s *Shard) learnQuotas(all ...*wire.Quota) {
@@ -24,7 +26,7 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 			q = new(quota)
 			s.quotas[m.Namespace] = q
 		}
-		*q = quota{m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause())}
+		*q = quota{m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()), m.LimitsHooks, m.HookRoom}
 	}
 }
 
@@ -40,8 +42,16 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	}
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
+		cramped := q.limitsHooks && growth > q.hookRoom
 		switch {
-		case q.disk != nil && !c.exempt() && !c.closes() && !c.deletes(growth, reply) && q.lacksSpace(s.now, growth):
+		case c.Hook && a.work.parting && (cramped || a.work.unsaved):
+			a.work.unsaved = true
+			return nil
+		case cramped && q.disk != nil:
+			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
+		case cramped && c.exempt():
+			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
+		case q.disk != nil && !c.Hook && !c.closes() && !c.deletes(growth, reply) && q.lacksSpace(s.now, growth):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 		case growth < 0 || c.exempt():
 		case growth > 0 && a.size.State+growth > q.actorBytes:
@@ -77,9 +87,9 @@ func (q *quota) lacksSpace(now time.Duration, growth int64) bool {
 }
 
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned
-// up, but one that has no state yet has nothing to read.
+// up, but one that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
 func (c *Call) exempt() bool {
-	return c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0)
+	return c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
 }
 
 // growthOver returns how much larger a table would be with these writes.

@@ -115,6 +115,10 @@ func (s *Shard) commit(c *Call, reply []byte) {
 	if c.effect = c.wrote(); !c.effect {
 		return
 	}
+	if a.work.unsaved {
+		a.state.apply(&c.writes)
+		return
+	}
 	if c.alarms != nil {
 		s.commitAlarms(a, c.alarms.writes)
 	}

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
-
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
 )
 
 // A rejoin ends every session, and a host gets its next at its next heartbeat. It is alive all the while.
 func TestADestroyJustAfterARejoinRunsItsHook(t *testing.T) {
-	knownbug.Expect(t, "destroy-skips-hook")
 	for name, wait := range map[string]time.Duration{"a second later": time.Second, "at once": 0} {
 		t.Run(name, func(t *testing.T) {
 			skipped, tries := 0, 0
@@ -43,5 +42,32 @@ func TestADestroyJustAfterARejoinRunsItsHook(t *testing.T) {
 				t.Errorf("%d of %d destroys were acknowledged without their hook, although the actor's host was alive", skipped, tries)
 			}
 		})
+	}
+}
+
+func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
+	for method, want := range map[string]bool{"add": true, wire.MethodDestroy: false} {
+		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Second, Destroys: true}), false
+		s.handle = func(c *hosting.Call) []byte {
+			ran = ran || c.Request.Method == hosting.HookDestroy
+			return nil
+		}
+		if err := s.invoke("k", "add"); err != nil {
+			t.Fatal(err)
+		}
+		s.run(5 * time.Second)
+		disk, until := s.diskOf(0), int64(time.Hour)
+		disk[string(rune(lead.Suspects))+kind+"k"] = wire.Marshal(&wire.Suspect{
+			Key: kind + "k", Method: method, Crashes: 3, Quarantines: 2, QuarantinedUntil: until, AlarmsWaitUntil: until, Expires: until,
+		})
+		s.electOn(0, disk)
+		s.attach()
+		s.run(5 * time.Second)
+		if s.route("k").Error == nil {
+			t.Fatal("the actor is not quarantined")
+		}
+		if err := s.destroy("k"); err != nil || ran != want {
+			t.Errorf("under a quarantine for %s, the destroy got {%v}, and its hook ran: %v", method, err, ran)
+		}
 	}
 }

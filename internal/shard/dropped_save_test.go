@@ -6,7 +6,6 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -39,7 +38,6 @@ func (s *homeStage) wantReadsAndDestroys(actors int) {
 
 // The host has accepted these writes before it can have heard that the disk is full.
 func TestAFullDiskStillServesActorsThatWereWriting(t *testing.T) {
-	knownbug.Expect(t, "dropped-save-hangs")
 	for _, size := range []int{64 << 10, 1 << 20} {
 		t.Run(fmt.Sprint("writes of ", size, " bytes"), func(t *testing.T) {
 			s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Hour})
@@ -86,7 +84,6 @@ func homeSnapshots(t *testing.T, actors, size int) *homeStage {
 
 // "Hooks for waking, sleeping and destroys are not refused."
 func TestAFullDiskStillServesActorsWhoseHooksWrite(t *testing.T) {
-	knownbug.Expect(t, "dropped-save-hangs")
 	for _, size := range []int{64 << 10, 512 << 10} {
 		t.Run(fmt.Sprint("snapshots of ", size, " bytes"), func(t *testing.T) {
 			s := homeSnapshots(t, homeActors, size)
@@ -99,7 +96,6 @@ func TestAFullDiskStillServesActorsWhoseHooksWrite(t *testing.T) {
 
 // "Hooks for waking, sleeping, lost state and destroys are not refused, so that an actor can always be read."
 func TestAQuotaStillServesActorsWhoseHooksWrite(t *testing.T) {
-	knownbug.Expect(t, "dropped-save-hangs")
 	const actors = 140
 	for _, size := range []int{64 << 10, 1 << 20} {
 		t.Run(fmt.Sprint("snapshots of ", size, " bytes"), func(t *testing.T) {
@@ -108,5 +104,47 @@ func TestAQuotaStillServesActorsWhoseHooksWrite(t *testing.T) {
 			s.run(time.Minute)
 			s.wantReadsAndDestroys(actors)
 		})
+	}
+}
+
+// Each wake adds an entry. Large ones use up the tolerance, and the actor can then still be destroyed, by way of its hook.
+func TestAFullDiskAnswersActorsWhoseHooksForWakingGrow(t *testing.T) {
+	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true, Destroys: true})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	var last string
+	destroyed := 0
+	s.handle = func(c *hosting.Call) []byte {
+		switch c.Request.Method {
+		case hosting.HookWake:
+			size := map[bool]int{true: 1 << 20, false: 100}[c.Request.Key == kind+"large"]
+			last = fmt.Sprint("wake", c.Request.Generation)
+			c.Put(last, make([]byte, size))
+		case hosting.HookDestroy:
+			if _, woken := c.Get(last); woken {
+				destroyed++
+			}
+			c.Put("farewell", make([]byte, 1<<20))
+		}
+		return nil
+	}
+	s.route("large")
+	s.route("small")
+	space.GrowRoom = 0
+	var err *wire.Error
+	for i := 0; i < 10 && err == nil; i++ {
+		err = s.invoke("large", "get")
+		s.run(3 * time.Second)
+	}
+	if err.GetCode() != wire.CodeDiskFull {
+		t.Errorf("a read whose hook has no room gets {%v}", err)
+	}
+	for range 10 {
+		if err := s.invoke("small", "get"); err != nil {
+			t.Fatalf("a read whose hook writes little gets {%v}", err)
+		}
+		s.run(3 * time.Second)
+	}
+	if err := s.destroy("large"); err != nil || destroyed != 1 {
+		t.Errorf("the destroy got {%v}, and its hook ran %d times", err, destroyed)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -174,4 +175,32 @@ func TestAHostHearsOfACommitNoLaterThanTheCaller(t *testing.T) {
 	if got := strings.Join(sent, "; "); got != "Saved, lazy: false; Reply" {
 		t.Errorf("unwitnessed: the leader sent %s", got)
 	}
+}
+
+// loseAnsweredWrite has every disk go back to just before a write whose caller was answered. Its host runs throughout.
+func loseAnsweredWrite(t *testing.T, savedArrives bool) {
+	s := newJournalStage(t)
+	s.run(time.Second - s.now%time.Second + 100*time.Millisecond) // so that no other datacenter hears a later beat
+	route, old, send := s.route("k"), s.diskOf(0), s.leaders[0].t.Transmit
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if _, saved := f.Body.(*wire.Saved); savedArrives || !saved {
+			send(f)
+		}
+	}
+	seq := s.begin(route, "add")
+	s.run(10 * tick)
+	reply := s.replies[seq]
+	s.leadOn(t, 0, old, true)
+	s.attach()
+	s.run(2 * prologue)
+	if s.must("get"); reply != nil && reply.Error == nil && s.count < 2 && !s.told {
+		t.Error("not told: a write was answered and lost, and its host never stopped")
+	}
+}
+
+func TestAHostWitnessesTheLastWrite(t *testing.T) { loseAnsweredWrite(t, true) }
+
+func TestAHostWitnessesTheLastWriteThoughOneFrameIsLost(t *testing.T) {
+	knownbug.Expect(t, "unwitnessed-rollback")
+	loseAnsweredWrite(t, false)
 }

@@ -80,6 +80,7 @@ func TestAHostThatIgnoresAFullDiskCannotFillIt(t *testing.T) {
 			h, value, taken := s.call(0), make([]byte, size), 0
 			s.setSpace(0, 0, writeRoom)
 			for i := range 100 {
+				h = s.call(0) // a refusal ends the generation
 				beat, entries := h.beat, 1
 				if writeRoom > 0 {
 					entries = i + 1

@@ -315,7 +315,10 @@ type Quota struct {
 	// Its receipts take too much space, so only writes that shrink an actor's state may add to them.
 	ReceiptsFull bool `protobuf:"varint,5,opt,name=receipts_full,json=receiptsFull,proto3" json:"receipts_full,omitempty"`
 	// Set while the shard is short of disk space.
-	Disk          *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk *DiskLimit `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Set while the home limits even the hooks, and the closes of sockets: each may grow its actor by at most `hook_room`.
+	LimitsHooks   bool  `protobuf:"varint,77,opt,name=limits_hooks,json=limitsHooks,proto3" json:"limits_hooks,omitempty"`
+	HookRoom      int64 `protobuf:"varint,78,opt,name=hook_room,json=hookRoom,proto3" json:"hook_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +393,20 @@ func (x *Quota) GetDisk() *DiskLimit {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *Quota) GetLimitsHooks() bool {
+	if x != nil {
+		return x.LimitsHooks
+	}
+	return false
+}
+
+func (x *Quota) GetHookRoom() int64 {
+	if x != nil {
+		return x.HookRoom
+	}
+	return 0
 }
 
 // DiskLimit says which writes to refuse with "disk_full". Deletes are never refused: see docs/host-protocol.md.
@@ -1578,7 +1595,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x1a\n" +
 	"\bduration\x18\x04 \x01(\x03R\bduration\x12'\n" +
-	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\xc9\x01\n" +
+	"\x06quotas\x18< \x03(\v2\x0f.berth.v1.QuotaR\x06quotas\"\x89\x02\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vactor_bytes\x18\x02 \x01(\x03R\n" +
@@ -1587,7 +1604,9 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"stateBytes\x12\x12\n" +
 	"\x04room\x18\x04 \x01(\x03R\x04room\x12#\n" +
 	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12'\n" +
-	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\"s\n" +
+	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
+	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
+	"\thook_room\x18N \x01(\x03R\bhookRoom\"s\n" +
 	"\tDiskLimit\x12\x1b\n" +
 	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
 	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +

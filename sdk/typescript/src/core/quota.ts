@@ -27,10 +27,15 @@ const exceeded = ({ namespace }: Quota, name: string, limit: bigint): Failure =>
 
 /**
  * An actor whose hook was refused could be neither read nor cleaned up, so hooks may grow past a quota.
- * But an actor that has no state yet has nothing to read.
+ * But an actor that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
  */
-const exempt = ({ task: { job }, actor }: Turn): boolean =>
-  job.type === "hook" && (job.name !== "$wake" || actor.storage.stateBytes > 0);
+function exempt(turn: Turn): boolean {
+  const { job } = turn.task;
+  return job.type === "hook" && (job.name !== "$wake" || turn.actor.storage.stateBytes > 0 || parts(turn));
+}
+
+/** Whether a turn is a hook for a destroy, or one that must come before that. */
+const parts = ({ task: { job, before } }: Turn): boolean => job.type === "hook" && job.name !== "$sleep" && !before;
 
 const MAX_DELETE_BYTES = 4 << 10;
 
@@ -62,7 +67,14 @@ export class Quotas {
     const { quota, room } = known;
     const growth = storage.growth(turn);
     const { disk } = quota;
-    if (disk && !exempt(turn) && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
+    const cramped = quota.limitsHooks && growth > quota.hookRoom;
+    if (parts(turn) && (cramped || storage.unsaved)) {
+      storage.unsaved = true;
+      return undefined;
+    }
+    if (cramped && disk) return new Failure("disk_full", disk.detail);
+    if (cramped && exempt(turn)) return exceeded(quota, "state_bytes", quota.stateBytes);
+    if (disk && turn.task.job.type !== "hook" && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
       const paused = turn.actor.shard.host.now() < known.pausedUntil;
       if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);
     }

@@ -272,7 +272,10 @@ export class Runner {
     const { storage, calls, shard } = this.#actor;
     const failure =
       hook === "$restore"
-        ? new Failure("state_lost", `the actor's home lost its state, and its hook failed: ${detail}`)
+        ? new Failure(
+            code === "disk_full" ? code : "state_lost",
+            `the actor's home lost its state, and its hook failed: ${detail}`,
+          )
         : new Failure(code, `the actor's hook for waking failed: ${detail}`);
     const alarm = call.ring && alarmTask(storage.entries, call.ring, shard.host);
     if (alarm) this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY, false), NOT_WOKEN);

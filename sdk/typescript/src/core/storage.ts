@@ -58,6 +58,8 @@ export class Storage {
   stateAsOf: number | undefined;
   /** While it is lost: that state is from a backup. */
   restored = false;
+  /** A hook before its destroy had no room. So that the next still runs, their writes stay in memory, and end with the generation. */
+  unsaved = false;
   /** While it loads: the page that it lacks, and the entries so far that only the host reads. */
   loading: { from: Bytes; own: Entry[] } | undefined = { from: NO_BYTES, own: [] };
   /** The number of the last Save acknowledged. */
@@ -117,6 +119,14 @@ export class Storage {
 
   /** Makes a turn's writes the actor's own, and queues them to be saved with its call's receipt. */
   commit({ draft, posts, call }: Turn, reply: Uint8Array): void {
+    if (this.unsaved) {
+      for (const [key, value] of draft.writes ?? []) {
+        if (key[0] !== USER) continue;
+        if (value === null) this.entries.delete(key);
+        else this.entries.set(key, value);
+      }
+      return;
+    }
     this.#backlog ??= new Backlog();
     const backlog = this.#backlog;
     for (const [key, value] of draft.writes ?? []) {
@@ -149,8 +159,10 @@ export class Storage {
 
   /** Follows the success of the hook for lost state. With its age saved, the actor never looks lost again. */
   settleLoss(): void {
-    this.saveAge();
-    if (this.stateAsOf !== undefined) this.#backlog?.writes.set(OLDER, null);
+    if (!this.unsaved) {
+      this.saveAge();
+      if (this.stateAsOf !== undefined) this.#backlog?.writes.set(OLDER, null);
+    }
     this.lost = false;
     this.stateAsOf = undefined;
   }
