@@ -2,6 +2,7 @@ import { BerthError } from "../errors.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
 import { type Answer, type Exchange, type Http, overFetch, overNode } from "./http.js";
+import type { NodeList } from "./node-list.js";
 
 /** A node that is silent for this long may be frozen, so the next is asked as well. */
 const PATIENCE = 2000;
@@ -14,6 +15,8 @@ const LEARN_EVERY = 5000;
 interface Flight {
   ended?: "overtaken" | "given up";
   hangUp?: () => void;
+  /** Its answer says that another attempt at the call could still write. */
+  unsaved?: boolean;
 }
 
 function end(flight: Flight, why: Flight["ended"]): void {
@@ -31,38 +34,40 @@ export interface Attempt {
   readonly left: number;
   /** It must go to one node only, since a second would be refused and the first then cancelled. */
   readonly streams?: boolean;
+  /** It calls a method, so a copy to a second node must say that it is a repeat. */
+  readonly calls?: boolean;
 }
 
 /** The nodes that a client knows. It stays with one until that fails, or says that it is slow. */
 export class Nodes {
   readonly tokens: Tokens | undefined;
-  #urls: readonly string[];
+  readonly #list: NodeList;
   readonly #forStreams: Http;
   readonly #http: Http;
-  #current: number;
+  #current: string;
+  /** The learned URLs among which that was chosen. */
+  #chosenFrom: readonly string[] = [];
   #learnAt = Date.now() + LEARN_EVERY;
 
-  constructor(urls: readonly string[], ownFetch: typeof fetch | undefined, tokens: Tokens | undefined) {
-    // "localhost:7710" would pass for a URL, whose scheme is localhost.
-    const bad = urls.find((url) => !/^\s*https?:\/\//i.test(url));
-    if (bad !== undefined) throw new TypeError(`a node's URL starts with http:// or https://, and "${bad}" does not`);
-    this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+  constructor(list: NodeList, ownFetch: typeof fetch | undefined, tokens: Tokens | undefined) {
+    this.#list = list;
     this.#forStreams = overFetch(ownFetch);
     this.#http = (ownFetch ? undefined : overNode()) ?? this.#forStreams;
     this.tokens = tokens;
-    this.#current = Math.floor(Math.random() * urls.length);
-  }
-
-  get urls(): readonly string[] {
-    return this.#urls;
+    this.#current = anyOf(list.given);
   }
 
   get url(): string {
-    return this.#urls[this.#current] as string;
+    const { learned } = this.#list;
+    if (learned !== this.#chosenFrom && this.#list.isSpare(this.#current)) this.#current = anyOf(learned);
+    this.#chosenFrom = learned;
+    return this.#current;
   }
 
   leave(url: string): void {
-    if (url === this.url) this.#current = (this.#current + 1) % this.#urls.length;
+    if (url !== this.url) return;
+    const urls = [...new Set(this.#list.all)];
+    this.#current = urls[(urls.indexOf(url) + 1) % urls.length] as string;
   }
 
   /**
@@ -73,7 +78,7 @@ export class Nodes {
     let probe: Exchange | undefined;
     const timer = setInterval(() => {
       if (probe) return silent();
-      if (this.#urls.length === 1) return; // a silent node is still the best hope
+      if (this.#list.all.length === 1) return; // a silent node is still the best hope
       probe = this.#http(`${url}/healthz`, { method: "GET", headers: {}, body: undefined });
       const heard = () => {
         probe = undefined;
@@ -109,12 +114,12 @@ export class Nodes {
     }
   }
 
-  /** A silent node is not hung up on: if the call was only slow, its reply would be lost and a read would run again. */
+  /** A silent node is not hung up on: if the call was only slow, its reply would be lost. */
   async #hedge<T>(attempt: Attempt, read: (response: Answer) => Promise<T>): Promise<T> {
     const { url } = this;
     const flights: Flight[] = [{}];
     const first = this.#request(url, attempt, read, flights[0] as Flight);
-    if (this.#urls.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
+    if (this.#list.all.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
 
     let timer: ReturnType<typeof setTimeout> | undefined;
     const second = new Promise<T>((resolve) => {
@@ -122,11 +127,14 @@ export class Nodes {
         this.leave(url);
         const flight = {};
         flights.push(flight);
-        resolve(this.#request(this.url, { ...attempt, left: attempt.left - PATIENCE }, read, flight));
+        const headers = attempt.calls ? { ...attempt.headers, "Berth-Attempt": "repeat" } : attempt.headers;
+        resolve(this.#request(this.url, { ...attempt, headers, left: attempt.left - PATIENCE }, read, flight));
       }, PATIENCE);
     });
+    // A run that left nothing behind is no answer once there is a second attempt, which may run again and write.
+    const counted = first.then((result) => (flights.length > 1 && flights[0]?.unsaved ? second : result));
     try {
-      return await Promise.race([first, second]);
+      return await Promise.race([counted, second]);
     } catch (error) {
       // It speaks for one of the two.
       throw flights.length > 1 && attempt.method !== "GET"
@@ -145,10 +153,7 @@ export class Nodes {
     const { answer, hangUp } = this.#http(`${url}/v1/nodes`, { method: "GET", headers, body: undefined });
     const timer = setTimeout(hangUp, PATIENCE);
     try {
-      const { urls } = JSON.parse(await (await answer).text()) as { urls: string[] };
-      if (urls.length === 0) return;
-      const stay = urls.indexOf(this.url);
-      [this.#urls, this.#current] = [urls, stay >= 0 ? stay : Math.floor(Math.random() * urls.length)];
+      this.#list.learn(url, JSON.parse(await (await answer).text()));
     } catch {
       // It asks again later.
     } finally {
@@ -174,6 +179,7 @@ export class Nodes {
       const response = await answer;
       if (response.headers.get("Berth-Node-Slow")) this.leave(url);
       if (response.ok) {
+        flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await read(response);
       }
@@ -190,6 +196,8 @@ export class Nodes {
   }
 }
 
+const anyOf = (urls: readonly string[]) => urls[Math.floor(Math.random() * urls.length)] as string;
+
 function traceHeaders(): Record<string, string> | undefined {
   const trace = activeTrace();
   return trace && { traceparent: trace.parent, ...(trace.state && { tracestate: trace.state }) };
@@ -198,9 +206,9 @@ function traceHeaders(): Record<string, string> | undefined {
 /** Reads a node's account of an error. Anything else is a proxy's, which may have passed the request on. */
 export function problem(text: string, otherwise: string, status = 500, streams = false): BerthError {
   try {
-    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened } = JSON.parse(text);
+    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened, fence } = JSON.parse(text);
     if (typeof code === "string" && (executed === "no" || executed === "maybe")) {
-      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened });
+      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened, fence: BigInt(fence ?? 0) });
     }
   } catch {
     // It is not even JSON.
