@@ -85,8 +85,11 @@ func TestAHostThatUnderstatesSizesCannotFillTheDisk(t *testing.T) {
 	for name, prefix := range map[string]string{"state": "u", "receipts": "r", "unknown entries": "z"} {
 		t.Run(name, func(t *testing.T) {
 			s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 8 << 20, ActorBytes: 8 << 20})
+			h := s.call(0)
 			for i := range 300 {
-				h := s.call(0) // a refusal ends the generation
+				if i%50 == 0 { // a refusal ends the generation
+					h = s.call(0)
+				}
 				// Each Save is plausible by itself: it might replace the last.
 				h.saves++
 				s.say(h, &wire.Save{
