@@ -220,12 +220,6 @@ func (h *Home) owesHook(c *change, last past) bool {
 	return slices.ContainsFunc(able, func(s *session) bool { return slices.Contains(s.hooked, kind) })
 }
 
-// stoppingToDestroy reports whether only a destroy may wake an actor now.
-func (h *Home) stoppingToDestroy(key string) bool {
-	c := h.changes[key]
-	return c != nil && c.Op == wire.Op_DESTROY && c.stage == stopping
-}
-
 // askForHook wakes the actor if it must. If no host is fit for that now, the next nudge tries again.
 func (h *Home) askForHook(c *change) {
 	if route, err := h.wake(c.Binding, nil, 0); err == nil {

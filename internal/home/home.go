@@ -207,8 +207,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err := h.mayWake(b, last); err != nil {
 			return Route{}, err
 		}
-		// A quarantine for some other method is no reason to go without the hook. Calls and alarms wait for the destroy.
-		if err := h.checkQuarantine(b.Key, &last); err != nil && !h.stoppingToDestroy(b.Key) {
+		if err := h.checkQuarantine(b.Key, &last); err != nil {
 			return Route{}, err
 		}
 		if err := h.needMemory(); err != nil {

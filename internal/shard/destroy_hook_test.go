@@ -58,7 +58,7 @@ func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
 		s.run(5 * time.Second)
 		disk, until := s.diskOf(0), int64(time.Hour)
 		disk[string(rune(lead.Suspects))+kind+"k"] = wire.Marshal(&wire.Suspect{
-			Key: kind + "k", Method: method, Crashes: 3, Quarantines: 2, QuarantinedUntil: until, AlarmsWaitUntil: until, Expires: until,
+			Key: kind + "k", Method: method, Crashes: 3, QuarantinedUntil: until, AlarmsWaitUntil: until, Expires: until,
 		})
 		s.electOn(0, disk)
 		s.attach()
