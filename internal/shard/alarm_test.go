@@ -18,7 +18,7 @@ type alarmStage struct {
 }
 
 func newAlarmStage(t *testing.T, actors int) *alarmStage {
-	s := &alarmStage{stage: newStage(t, 3), rungAt: map[string]time.Duration{}, saves: map[string]uint64{}}
+	s := &alarmStage{stage: newStage(t, 3), rungAt: map[string]time.Duration{}}
 	for i := range actors {
 		s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, i), Create: true}})
 	}
@@ -44,6 +44,9 @@ func (s *alarmStage) hook(run func(*host, *wire.Ring)) {
 
 // setAlarm saves when an actor's earliest is due, or with 0 that it has none.
 func (s *alarmStage) setAlarm(h *host, of *wire.Ring, due time.Duration) {
+	if s.saves == nil {
+		s.saves = map[string]uint64{}
+	}
 	s.saves[of.Key]++
 	s.say(h, &wire.Save{Term: h.term, Key: of.Key, Id: of.Id, Generation: of.Generation, Seq: s.saves[of.Key], Entries: []*wire.Entry{
 		{Key: []byte(wire.DueKey), Value: binary.BigEndian.AppendUint64(nil, uint64((due - prologue).Milliseconds())), Deleted: due == 0},

@@ -127,7 +127,7 @@ func TestAnAlarmThatFreezesHostsIsPutOffAndKept(t *testing.T) {
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
 	s.route(poison, 0)
-	alarms := &alarmStage{stage: s.stage, saves: map[string]uint64{}}
+	alarms := &alarmStage{stage: s.stage}
 	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
 	s.run(100 * time.Millisecond)
 	s.crash()
@@ -277,7 +277,7 @@ func TestAnAlarmThatGoesOnKillingHostsWaitsLongerEachTime(t *testing.T) {
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
 	s.route(poison, 0)
-	alarms := &alarmStage{stage: s.stage, saves: map[string]uint64{}}
+	alarms := &alarmStage{stage: s.stage}
 	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
 	s.run(100 * time.Millisecond)
 	s.kill()
