@@ -58,10 +58,14 @@ export class Storage {
   stateAsOf: number | undefined;
   /** While it is lost: that state is from a backup. */
   restored = false;
+  /** A hook before its destroy had no room. So that the next still runs, their writes stay in memory, and end with the generation. */
+  unsaved = false;
   /** While it loads: the page that it lacks, and the entries so far that only the host reads. */
   loading: { from: Bytes; own: Entry[] } | undefined = { from: NO_BYTES, own: [] };
   /** The number of the last Save acknowledged. */
   saved = 0;
+  /** The home's name for that, or for the last of the state that was loaded. */
+  lastSave = NO_BYTES;
   inFlight: { save: Save; bytes: number } | undefined;
 
   readonly #host: Host;
@@ -86,10 +90,16 @@ export class Storage {
     return (this.#backlog?.bytes ?? 0) >= MAX_BACKLOG;
   }
 
+  /** Whether a page is the one that is lacking, but is not of the same state as those before it. */
+  isOfAnotherState({ from, lastSave }: State): boolean {
+    return from.length > 0 && this.loading?.from === fromArray(from) && fromArray(lastSave) !== this.lastSave;
+  }
+
   /** Takes a page if it is the one that is lacking, and reports whether it was. */
   takePage(page: State): boolean {
     if (this.loading?.from !== fromArray(page.from)) return false;
     const { own } = this.loading;
+    this.lastSave = fromArray(page.lastSave);
     for (const entry of page.entries) {
       const key = fromArray(entry.key);
       if (garbled(entry)) this.garbled = true;
@@ -109,6 +119,14 @@ export class Storage {
 
   /** Makes a turn's writes the actor's own, and queues them to be saved with its call's receipt. */
   commit({ draft, posts, call }: Turn, reply: Uint8Array): void {
+    if (this.unsaved) {
+      for (const [key, value] of draft.writes ?? []) {
+        if (key[0] !== USER) continue;
+        if (value === null) this.entries.delete(key);
+        else this.entries.set(key, value);
+      }
+      return;
+    }
     this.#backlog ??= new Backlog();
     const backlog = this.#backlog;
     for (const [key, value] of draft.writes ?? []) {
@@ -149,8 +167,10 @@ export class Storage {
 
   /** Follows the success of the hook for lost state. With its age saved, the actor never looks lost again. */
   settleLoss(): void {
-    this.saveAge();
-    if (this.stateAsOf !== undefined) this.#backlog?.writes.set(OLDER, null);
+    if (!this.unsaved) {
+      this.saveAge();
+      if (this.stateAsOf !== undefined) this.#backlog?.writes.set(OLDER, null);
+    }
     this.lost = false;
     this.stateAsOf = undefined;
   }
@@ -167,6 +187,7 @@ export class Storage {
     if (this.inFlight || !backlog) return false;
     const { key, id, generation } = this.#of;
     const save = create(SaveSchema, { key, id, generation, seq: BigInt(this.saved + 1) });
+    save.lastSave = toArray(this.lastSave);
     let alarms = false;
     let outbox = backlog.posts.length > 0;
     for (const [key, value] of backlog.writes) {
@@ -185,9 +206,10 @@ export class Storage {
   }
 
   /** Reports whether that was the Save in flight. */
-  acknowledge(seq: bigint): boolean {
+  acknowledge(seq: bigint, name: Uint8Array): boolean {
     if (this.inFlight?.save.seq !== seq) return false;
     this.saved++;
+    this.lastSave = fromArray(name);
     this.inFlight = undefined;
     return true;
   }
