@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -121,15 +122,41 @@ func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
 	writers := s.opsWrite("a", 1)
 	time.Sleep(3 * time.Second)
 	t.Logf("%d writes in the 3 s before", writers.acknowledged.Load())
+	before := s.contents(s.disk(old))
 	s.start(old)
-	t.Logf("restarts: %v", s.opsSupervise(30*time.Second, append(s.in("a"), old)...))
+	if restarts := s.opsSupervise(30*time.Second, append(s.in("a"), old)...); len(restarts) != 1 || restarts[old] == 0 {
+		t.Errorf("only the old machine should have stopped, and these were started again: %v", restarts)
+	}
 	s.kill(old)
+	if after := s.contents(s.disk(old)); !maps.Equal(before, after) {
+		t.Errorf("the old machine's folder held\n%v\nand now holds\n%v", before, after)
+	}
 	s.opsSupervise(10*time.Second, s.in("a")...)
 	writers.check(s) // and the nodes' logs are checked for panics
 	for _, problem := range s.overview("b").Problems {
 		if problem.DC == "a" && strings.Contains(problem.Summary, "lost data") {
 			t.Errorf("berth status: %s", problem.Summary)
 		}
+	}
+}
+
+// The old machine boots while the new one is frozen, so it cannot find out by itself. Its peers tell it once the new one answers.
+// The last node of the last datacenter dials no link at all.
+func TestAReplacedMachineIsToldToStop(t *testing.T) {
+	s := newOpsSite(t, 2, 1, 1, 3)
+	for _, name := range []string{"c-node-1", "c-node-3"} {
+		old := s.opsFailMachine(name)
+		s.start(name)
+		s.awaitReady(s.in("c")...)
+		s.signal(syscall.SIGSTOP, name)
+		s.start(old)
+		s.until("the old machine runs", func() bool { return strings.Contains(s.log(old), "started") })
+		s.signal(syscall.SIGCONT, name)
+		s.until("the old machine has stopped", func() bool { return !s.running(old) })
+		if code := s.nodes[old].process.ProcessState.ExitCode(); code != 8 || !strings.Contains(s.log(old), "another process answers at this node's address") {
+			t.Errorf("it exited with %d, having said:\n%s", code, s.log(old))
+		}
+		s.awaitReady(s.in("c")...)
 	}
 }
 

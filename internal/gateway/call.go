@@ -40,7 +40,7 @@ func (g *Gateway) call(r *request, route *route) {
 	r.acts, r.id = true, id
 	switch {
 	case route.host != 0:
-		m.Generation, r.host = route.generation, route.host
+		m.Generation, r.host, r.hostsActor = route.generation, route.host, id
 		r.generation, m.StateSent = route.generation, route.woke
 		g.pass(r, route.host, m, wire.HostPatience)
 	case g.reachable(r, route.home):
@@ -60,7 +60,7 @@ func (g *Gateway) callMessage(r *request, seq uint64, id string) *wire.Request {
 		Seq: seq, Op: wire.Op_CALL, Key: r.Key, Id: id, Method: r.Method, Body: r.Body,
 		IdempotencyKey: r.IdempotencyKey, KeepReceipt: r.KeepReceipt, Stream: r.Stream, Chain: r.Chain, Trace: r.Trace,
 		Subject: r.Subject, TimeoutMs: uint32(max(1, (r.deadline - g.now).Milliseconds())), TimeoutFrom: int64(g.now),
-		Repeat: r.Repeat || r.maybe,
+		Repeat: r.Repeat || r.maybe, Fence: r.Fence,
 	}
 }
 
@@ -71,6 +71,13 @@ func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
 		return from == r.host
 	}
 	return from.DC() != g.Self.DC() || m.Id == r.id || m.Id == r.pin
+}
+
+// correct replaces all in a host's reply that is not the host's to say. Sockets follow the actor and the home that a reply
+// names, and clients pin their retries to that actor.
+func (r *request) correct(m *wire.Reply) {
+	m.Id, m.Home = r.hostsActor, "" // onReply names this datacenter
+	m.Binding, m.Created, m.SettledMs, m.Ticket = nil, false, 0, 0
 }
 
 // onReply takes the answer to an attempt at a call: from a host, from the home on its behalf, or from a gateway abroad.
@@ -85,8 +92,11 @@ func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
 	g.timeCall(r, from, m)
 	switch {
 	case r.Op != wire.Op_CALL, m.Seq <= r.void:
+	case m.Unsaved && r.maybe && !r.awaits(m.Seq):
+		// That run left nothing behind, so a later attempt may run the handler again, and write.
+		g.Note("passed over a read that had been repeated")
 	case !m.Error.Retryable():
-		// A result is as good from an attempt that was given up on, though an error must then say "maybe".
+		// Any other result is as good from an attempt that was given up on, though an error must then say "maybe".
 		if r.to != 0 && r.acts && !r.awaits(m.Seq) {
 			r.mayHaveActed() // a newer attempt is still in flight
 		}

@@ -108,7 +108,7 @@ type request struct {
 	host     wire.Addr     // the last that it was sent to
 	maybe    bool          // some attempt may have taken effect
 	doubted  uint64        // the version whose successor such an attempt may have made
-	void     uint64        // attempts up to this one went to an actor that is dead, and did nothing there
+	void     uint64        // attempts up to this one did nothing and never will: their actor is dead, or has fenced them off
 	learned  *wire.Binding // newer than what the local shard last said
 	lastErr  *wire.Error
 	refused  int
@@ -116,6 +116,7 @@ type request struct {
 	line     *line // that it has places in
 	position int   // among its key's calls at the host, when it joined them
 
+	hostsActor   string // the ID that it was sent to host under. That may answer late, when the current attempt names no actor.
 	generation   uint64 // the last that it was sent to
 	unansweredBy uint64 // the last generation whose host left an attempt unanswered
 	unreachable  uint64 // the last generation whose host this node had no connection to
@@ -237,10 +238,10 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.Transmit(wire.Frame{From: g.Self, To: from, Via: via, Shard: g.Shard, Body: reply})
 		})
 	case *wire.Reply:
-		if f.From.IsHost() {
-			m.Binding = nil // only a node's word makes a decision
-		}
 		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
+			if f.From.IsHost() {
+				r.correct(m)
+			}
 			g.onReply(r, f.From, m)
 		} else if m.Opened {
 			g.cancel(hop{f.From, m.Seq})
