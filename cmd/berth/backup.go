@@ -45,12 +45,12 @@ func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
 type restoreCmd struct {
 	sessionFlags
 	From struct {
-		File   string  `arg:"" help:"The backup, or - for the standard input."`
-		Rate   float64 `default:"32" help:"At most so many megabytes a second."`
-		Actors float64 `default:"10000" help:"At most so many actors a second."`
-	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and saved none since. Those of a home that was declared lost come to the node's datacenter. This is the default."`
-	Hold    struct{} `cmd:"" help:"Keep every actor that has lost its state from starting afresh. Its calls fail as retryable until it is restored."`
-	Release struct{} `cmd:"" help:"End the hold."`
+		Files  []string `arg:"" name:"file" help:"The backups, in any order, or - for the standard input."`
+		Rate   float64  `default:"32" help:"At most so many megabytes a second."`
+		Actors float64  `default:"10000" help:"At most so many actors a second."`
+	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter. This is the default."`
+	Hold    struct{} `cmd:"" help:"Also hold actors whose disks go back in time, until they are restored. Those that lose all of their state are held without this."`
+	Release struct{} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
@@ -62,5 +62,5 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 		return errNoRate
 	}
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = cli.MaxOffers // or most would need a new connection
-	return s.End(s.Restore(ctx, c.From.File, cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}))
+	return s.End(s.Restore(ctx, c.From.Files, cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}))
 }

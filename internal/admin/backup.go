@@ -63,7 +63,7 @@ func askLeader[A refusable](ctx context.Context, a *Admin, dc wire.DC, shard wir
 	return found, found.GetError()
 }
 
-// Hold has every shard decide whether actors that have lost their state wait for a restore.
+// Hold has every shard decide on a hold, or on the release of that and of all the losses so far.
 // It returns once every datacenter that is not cut off knows.
 func (a *Admin) Hold(ctx context.Context, on bool) *wire.Error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -81,32 +81,38 @@ func (a *Admin) Hold(ctx context.Context, on bool) *wire.Error {
 }
 
 func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, on bool) *wire.Error {
-	var decided *wire.Binding
-	for first := true; first || decided.GetHolds() != on; first = false {
-		version := decided.GetVersion()
+	for m := (&wire.Hold{On: on}); m != nil; {
 		held, err := askLeader[*wire.Held](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
-			return &wire.Hold{Seq: seq, On: on, Version: version}
+			return &wire.Hold{Seq: seq, On: m.On, Version: m.Version, Lives: m.Lives}
 		})
 		if err != nil {
 			return err
 		}
-		decided = held.Decided
-	}
-	for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
-		if err := a.tellHold(ctx, dc, shard, decided); err != nil {
-			return err
+		if m.Follow(held) == nil {
+			if err := a.tellHold(ctx, shard, held); err != nil {
+				return err
+			}
 		}
+		m = m.Follow(held)
 	}
 	return nil
 }
 
-// tellHold goes on only while a datacenter seems to be there. One that is not learns by its feeds, or in rejoining.
-func (a *Admin) tellHold(ctx context.Context, dc wire.DC, shard wire.Shard, decided *wire.Binding) (err *wire.Error) {
-	for decided != nil && !a.cfg.View().CutOff(dc) {
-		try, cancel := context.WithTimeout(ctx, time.Second)
-		_, err = askLeader[*wire.Held](try, a, dc, shard, func(seq uint64) wire.Message { return &wire.Hold{Seq: seq, Decided: decided} })
-		if cancel(); err == nil || ctx.Err() != nil {
-			return err
+// tellHold tells each datacenter of a decision, and adds to held the losses that they know of, since this one may be behind.
+// It goes on only while a datacenter seems to be there. One that is not learns by its feeds, or in rejoining.
+func (a *Admin) tellHold(ctx context.Context, shard wire.Shard, held *wire.Held) *wire.Error {
+	for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
+		for held.Decided != nil && !a.cfg.View().CutOff(dc) {
+			try, cancel := context.WithTimeout(ctx, time.Second)
+			theirs, err := askLeader[*wire.Held](try, a, dc, shard, func(seq uint64) wire.Message { return &wire.Hold{Seq: seq, Decided: held.Decided} })
+			cancel()
+			if err == nil {
+				held.Lives = wire.MergeLives(held.Lives, theirs.Lives)
+				break
+			}
+			if ctx.Err() != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -62,6 +62,34 @@ func (a *Admin) poll(nodes []wire.Addr) (_ map[wire.Addr]*wire.Report, timedOut 
 	return reports, ctx.Err() != nil
 }
 
+// NeedSilence returns an error if any node of a datacenter is in reach, of this node or of one that answers it. A shard hears only
+// its like, so it takes a datacenter for silent whose nodes run but do not lead that shard. An unknown name is left to the gateway.
+func (a *Admin) NeedSilence(datacenter string) *wire.Error {
+	view := a.cfg.View()
+	c := view.Cluster()
+	dc, known := c.DC(datacenter)
+	if !known {
+		return nil
+	}
+	heard := func(by, node wire.Addr) *wire.Error {
+		return wire.Errorf(wire.CodeStillHeard, "%s still hears %s, whose node %s is running", a.name(by.DC()), datacenter, c.Node(node).Name)
+	}
+	for _, node := range c.NodesOf(dc) {
+		if node == a.cfg.Self || view.Via(node) != 0 {
+			return heard(a.cfg.Self, node)
+		}
+	}
+	reports, _ := a.poll(c.Nodes())
+	for _, by := range slices.Sorted(maps.Keys(reports)) {
+		for _, link := range reports[by].Links {
+			if node := wire.Addr(link.Node); node.DC() == dc && c.Has(node) {
+				return heard(by, node)
+			}
+		}
+	}
+	return nil
+}
+
 // Run answers other nodes' polls until ctx ends.
 func (a *Admin) Run(ctx context.Context) {
 	for {

@@ -64,7 +64,9 @@ func (r *Reader) Next() (*wire.Bundle, error) {
 func (r *Reader) addPart(bundle *wire.Bundle, offset uint64) (*largeActor, error) {
 	part := bundle.Actors[0]
 	if part.Part == 0 {
-		r.large[bundle.Shard] = &largeActor{state: &wire.ActorState{Key: part.Key, Id: part.Id, HostVersion: part.HostVersion, Awake: part.Awake}}
+		r.large[bundle.Shard] = &largeActor{state: &wire.ActorState{
+			Key: part.Key, Id: part.Id, HostVersion: part.HostVersion, Awake: part.Awake, WrittenUntil: part.WrittenUntil, Stays: part.Stays,
+		}}
 	}
 	large := r.large[bundle.Shard]
 	if len(bundle.Actors) > 1 || large == nil || large.parts != part.Part || large.state.Id != part.Id {

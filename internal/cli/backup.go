@@ -46,9 +46,12 @@ func (c Contents) String() string {
 	return fmt.Sprintf("%d actors (%.1f MB) of %s, as of %s", c.Actors, float64(c.Bytes)/1e6, printable(c.Datacenter), c.Taken.Format(time.RFC3339))
 }
 
-// Backup writes that of the node's datacenter. A file of that name is replaced only by one that is complete and durable.
+// Backup writes that of the node's datacenter. A file of that name is replaced only by one of the same datacenter that is complete and durable.
 // If some actors cannot be read, Backup writes all the others, names the failures and returns an error.
 func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond float64, options backup.Options) error {
+	if manifest, err := s.manifest(); err == nil && manifest.Control == "" && s.url()+s.DC == "" {
+		return errors.New("no backup was made: say with --dc which datacenter to back up") // or it would be whichever answers
+	}
 	var contents Contents
 	began := time.Now()
 	take := func(out io.Writer) (err error) {
@@ -61,7 +64,7 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		s.Out = s.Notes
 		err = take(file)
 	} else {
-		path, err = writeFile(path, take, func() bool { return contents.Failed == 0 })
+		path, err = writeFile(path, take, func() (string, error) { return nameFor(path, contents) })
 	}
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
@@ -166,9 +169,50 @@ func (o *outages) record(datacenter string, shard uint32, err error) (down bool)
 	return false
 }
 
-// writeFile writes a file durably, and returns its name. One that is not complete replaces no file at the given path,
-// since that may have the only copy of the actors that it lacks.
-func writeFile(path string, write func(io.Writer) error, complete func() bool) (string, error) {
+// nameFor returns the name under which to keep a backup that was asked for at path. One that is not complete replaces no file,
+// since that may have the only copy of the actors that it lacks. Nor does any replace what is not an earlier one of its datacenter.
+func nameFor(path string, contents Contents) (string, error) {
+	if contents.Failed > 0 {
+		name := path
+		for n := 1; exists(name); n++ {
+			if name = path + incompleteSuffix; n > 1 {
+				name += fmt.Sprint("-", n)
+			}
+		}
+		return name, nil
+	}
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist), err == nil && info.Mode().IsRegular() && info.Size() == 0: // as mktemp leaves it
+		return path, nil
+	case err != nil:
+		return "", err
+	case !info.Mode().IsRegular():
+		return "", fmt.Errorf("%q is not a regular file; to write to the standard output, use -", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	earlier, err := backup.NewReader(bufio.NewReader(file))
+	if err != nil {
+		return "", fmt.Errorf("%q is kept, since it cannot be read as an earlier backup: %w", path, err)
+	}
+	if h := earlier.Header; h.Cluster != contents.Cluster || h.Datacenter != contents.Datacenter {
+		return "", fmt.Errorf("%q is kept, since it is a backup of %s in cluster %s, and the node that answered is of %s in cluster %s",
+			path, printable(h.Datacenter), printable(h.Cluster), printable(contents.Datacenter), printable(contents.Cluster))
+	}
+	return path, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+// writeFile writes a file durably beside path, and then gives it the name that it is told, which it returns.
+func writeFile(path string, write func(io.Writer) error, name func() (string, error)) (string, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return "", err
@@ -177,9 +221,8 @@ func writeFile(path string, write func(io.Writer) error, complete func() bool) (
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return "", err
 	}
-	_, err = os.Lstat(path)
-	if !complete() && !errors.Is(err, os.ErrNotExist) {
-		path += incompleteSuffix
+	if path, err = name(); err != nil {
+		return "", err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return "", err

@@ -97,7 +97,7 @@ func TestARestoreNamesEachFailureAndRestoresTheRest(t *testing.T) {
 		return answer
 	})
 	wantNamed(t, s.Verify(path), notes, "huge", "forged", "omitted")
-	err = s.Restore(t.Context(), path, Pace{Megabytes: 1e3, Actors: 1e6})
+	err = s.Restore(t.Context(), []string{path}, Pace{Megabytes: 1e3, Actors: 1e6})
 	wantNamed(t, err, notes, "huge", "forged", "omitted", "stuck", "abroad")
 	slices.Sort(restored)
 	if !slices.Equal(restored, []string{"first", "last"}) {

@@ -34,7 +34,9 @@ func (s *Session) DeclareLost(ctx context.Context, dc string) error {
 	} else if err != nil {
 		return err
 	}
-	return s.report(confirmation, "%s is declared lost.", dc)
+	return s.report(confirmation, `%s is declared lost. Its actors are held, and their calls fail as retryable. Next:
+  berth restore FILE... --dc DC    brings them back in DC, from the backups that you have
+  berth restore release            then lets the rest go on without their state; with no backup, run only this`, dc)
 }
 
 // Vouch gives an operator's word for a datacenter's disks, and waits until that datacenter serves. Only its own nodes can be asked.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,15 +39,16 @@ type Outcome struct {
 	RestoredBefore int      `json:"restored_before"`
 	Intact         int      `json:"intact"`
 	Newer          int      `json:"newer"`
+	WrittenSince   int      `json:"written_since"`
 	Destroyed      int      `json:"destroyed"`
 	Failed         int      `json:"failed"`
 }
 
-// Hold says whether actors that have lost their state wait for a restore.
+// Hold sets a hold by hand, or else ends that and releases the actors of every loss so far.
 func (s *Session) Hold(ctx context.Context, on bool) error {
-	path, done := httpapi.ReleasePath, "Actors that have lost their state no longer wait for a restore."
+	path, done := httpapi.ReleasePath, "The losses so far are accepted. Actors that were not restored go on with older state, or with none."
 	if on {
-		path, done = httpapi.HoldPath, "Actors that have lost their state wait for a restore, until `berth restore release`."
+		path, done = httpapi.HoldPath, "Actors that have older state wait for a restore too, until `berth restore release`. A datacenter that is cut off learns that only after the heal."
 	}
 	if _, _, err := s.do(ctx, request{method: http.MethodPost, path: path}); err != nil {
 		return fmt.Errorf("not done in every shard, so run this again: %w", repeatable(err))
@@ -54,30 +56,68 @@ func (s *Session) Hold(ctx context.Context, on bool) error {
 	return s.report(map[string]bool{"hold": on}, "%s", done)
 }
 
-// Restore checks the whole of a backup, and only then offers its actors. Orphans go to the node's datacenter.
-func (s *Session) Restore(ctx context.Context, path string, pace Pace) error {
-	file, contents, err := s.openVerified(path)
-	if err != nil {
-		return fmt.Errorf("nothing was restored: %w", err)
+// Restore checks the whole of each backup, and only then offers their actors. Orphans go to the node's datacenter.
+// The newest file goes first, since an actor serves as soon as it is restored, and a write then shuts a newer file out.
+func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error {
+	var files []verified
+	defer func() {
+		for _, f := range files {
+			_ = f.Close() // it was only read
+		}
+	}()
+	for _, path := range paths {
+		file, contents, err := s.openVerified(path)
+		if err != nil {
+			return fmt.Errorf("nothing was restored: %s: %w", path, err)
+		}
+		files = append(files, verified{file, contents})
+		if contents.Cluster != files[0].contents.Cluster {
+			return fmt.Errorf("nothing was restored: %s and %s are of different clusters", paths[0], path)
+		}
 	}
-	defer file.Close()
-	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: contents}}
-	r.outcome.Failed = contents.Failed
-	err = r.run(ctx, file, pace)
+	slices.SortStableFunc(files, func(a, b verified) int { return b.contents.Taken.Compare(a.contents.Taken) })
+	var failures error
+	for _, f := range files {
+		finished, err := s.restore(ctx, f, pace)
+		if failures = errors.Join(failures, err); !finished {
+			return failures
+		}
+	}
+	if failures == nil {
+		fmt.Fprintln(s.Notes, "Once you have restored every backup that you need, run `berth restore release`.")
+	}
+	return failures
+}
+
+type verified struct {
+	*os.File
+	contents Contents
+}
+
+// restore offers one file's actors, and reports whether it got to the last.
+func (s *Session) restore(ctx context.Context, f verified, pace Pace) (finished bool, err error) {
+	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: f.contents}}
+	r.outcome.Failed = f.contents.Failed
+	err = r.run(ctx, f.File, pace)
+	finished = err == nil
 	o := r.outcome
 	switch {
-	case err != nil:
+	case !finished:
 		err = fmt.Errorf("the restore is unfinished, and it is safe to run it again: %w", err)
 	case o.Failed > 0:
 		err = fmt.Errorf("%d actors could not be restored, and it is safe to run the restore again", o.Failed)
 	}
-	return errors.Join(err, s.report(o, `The backup has %v. In %.1f s:
+	if o.WrittenSince > 0 {
+		err = errors.Join(err, fmt.Errorf("%d actors needed the backup, but have written since their loss, and were not restored", o.WrittenSince))
+	}
+	return finished, errors.Join(err, s.report(o, `The backup has %v. In %.1f s:
 %8d restored
 %8d had been restored before
 %8d had not lost their state
 %8d had lost some or all of it, but have newer state than the backup
+%8d needed the backup, but have written since their loss
 %8d have been destroyed
-%8d failed`, contents, time.Since(began).Seconds(), o.Restored, o.RestoredBefore, o.Intact, o.Newer, o.Destroyed, o.Failed))
+%8d failed`, f.contents, time.Since(began).Seconds(), o.Restored, o.RestoredBefore, o.Intact, o.Newer, o.WrittenSince, o.Destroyed, o.Failed))
 }
 
 // openVerified keeps a copy of what cannot be read twice.
@@ -178,6 +218,9 @@ func (r *restorer) count(key string, v *wire.Verdict) {
 	case wire.Verdict_NEWER:
 		o.Newer++
 		fmt.Fprintf(r.Notes, "newer: %q\n", key)
+	case wire.Verdict_WRITTEN_SINCE:
+		o.WrittenSince++
+		r.nameFailure(key, "the backup has writes that it lost, but it has written since, and is left as it is")
 	default:
 		o.Failed++
 		r.nameFailure(key, v.Error.GetDetail())

@@ -84,7 +84,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	case b.Namespace != nil:
 		d.namespaces.put(b.Namespace)
 	case b.Key == holdKey:
-		d.holding = b.Holds
+		d.hold = b.CloneVT()
 	}
 	waiting := d.closeVersion(b.Key)
 	d.dropMark(b.Key)

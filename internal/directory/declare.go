@@ -15,21 +15,24 @@ import (
 // The shard that the operator asks polls the others, whether they are serving or rejoining. Once a majority has reported that
 // it does not hear the datacenter, and nobody in reach does, the shard saves the number. The operator is answered once a
 // majority has saved it. The rest learn it from the messages that shards exchange anyway.
+//
+// A declaration cannot be withdrawn, and one shard may hear the datacenter where another does not. So the operator's node has
+// every shard check it before it lets any save it: see node/declare.go.
 
 // unmetLives is how far a declaration reaches past the last life that its makers have met. A datacenter
 // that is cut off may have met later ones, which never served, and would wait for them for ever.
 const unmetLives = 64
 
 // DeclareLost returns nil once a majority has saved that a datacenter is lost. Until then each call takes the declaration a
-// step further and returns a retryable error, or refuses it.
-func (d *Directory) DeclareLost(dc wire.DC) *wire.Error {
+// step further and returns a retryable error, or refuses it. With checkOnly it returns nil where it would begin to save.
+func (d *Directory) DeclareLost(dc wire.DC, checkOnly bool) *wire.Error {
 	if d.gone() {
 		return wire.Errorf(wire.CodeUnavailable, "%v", errDeclaredLost)
 	}
 	if dc == d.t.DC() || d.hearing()&(1<<dc) != 0 {
 		return d.stillHeard(d.t.DC(), dc)
 	}
-	err := d.declare(dc)
+	err := d.declare(dc, checkOnly)
 	if err == nil {
 		return nil
 	}
@@ -41,9 +44,9 @@ func (d *Directory) DeclareLost(dc wire.DC) *wire.Error {
 }
 
 // declare goes as far with a declaration as the reports so far allow.
-func (d *Directory) declare(dc wire.DC) *wire.Error {
+func (d *Directory) declare(dc wire.DC, checkOnly bool) *wire.Error {
 	reports, err := d.reportsOfSilence(dc)
-	if err != nil {
+	if err != nil || checkOnly {
 		return err
 	}
 	// Others may have met a replacement that this shard has not. Then it is the replacement that the operator means.

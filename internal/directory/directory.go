@@ -17,7 +17,7 @@
 //   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
 //   - founding.go checks that a shard whose disks say that it is new has never run before.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
-//   - hold.go says whether actors that have lost their state wait for a restore.
+//   - hold.go says which actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
 //   - list.go scans the bindings, for listings and backups.
@@ -74,7 +74,7 @@ type Directory struct {
 	methodsSum  uint64
 	catalogSize catalogSize
 	namespaces  namespaces
-	holding     bool // see Holding
+	hold        *wire.Binding // under holdKey, or nil; replaced and never changed
 }
 
 // Open takes up the work of the shard's last leader.
@@ -93,7 +93,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadFeed()
 	d.loadChangeLog()
 	d.loadLosses()
-	d.holding = d.Binding(holdKey).GetHolds()
+	d.hold = d.Binding(holdKey)
 	d.loadNamespaces()
 	if t.Suspect || t.Progress.Rejoining {
 		d.startRejoin()

@@ -1,25 +1,73 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
 )
 
-// An operator may hold every actor that has lost its state, so that a restore reaches it before its callers do.
-// Like a datacenter's loss, that is decided under a key that no actor can have. So whoever adopts an orphan
-// knows of it, and so does a datacenter that comes back with empty disks.
+// An actor whose home was declared lost, or came back with nothing, waits for a restore: if it started afresh, its first write
+// would shut its backup out. That hold is no message or record that could come too late. It follows from the loss itself, and what
+// the datacenters decide is its release, under a key that no actor can have. So a shard that is behind holds too much, and never
+// too little.
+//
+// A loss is named by its datacenter and a life: the first that is not lost, or the one that began with nothing. Lives only rise,
+// so a release of the lives so far covers no later loss.
+//
+// An operator may also set a hold by hand, which covers the actors that a loss has left with older state.
 const holdKey = "/hold"
 
-// Holding reports whether actors that have lost their state must wait for a restore.
-func (d *Directory) Holding() bool { return d.holding }
+// Holds says which actors wait for a restore, as of one moment. It may be used aside.
+type Holds struct {
+	// Decided is the last decision on holds and releases, or nil.
+	Decided *wire.Binding
 
-// Hold answers with the latest decision on whether to hold. If m names that version and wants otherwise, it also proposes
+	here      wire.DC
+	firstLife []uint32
+	emptiedIn uint32
+}
+
+// Holds returns those that are in force.
+func (d *Directory) Holds() Holds {
+	return Holds{Decided: d.hold, here: d.t.DC(), firstLife: slices.Clone(d.firstLife), emptiedIn: d.t.Progress.EmptiedIn}
+}
+
+// Orphan reports whether an actor's home has been declared lost.
+func (h Holds) Orphan(b *wire.Binding) bool { return b.HomeLife < h.firstLife[b.Home] }
+
+// Unreleased names the losses that took all of an actor's state, or returns nil if an operator has released them all.
+func (h Holds) Unreleased(b *wire.Binding) []uint32 {
+	lives := b.LostLives
+	if h.Orphan(b) {
+		lives = wire.WithLife(lives, b.Home, h.firstLife[b.Home])
+	} else if b.Home == h.here && b.HomeLife < h.emptiedIn {
+		lives = wire.WithLife(lives, b.Home, h.emptiedIn)
+	}
+	if h.Decided.Releases(lives) {
+		return nil
+	}
+	return lives
+}
+
+// Cover reports whether an actor that has lost its state must not start afresh.
+func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) != nil }
+
+// Holding reports whether there is a hold that an operator has yet to release.
+func (d *Directory) Holding() bool {
+	emptiedIn := d.t.Progress.EmptiedIn
+	return d.hold.GetHolds() || !d.hold.Releases(d.firstLife) || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
+}
+
+// livesSoFar names every loss that this shard can know of.
+func (d *Directory) livesSoFar() []uint32 { return wire.MergeLives(d.firstLife, d.consensus.Lives) }
+
+// Hold answers with the latest decision on holds. If m names that version and wants otherwise, it also proposes
 // the next, which the asker sees when it asks again. If m brings a decision, it only learns that.
 func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.Held)) {
 	if m.Decided.GetKey() == holdKey {
 		d.Learn(m.Decided)
-		answer(&wire.Held{Decided: d.Binding(holdKey)})
+		answer(&wire.Held{Decided: d.Binding(holdKey), Lives: d.livesSoFar()})
 		return
 	}
 	if waiting := d.Waiting(); waiting != nil {
@@ -27,9 +75,11 @@ func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.
 		return
 	}
 	d.Resolve(&Query{Key: holdKey, Need: Authoritative, Expires: expires, Done: func(r Result) {
-		answer(&wire.Held{Error: r.Err, Decided: r.Binding})
-		if r.Err == nil && r.Binding.GetHolds() != m.On && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
-			d.Propose(&wire.Binding{Key: holdKey, Version: m.Version + 1, Destroyed: true, Holds: m.On})
+		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar()})
+		differs := r.Binding.GetHolds() != m.On || !r.Binding.Releases(m.Lives)
+		if r.Err == nil && differs && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
+			released := wire.MergeLives(r.Binding.GetReleasedLives(), m.Lives)
+			d.Propose(&wire.Binding{Key: holdKey, Version: m.Version + 1, Destroyed: true, Holds: m.On, ReleasedLives: released})
 		}
 	}})
 }

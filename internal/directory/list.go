@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"slices"
 
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
@@ -54,10 +53,4 @@ func (d *Directory) ScanLive(from []byte, visit func(*wire.Binding) bool) (next 
 		return true
 	})
 	return next
-}
-
-// HasHome returns a test of whether a binding is live and not an orphan, by the losses known now. The test may be run aside.
-func (d *Directory) HasHome() func(*wire.Binding) bool {
-	firstLife := slices.Clone(d.firstLife)
-	return func(b *wire.Binding) bool { return b.Live() && b.HomeLife >= firstLife[b.Home] }
 }

@@ -233,6 +233,7 @@ func (d *Directory) beginLife(lostData bool) {
 	progress, start := &d.t.Progress, d.lifeStart()
 	if d.own().Beat == 0 { // an empty disk needs no witness
 		progress.MissingEarliestLife, progress.MissingLatestLife = thisRejoin, thisRejoin
+		progress.EmptiedIn = d.own().Life
 	}
 	progress.MissingEarliestLife = min(progress.MissingEarliestLife, d.own().Life)
 	progress.MissingLatestLife = min(progress.MissingLatestLife, d.own().Life)

@@ -17,6 +17,7 @@ func (g *Gateway) resolve(r *request) {
 		Create: r.creates(), Learned: r.learned, Deadline: int64(r.deadline), UnansweredBy: r.unansweredBy,
 		Unreachable:     r.unreachable,
 		WantsCandidates: r.wantsCandidates(),
+		CheckOnly:       r.CheckOnly,
 	}
 	switch {
 	case r.Op == wire.Op_INQUEST:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
@@ -28,6 +29,7 @@ type reading struct {
 	cursor       kv.Cursor
 	prefixLength int
 	state        *wire.ActorState // the part that was read last, which a repeated request gets again
+	note         wire.Restoration // of the same moment as the state
 	next         []byte           // where the backup goes on after this actor
 	idle         bool
 }
@@ -44,7 +46,8 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	c := h.t.Cluster
 	answer := &wire.BackedUp{Seq: m.Seq, Cluster: c.ID, Datacenter: c.Datacenters[h.t.DC()].Name, Shards: uint32(c.Shards), Term: h.t.Number()}
 	reader := &bundleReader{
-		h: h, request: m, number: h.t.Random() | 1, hasHome: h.dir.HasHome(),
+		h: h, request: m, number: h.t.Random() | 1, holds: h.dir.Holds(),
+		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
 	h.t.Aside(func() {
@@ -88,8 +91,11 @@ func (r *reading) readPart(part uint32) {
 	size := 0
 	open := r.cursor.Each(func(key, value []byte) bool {
 		key = key[r.prefixLength:]
+		if string(key) == wire.RestorationKey {
+			lead.Decode(value, &r.note)
+		}
 		if !wire.BackedUpEntry(key) {
-			return !isPartial(key, value)
+			return !r.note.Partial && !r.hasNothing()
 		}
 		entry := &wire.Entry{Key: key, Value: value}
 		size += entry.RestoreSize()
@@ -106,6 +112,10 @@ func (r *reading) readPart(part uint32) {
 		r.cursor.Close()
 	}
 }
+
+// hasNothing reports whether the actor has started afresh, and has written nothing. What its host has saved must not pass for
+// state that is newer than its last backup.
+func (r *reading) hasNothing() bool { return r.note.Afresh && unchanged(&r.note) }
 
 // keepReading makes room for a reading by dropping the oldest.
 func (h *Home) keepReading(r *reading) {
@@ -133,8 +143,13 @@ type bundleReader struct {
 	h          *Home
 	request    *wire.Backup
 	number     uint64
-	hasHome    func(*wire.Binding) bool
 	roundStart uint64 // the earliest that the round can have begun, by the wall clock
+
+	// As they were when the leader took the request.
+	holds             directory.Holds
+	losses            *wire.Losses
+	life, intactSince uint32
+	now               uint64
 
 	bundle *wire.Bundle
 	size   int
@@ -162,7 +177,9 @@ func (r *bundleReader) read(bundle *wire.Bundle) (next []byte) {
 	return next
 }
 
-func (r *bundleReader) count() int { return len(r.bundle.Actors) + len(r.bundle.Elsewhere) }
+func (r *bundleReader) count() int {
+	return len(r.bundle.Actors) + len(r.bundle.Elsewhere) + len(r.bundle.Omitted)
+}
 
 func (r *bundleReader) full() bool {
 	return r.large != nil || r.leftOver != "" || wire.BundleFull(r.count(), r.size)
@@ -178,7 +195,9 @@ func (r *bundleReader) readRange() (next []byte) {
 	})
 	here := r.h.t.DC()
 	return r.h.dir.ScanLive(r.request.From, func(b *wire.Binding) bool {
-		if b.Home == here || arriving[b.Key] || leftSince(b, here, r.roundStart) {
+		// However long ago an actor left, the last file from here may be all that there is of it until it has been restored.
+		awaited := leftSince(b, here, 0) && r.holds.Unreleased(b) != nil
+		if b.Home == here || arriving[b.Key] || leftSince(b, here, r.roundStart) || awaited {
 			r.add(b)
 		}
 		return !r.full()
@@ -204,7 +223,11 @@ func (r *bundleReader) readWanted() (next []byte) {
 
 // add puts an actor's state in the bundle, or says where else it is. An actor that is destroyed, or an orphan, has no state.
 func (r *bundleReader) add(b *wire.Binding) {
-	if !r.hasHome(b) {
+	if !b.Live() {
+		return
+	}
+	if r.holds.Orphan(b) {
+		r.omitIf(r.holds.Cover(b), b)
 		return
 	}
 	b = r.afterProposedMove(b)
@@ -219,11 +242,15 @@ func (r *bundleReader) add(b *wire.Binding) {
 	read.readPart(0)
 	state := read.state
 	switch {
+	case state.Entries != nil && r.holds.Decided.GetHolds() && (loss != nil || untoldOfLoss(state, &read.note)):
+		read.cursor.Close()
+		r.omitIf(true, b)
 	case state.More && r.count() > 0:
 		read.cursor.Close()
 		r.leftOver = b.Key
 	case state.Entries != nil:
-		state.Entries = withMark(state.Entries, loss)
+		r.date(state, &read.note, loss)
+		state.Stays = staysAfterLeaving(b, r.life, r.losses)
 		state.HostVersion, state.Awake = r.h.writerOf(b)
 		r.bundle.Actors, r.size = append(r.bundle.Actors, state), r.size+state.SizeVT()
 		if state.More {
@@ -233,8 +260,40 @@ func (r *bundleReader) add(b *wire.Binding) {
 		now := r.storedBinding(b.Key)
 		if now.GetVersion() > b.Version && now.Id == b.Id {
 			r.add(now)
+			return
+		}
+		held := everLostState(b, r.intactSince, r.losses) && r.holds.Cover(b) && !read.hasNothing()
+		r.omitIf(held || read.note.Replacing, b)
+	}
+}
+
+// omitIf records that the backup lacks an actor which waits for a restore. Otherwise it would pass for whole, and replace the very
+// file that the actor is waiting for.
+func (r *bundleReader) omitIf(held bool, b *wire.Binding) {
+	if held {
+		omission := &wire.Omission{Key: b.Key, Reason: wire.AwaitsRestore}
+		r.bundle.Omitted, r.size = append(r.bundle.Omitted, omission), r.size+omission.SizeVT()
+	}
+}
+
+// date says how old an actor's state is, if that is not as new as the backup. The loss is one for which it is not yet marked, or nil.
+func (r *bundleReader) date(state *wire.ActorState, note *wire.Restoration, loss *wire.Loss) {
+	asOf := note.AsOf
+	if loss != nil {
+		asOf, state.WrittenUntil = markFor(loss, asOf), loss.WrittenUntil
+		if loss.Datacenter != r.h.t.DC() { // it has gone on writing since it left that home
+			state.WrittenUntil = r.now
 		}
 	}
+	if unchanged(note) {
+		state.WrittenUntil = note.WrittenUntil
+	}
+	state.Entries = withMark(state.Entries, asOf)
+}
+
+// untoldOfLoss is leftByLoss for the first part of a reading.
+func untoldOfLoss(state *wire.ActorState, note *wire.Restoration) bool {
+	return note.Token == 0 && slices.ContainsFunc(state.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.OlderKey })
 }
 
 // afterProposedMove returns the binding of a move that this datacenter has proposed for one of its actors, or else b.
@@ -257,15 +316,6 @@ func (r *bundleReader) storedBinding(key string) *wire.Binding {
 		record.Binding.Key = key
 	}
 	return record.Binding
-}
-
-// noteDeparture records in a move's claim that the actor leaves this datacenter now.
-func (h *Home) noteDeparture(moved *wire.Binding) {
-	here := int(h.t.DC())
-	for len(moved.LeftAt) <= here {
-		moved.LeftAt = append(moved.LeftAt, 0)
-	}
-	moved.LeftAt[here] = max(1, wire.Millis(h.t.Wall())) // 0 means never
 }
 
 func leftSince(b *wire.Binding, dc wire.DC, since uint64) bool {

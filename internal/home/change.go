@@ -186,6 +186,7 @@ func (h *Home) stop(c *change) {
 	case c.Op == wire.Op_DESTROY:
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
+		tombstone.LostLives = nil
 		h.propose(c, tombstone)
 	default:
 		h.endQuarantine(c.Binding.Key)

@@ -83,6 +83,8 @@ type actor struct {
 	patient    bool   // its host is in no hurry for the acknowledgement of that
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
+	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do
+
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
 	placedEarly bool // its generation was durable before it was started
 
@@ -217,6 +219,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if erased {
 			last.size = wire.Size{}
 		}
+		h.acceptIfReleased(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
 		blank := last.generation == 0 // no generation has had the chance to save anything
@@ -392,6 +395,9 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	}
 	if !stays && h.lacksCopy(next) {
 		h.dir.NoteLostCopy(next)
+	}
+	if next.ReleasedLives != nil {
+		h.startStopping()
 	}
 	h.settleArrival(next)
 	if c := h.changes[next.Key]; c != nil {

@@ -22,12 +22,14 @@ const (
 	stopEvery = 10 * time.Millisecond
 )
 
-// stopper searches the placements for actors that are running, and have yet to be told of a late loss.
+// stopper searches the placements for actors that are running, and have yet to be told of a late loss,
+// or that an operator has accepted their older state.
 type stopper struct {
-	timer  timer.Timer
-	losses int    // how many were known when this pass began
-	next   []byte // the first key of the next page
-	found  bool   // in this pass
+	timer   timer.Timer
+	losses  int    // how many were known when this pass began
+	release uint64 // and the version of the decision on holds
+	next    []byte // the first key of the next page
+	found   bool   // in this pass
 }
 
 // LateLosses lists those that this shard knows of, in any datacenter. The caller must not change them.
@@ -82,17 +84,17 @@ func (h *Home) forgetLateMarks(b *wire.Binding) {
 	}
 }
 
-// staysAfterLeaving returns the stays of an actor that is about to be copied to another home. It follows markIfOlder.
-func (h *Home) staysAfterLeaving(b *wire.Binding) (stays []*wire.Stay) {
-	life := h.t.Life(h.t.DC())
-	here := &wire.Stay{Datacenter: h.t.DC(), CameIn: b.HomeLife, LeftIn: life, MarkedUntil: life}
+// staysAfterLeaving returns the stays of an actor that is about to be copied, to another home or to a backup, in the given life
+// of its home. The copy must be marked for all the given losses.
+func staysAfterLeaving(b *wire.Binding, life uint32, marked *wire.Losses) (stays []*wire.Stay) {
+	here := &wire.Stay{Datacenter: b.Home, CameIn: b.HomeLife, LeftIn: life, MarkedUntil: life}
 	for _, stay := range b.Stays {
 		if stay.Datacenter == here.Datacenter && here.CameIn < life {
 			here.CameIn = min(here.CameIn, stay.CameIn)
 			continue
 		}
 		stay = stay.CloneVT()
-		for _, loss := range h.losses.Late {
+		for _, loss := range marked.Late {
 			if loss.Datacenter == stay.Datacenter {
 				stay.MarkedUntil = max(stay.MarkedUntil, loss.FoundIn)
 			}
@@ -108,13 +110,13 @@ func (h *Home) staysAfterLeaving(b *wire.Binding) (stays []*wire.Stay) {
 // startStopping begins a search if one is due. It waits for a commit, since the search sees only placements that are durable.
 // An actor that wakes from now on is marked as it does.
 func (h *Home) startStopping() {
-	count := len(h.losses.Late)
-	if int(h.losses.LateStopped) == count {
+	count, release := len(h.losses.Late), h.dir.Holds().Decided.GetVersion()
+	if int(h.losses.LateStopped) == count && h.losses.ReleaseStopped == release {
 		return
 	}
 	h.t.Then(func() {
 		s := &h.stopper
-		s.losses, s.next, s.found = count, nil, false
+		s.losses, s.release, s.next, s.found = count, release, nil, false
 		h.t.Timers.Set(&s.timer, h.t.Now)
 	})
 }
@@ -140,7 +142,7 @@ func (h *Home) stopUntold() {
 	})
 	for _, key := range placed {
 		b := h.dir.Binding(key)
-		if !h.dir.Owns(b) || unmarkedLateLoss(h.losses, b, h.t.Get) == nil {
+		if !h.dir.Owns(b) || unmarkedLateLoss(h.losses, b, h.t.Get) == nil && !h.newlyAccepted(b) {
 			continue
 		}
 		if a, _ := h.placement(b); a != nil {
@@ -156,6 +158,6 @@ func (h *Home) stopUntold() {
 		s.found = false
 		h.t.Timers.Set(&s.timer, h.t.Now+resendEvery)
 	default:
-		h.changeLosses(func(all *wire.Losses) { all.LateStopped = uint32(s.losses) })
+		h.changeLosses(func(all *wire.Losses) { all.LateStopped, all.ReleaseStopped = uint32(s.losses), s.release })
 	}
 }

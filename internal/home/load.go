@@ -146,7 +146,10 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		Term: h.t.Number(), Session: a.session.number, Key: a.binding.Key, Id: a.binding.Id, Generation: a.generation,
 		From: from, Lost: h.stateLost(a.binding), Quota: h.quota(wire.NamespaceOf(a.binding.Key)), Crashes: h.crashesBefore(a),
 	}
-	m.Restored = m.Lost && h.restoration(a.binding).Token != 0
+	if m.Lost {
+		note := h.restoration(a.binding)
+		m.Restored, m.Accepted = note.Token != 0, note.Accepted
+	}
 	if !blank {
 		m.Entries, m.Next = h.readPage(a.binding, wire.RestorationKey[0]+1, from)
 	}

@@ -145,7 +145,11 @@ func markFor(loss *wire.Loss, present uint64) uint64 {
 
 // stateLost reports whether an actor has ever lost its state, or the last writes to it.
 func (h *Home) stateLost(b *wire.Binding) bool {
-	return b.StateLost || b.HomeLife < h.t.Progress.IntactSince || lateLoss(h.losses.Late, b) != nil
+	return everLostState(b, h.t.Progress.IntactSince, h.losses)
+}
+
+func everLostState(b *wire.Binding, intactSince uint32, all *wire.Losses) bool {
+	return b.StateLost || b.HomeLife < intactSince || lateLoss(all.Late, b) != nil
 }
 
 // markIfOlder must come before an actor's state is run, moved or replaced.
@@ -172,14 +176,51 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 		return
 	}
 	h.t.Note("marked state as older")
-	prefix, present := statePrefix(b.Id, b.Generation), h.olderTime(b)
-	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(markFor(loss, present))))
-	if present == 0 { // else nothing has run on the state since its last mark, and its note still holds
-		h.t.Put(lead.States, restorationKey(b), &wire.Restoration{WrittenUntil: writtenUntil})
+	prefix, mark := statePrefix(b.Id, b.Generation), markFor(loss, h.olderTime(b))
+	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(mark)))
+	// Even state from a backup is now what a loss left, since the actor may have gone on from it in the time that was lost.
+	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: h.livesOfLosses(b)}
+	if was := h.restoration(b); unchanged(was) { // it is as old as it was
+		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(mark, was.AsOf), was.Afresh
+		note.LostLives = wire.MergeLives(note.LostLives, was.LostLives)
 	}
+	h.t.Put(lead.States, restorationKey(b), note)
 	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
 	h.t.Erase(lead.States, prefix+string(wire.ConnectionPrefix), prefix+string(wire.ConnectionPrefix+1))
 	h.outboxes.Erase(b)
+}
+
+// livesOfLosses names the losses that affect an actor, as a release does.
+func (h *Home) livesOfLosses(b *wire.Binding) (lives []uint32) {
+	for _, loss := range h.losses.Losses {
+		if loss.Life > b.HomeLife {
+			lives = wire.WithLife(lives, loss.Datacenter, loss.FoundIn)
+		}
+	}
+	for i, loss := range h.losses.Late {
+		if lateLoss(h.losses.Late[i:i+1], b) != nil {
+			lives = wire.WithLife(lives, loss.Datacenter, loss.FoundIn)
+		}
+	}
+	return lives
+}
+
+// newlyAccepted reports whether an operator has released the losses that left an actor's state, and no host has heard of that.
+func (h *Home) newlyAccepted(b *wire.Binding) bool {
+	if !h.stateLost(b) || !h.leftByLoss(b) {
+		return false
+	}
+	note := h.restoration(b)
+	return !note.Accepted && h.dir.Holds().Decided.Releases(note.LostLives)
+}
+
+// acceptIfReleased comes before an actor is placed on a host. With no hook for lost state, it serves only state that is accepted.
+func (h *Home) acceptIfReleased(b *wire.Binding) {
+	if h.newlyAccepted(b) {
+		note := h.restoration(b)
+		note.Accepted = true
+		h.t.Put(lead.States, restorationKey(b), note)
+	}
 }
 
 // olderTime returns the time in the mark of an actor's state, or 0 if it has none.
@@ -211,10 +252,10 @@ func (h *Home) storedUnmarkedLoss(b *wire.Binding) *wire.Loss {
 	return unmarkedLoss(&losses, b, h.t.Stored)
 }
 
-// withMark gives the sorted entries of a backup the mark for a loss, unless that is nil.
+// withMark gives the sorted entries of a backup a mark, unless its time is 0.
 // Without it a restore would tell the actor that its state is complete up to the backup's time.
-func withMark(entries []*wire.Entry, loss *wire.Loss) []*wire.Entry {
-	if loss == nil {
+func withMark(entries []*wire.Entry, asOf uint64) []*wire.Entry {
+	if asOf == 0 {
 		return entries
 	}
 	key := []byte(wire.OlderKey)
@@ -222,10 +263,9 @@ func withMark(entries []*wire.Entry, loss *wire.Loss) []*wire.Entry {
 	if !found {
 		entries = slices.Insert(entries, i, &wire.Entry{Key: key})
 	}
-	var present uint64
 	if len(entries[i].Value) == timeLength {
-		present = lead.ParseNumber(entries[i].Value)
+		asOf = min(asOf, max(1, lead.ParseNumber(entries[i].Value)))
 	}
-	entries[i].Value = []byte(lead.Number(markFor(loss, present)))
+	entries[i].Value = []byte(lead.Number(asOf))
 	return entries
 }

@@ -48,7 +48,7 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.endCopy(c)
 	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
-	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: h.staysAfterLeaving(c.Binding)}
+	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
 	_, last := h.placement(c.Binding)
 	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
 	h.t.Then(func() {
@@ -154,8 +154,8 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved := c.successor()
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
-	moved.Stays = out.stays
-	h.noteDeparture(moved)
+	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Unreleased(c.Binding)
+	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)
 }
 

@@ -8,9 +8,10 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// A restore gives state only to an actor that has lost its own, and has saved nothing since. Either it has none, or a loss of
-// data has left it state that is older than the backup. A restore is a change: the actor is stopped and its callers are held,
-// and only once all that it saved is durable is it found to be restorable.
+// A restore gives state only to an actor that has lost its own, and has written nothing since. Either it has none, or what
+// a loss of data or another restore has left it is older than the backup. A note among its state says how old that is, and whether
+// the actor has changed it. A restore is a change: the actor is stopped and its callers are held, and only once all that it saved
+// is durable is it found to be restorable.
 //
 // Pages are written in place, under a note that calls them partial until the last. Partial state counts as none,
 // and whoever next needs the actor erases it. So a restore that fails, too, is rolled back by forgetting it.
@@ -37,6 +38,14 @@ func (r *Restore) asOf() uint64 {
 	return r.Taken
 }
 
+// writtenUntil orders the offered state among the actor's others.
+func (r *Restore) writtenUntil() uint64 {
+	if r.WrittenUntil != 0 {
+		return min(r.Taken, r.WrittenUntil)
+	}
+	return r.asOf()
+}
+
 // incoming is a restore's part of a change.
 type incoming struct {
 	waiting *Restore  // the page that has yet to be answered
@@ -44,8 +53,8 @@ type incoming struct {
 	size    wire.Size // of those
 	due     []*wire.Entry
 
-	asOf      uint64 // the time up to which the backup's state is complete
-	replacing bool   // see wire.Restoration
+	asOf, writtenUntil uint64            // of the backup's state: see wire.Restoration
+	partial            *wire.Restoration // the note until the last page
 }
 
 const startAgain = wire.Verdict_KIND_UNSPECIFIED
@@ -65,8 +74,8 @@ func (h *Home) Restore(r Restore) {
 	case !h.stateLost(r.Binding):
 		h.t.Note("did not restore over intact state")
 		r.Done(wire.Verdict_INTACT)
-	case !h.restorable(r.Binding, r.asOf()):
-		r.Done(h.whyNotRestorable(r.Binding, r.Token))
+	case !h.restorable(r.Binding, r.writtenUntil()):
+		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.writtenUntil()))
 	case r.Page > 0 || len(h.changes) >= maxChanges/2: // the other half is for callers
 		r.Done(startAgain)
 	default:
@@ -75,7 +84,11 @@ func (h *Home) Restore(r Restore) {
 }
 
 func (h *Home) startRestore(r Restore) {
-	in := &incoming{waiting: &r, asOf: r.asOf()}
+	in := &incoming{waiting: &r, asOf: max(1, r.asOf()), writtenUntil: r.writtenUntil()}
+	// A loss that showed only after the backup has left a gap in its state, of which the file knows nothing.
+	if loss := lateLoss(h.losses.Late, &wire.Binding{Stays: r.Stays}); loss != nil {
+		in.asOf = markFor(loss, in.asOf)
+	}
 	c := &change{restore: in, Change: Change{
 		Binding: r.Binding, Token: r.Token,
 		Failed: func(*wire.Error) { in.answer(startAgain) }, Retry: func() { in.answer(startAgain) },
@@ -92,22 +105,62 @@ func (in *incoming) answer(verdict wire.Verdict_Kind) {
 	}
 }
 
-// restorable reports whether state that is complete up to a time may replace all that an actor has.
-func (h *Home) restorable(b *wire.Binding, asOf uint64) bool {
-	return h.blank(b) || h.leftByLoss(b) && asOf > h.restoration(b).WrittenUntil
+// restorable reports whether state that was written until a time may replace all that an actor has.
+func (h *Home) restorable(b *wire.Binding, writtenUntil uint64) bool {
+	note := h.restoration(b)
+	if note.Replacing {
+		return writtenUntil >= note.WrittenUntil // the state that was erased may come back
+	}
+	return h.blank(b) || unchanged(note) && writtenUntil > note.WrittenUntil
 }
 
-func (h *Home) whyNotRestorable(b *wire.Binding, token uint64) wire.Verdict_Kind {
+func (h *Home) whyNotRestorable(b *wire.Binding, token, writtenUntil uint64) wire.Verdict_Kind {
 	note := h.restoration(b)
 	switch {
-	case note.Token == 0:
+	case note.Token == token && !note.Partial: // a repeat of a later page does not say how old the state is
+		return wire.Verdict_RESTORED
+	case note.WrittenUntil < writtenUntil && writtenUntil < note.ChangedAt:
+		h.t.Note("did not restore over newer state")
+		return wire.Verdict_WRITTEN_SINCE
+	case note.Token == 0 || note.Partial:
 		h.t.Note("did not restore over newer state")
 		return wire.Verdict_NEWER
-	case note.Token != token:
-		h.t.Note("did not restore twice")
-		return wire.Verdict_RESTORED_BEFORE
 	}
-	return wire.Verdict_RESTORED
+	h.t.Note("did not restore twice")
+	return wire.Verdict_RESTORED_BEFORE
+}
+
+// unchanged reports whether a note says that its actor has written nothing since a loss or a restore.
+func unchanged(note *wire.Restoration) bool { return note.AsOf != 0 }
+
+// noteSave comes before a Save is written, and records the first write of an actor that has lost its state.
+// A read, or a hook that changes nothing, also leads to a Save, which must not shut a backup out.
+func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
+	b := a.binding
+	if a.changed || !h.stateLost(b) {
+		return
+	}
+	note, blank := h.restoration(b), h.blank(b)
+	if blank {
+		note = &wire.Restoration{AsOf: 1, Afresh: true}
+	}
+	changes := unchanged(note) && slices.ContainsFunc(entries, isWrite)
+	if changes {
+		note.AsOf, note.ChangedAt = 0, wire.Millis(h.t.Wall())
+	}
+	if blank || changes {
+		h.t.Put(lead.States, restorationKey(b), note)
+	}
+	a.changed = !unchanged(note)
+}
+
+// isWrite reports whether an entry of a Save is a handler's doing, and not only its host's bookkeeping.
+func isWrite(e *wire.Entry) bool {
+	switch e.Key[0] {
+	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ReceiptPrefix:
+		return false
+	}
+	return true
 }
 
 // afterWrites calls fn once all that is written is durable, unless the change has ended by then.
@@ -123,8 +176,9 @@ func (h *Home) afterWrites(c *change, fn func()) {
 // startFilling follows the stop, before which the actor may yet have started afresh.
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
-		if !h.restorable(c.Binding, c.restore.asOf) {
-			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token)) })
+		h.markIfOlder(c.Binding) // an actor that was running could not be marked
+		if !h.restorable(c.Binding, c.restore.writtenUntil) {
+			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token, c.restore.writtenUntil)) })
 			return
 		}
 		h.enter(c, filling)
@@ -144,16 +198,26 @@ func (h *Home) fill(c *change) {
 		in.answer(startAgain)
 		return
 	case r.Page == 0:
-		in.replacing = !h.blank(b) || h.halfReplaced(b)
-		if in.replacing {
+		in.partial = &wire.Restoration{Token: r.Token, Partial: true}
+		if was := h.restoration(b); was.Replacing || !h.blank(b) && !was.Afresh {
 			h.t.Note("let a restore replace older state")
+			in.partial.Replacing, in.partial.WrittenUntil = true, was.WrittenUntil // or an older backup could finish the job
+		}
+		if !h.blank(b) {
+			h.outboxes.Erase(b) // it may have been serving, and have sockets
 		}
 		h.eraseForRestore(b)
-		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(in.asOf)))
 	}
 	in.pages++
-	h.t.Put(lead.States, restorationKey(b), &wire.Restoration{Token: r.Token, Partial: !r.Last, Replacing: in.replacing && !r.Last})
+	note := in.partial
+	if r.Last {
+		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.writtenUntil, AsOf: in.asOf, Accepted: true}
+	}
+	h.t.Put(lead.States, restorationKey(b), note)
 	h.writeEntries(b.Id, b.Generation, r.Entries)
+	if r.Page == 0 { // after the entries, which may have a later mark
+		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(in.asOf)))
+	}
 	h.auditor.allow(b.Key, weigh(r.Entries))
 	in.size = in.size.Plus(wire.SizeOf(r.Entries))
 	h.resizeAsleep(b.Key, in.size)
@@ -221,9 +285,13 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 	if h.halfReplaced(b) {
 		return true
 	}
-	return h.dir.Holding() && h.stateLost(b) && (h.blank(b) || h.leftByLoss(b))
+	if !h.stateLost(b) {
+		return false
+	}
+	holds := h.dir.Holds()
+	return holds.Cover(b) && h.blank(b) || holds.Decided.GetHolds() && h.leftByLoss(b)
 }
 
 func errHeld() *wire.Error {
-	return wire.Errorf(wire.CodeHeld, "the actor lost its state, and waits for an operator to restore it")
+	return wire.Errorf(wire.CodeHeld, "%s", wire.AwaitsRestore)
 }

@@ -68,6 +68,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 			return // its host repeats it, and it is taken once there is room
 		}
 		a.saved = m.Seq
+		h.noteSave(a, m.Entries)
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
 		tickets = h.issueTickets(a, m)

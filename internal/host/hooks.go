@@ -52,8 +52,7 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	a, w, hook := c.actor, c.actor.work, c.Request.Method
 	switch {
 	case err == nil && hook == HookRestore:
-		a.lost, w.backlog.age = false, true // with that one entry it never looks lost again
-		w.backlog.told, a.stateAsOf = a.stateAsOf != 0, 0
+		a.settleLoss()
 	case err == nil && hook == HookWake:
 		a.woken = true
 	case w.farewell == destroyOwed && w.parting:

@@ -18,10 +18,24 @@ func (a *actor) loadLoss(lastPage *wire.State, own []*wire.Entry) {
 	}
 }
 
+// acceptLoss has an actor with no such hook go on with older state, if an operator has accepted that.
+func (a *actor) acceptLoss(lastPage *wire.State) {
+	if lastPage.Accepted && a.stateAsOf != 0 && !a.kind.Restores {
+		a.settleLoss()
+	}
+}
+
+// settleLoss follows the hook's success. With its age saved, the actor never looks lost again.
+func (a *actor) settleLoss() {
+	backlog := &a.work.backlog
+	backlog.age, backlog.told = true, a.stateAsOf != 0
+	a.lost, a.stateAsOf = false, 0
+}
+
 // lossError is for an actor that has no such hook.
 func (a *actor) lossError() *wire.Error {
 	if a.stateAsOf != 0 {
-		return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; an older one is kept, but it has no hook for lost state to accept that")
+		return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; an older one is kept, but it has no hook for lost state to accept that, and no operator has run `berth restore release`")
 	}
 	return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state")
 }

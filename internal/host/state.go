@@ -74,6 +74,7 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 		a.phase, a.lastUsed = serving, s.now
 		if a.garbled = slices.ContainsFunc(w.load.own, garbled); !a.garbled {
 			a.loadLoss(m, w.load.own)
+			a.acceptLoss(m)
 			s.loadReceipts(a, w.load.own)
 			a.loadSockets(w.load.own)
 			s.loadAlarms(a, w.load.own)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 
 	"berth.dev/berth/internal/auth"
@@ -18,29 +17,10 @@ var _ httpapi.Backend = (*node)(nil)
 // Submit starts a caller's request, and calls done exactly once. done must not block.
 func (n *node) Submit(request *wire.Request, done func(*wire.Reply)) {
 	if request.Op == wire.Op_DECLARE_LOST {
-		go n.submitToAll(request, done)
+		go func() { done(&wire.Reply{Error: n.declareLost(request)}) }()
 		return
 	}
 	n.lanes[wire.ShardOf(request.Key, len(n.lanes))].submit(request, done)
-}
-
-// submitToAll puts a request to every shard, and answers with an error if any of them does.
-func (n *node) submitToAll(request *wire.Request, done func(*wire.Reply)) {
-	replies := make(chan *wire.Reply, len(n.lanes))
-	for _, l := range n.lanes {
-		l.submit(request.CloneVT(), func(reply *wire.Reply) { replies <- reply })
-	}
-	var failure *wire.Error
-	partly := false
-	for range n.lanes {
-		reply := <-replies
-		failure = cmp.Or(failure, reply.Error)
-		partly = partly || reply.Error == nil || reply.Error.Maybe
-	}
-	if failure != nil {
-		failure.Maybe = partly
-	}
-	done(&wire.Reply{Error: failure})
 }
 
 // Stream implements httpapi.Backend.

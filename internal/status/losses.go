@@ -44,7 +44,8 @@ func (a *assembly) diagnoseLosses(dc wire.DC) {
 	}
 	name := a.dcName(dc)
 	a.report(Warning, name, fmt.Sprintf("%s lost data in %s, and found that on %s. %s", name, which, formatMillis(slices.Max(found)), left),
-		"Each actor is told before it next runs. If you have a newer backup, restore it now: an actor that has been told is not restored. This is shown for 24 hours.")
+		"Each actor is told before it next runs. If you have a newer backup, restore it now: an actor that has written since is not restored. "+
+			"Then `berth restore release` accepts the loss, for actors that have no hook for lost state. This is shown for 24 hours.")
 }
 
 func formatMillis(unixMs uint64) string {

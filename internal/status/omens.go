@@ -114,12 +114,12 @@ func (a *assembly) diagnoseMachine(node wire.Addr, omens *wire.Omens) {
 	}
 }
 
-// diagnoseHold is for a hold that has been forgotten, since nothing else ends one.
+// diagnoseHold says what to do about a hold, since only an operator ends one.
 func (a *assembly) diagnoseHold() {
 	for _, report := range a.reports {
 		if slices.ContainsFunc(report.Leaders, (*wire.LeaderReport).GetHolding) {
 			a.report(Warning, "", "Actors that have lost their state are held for a restore: their calls fail with `held_for_restore`.",
-				"Run `berth restore FILE` for each backup that you have. Then `berth restore release` lets the rest start afresh.")
+				"Run `berth restore FILE...` with the backups that you have, if any. Then `berth restore release` lets the rest go on without their state.")
 			return
 		}
 	}

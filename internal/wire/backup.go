@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 const (
 	// MaxBundle bounds how many actors are read for a backup, or offered in a restore, at once.
 	MaxBundle = 256
@@ -48,4 +50,57 @@ func CheckRestorable(actorKey, id string, entries []*Entry, shard uint32, shards
 		}
 	}
 	return nil
+}
+
+// A list of lives has one for each datacenter, and names the losses that were found or declared up to those.
+// It may be short, and the missing ones are then 0.
+
+// WithLife returns a copy of a list of lives, in which one datacenter's is at least the given one.
+func WithLife(lives []uint32, dc DC, life uint32) []uint32 {
+	raised := make([]uint32, max(len(lives), int(dc)+1))
+	copy(raised, lives)
+	raised[dc] = max(raised[dc], life)
+	return raised
+}
+
+// MergeLives returns the later life of each datacenter. It changes neither list.
+func MergeLives(a, b []uint32) []uint32 {
+	for dc, life := range b {
+		a = WithLife(a, DC(dc), life)
+	}
+	return a
+}
+
+// Releases reports whether a decision on holds, which may be nil, has released the losses that a list of lives names.
+func (b *Binding) Releases(lives []uint32) bool {
+	released := b.GetReleasedLives()
+	for dc, life := range lives {
+		if life > 0 && (dc >= len(released) || life > released[dc]) {
+			return false
+		}
+	}
+	return true
+}
+
+// Follow takes a leader's answer, and returns what to ask next, or nil if the decision is as wanted.
+func (m *Hold) Follow(answer *Held) *Hold {
+	next := &Hold{On: m.On, Version: answer.Decided.GetVersion()}
+	if !m.On {
+		next.Lives = MergeLives(m.Lives, answer.Lives)
+	}
+	if answer.Decided.GetHolds() == m.On && answer.Decided.Releases(next.Lives) {
+		return nil
+	}
+	return next
+}
+
+// AwaitsRestore is why a held actor cannot be called, or backed up.
+const AwaitsRestore = "the actor lost its state, and waits for an operator to run `berth restore FILE`, or `berth restore release` if there is no backup"
+
+// NoteDeparture records in a claim that the actor leaves a datacenter, whose backups then cover it for a round.
+func (b *Binding) NoteDeparture(dc DC, now time.Time) {
+	for len(b.LeftAt) <= int(dc) {
+		b.LeftAt = append(b.LeftAt, 0)
+	}
+	b.LeftAt[dc] = max(1, Millis(now)) // 0 means never
 }

@@ -38,9 +38,11 @@ const (
 	Verdict_RESTORED_BEFORE Verdict_Kind = 4
 	// The actor never lost its state.
 	Verdict_INTACT Verdict_Kind = 5
-	// It did, but has saved something since, or what it kept is newer than the backup.
+	// It did, but what it has is at least as new as the backup.
 	Verdict_NEWER     Verdict_Kind = 6
 	Verdict_DESTROYED Verdict_Kind = 7
+	// The backup has writes that the actor lost, but the actor has gone on without them, and has written since.
+	Verdict_WRITTEN_SINCE Verdict_Kind = 8
 )
 
 // Enum value maps for Verdict_Kind.
@@ -54,6 +56,7 @@ var (
 		5: "INTACT",
 		6: "NEWER",
 		7: "DESTROYED",
+		8: "WRITTEN_SINCE",
 	}
 	Verdict_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -64,6 +67,7 @@ var (
 		"INTACT":           5,
 		"NEWER":            6,
 		"DESTROYED":        7,
+		"WRITTEN_SINCE":    8,
 	}
 )
 
@@ -368,6 +372,10 @@ type ActorState struct {
 	HostVersion uint64 `protobuf:"varint,4,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// It had a host, so callers are likely to want it soon.
 	Awake bool `protobuf:"varint,5,opt,name=awake,proto3" json:"awake,omitempty"`
+	// If the state is marked as older: it has no write from after this time, which orders it among the actor's other states.
+	WrittenUntil uint64 `protobuf:"varint,6,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	// Where the actor had lived, so that a restore can tell it of a loss that shows only after the backup.
+	Stays []*Stay `protobuf:"bytes,7,rep,name=stays,proto3" json:"stays,omitempty"`
 	// A state of more than a page comes in parts, numbered from 0. In a file they are consecutive among their shard's records.
 	// Parts that break off before the last count for nothing: the leader lost its reading, and the backup began the actor again.
 	Part uint32 `protobuf:"varint,130,opt,name=part,proto3" json:"part,omitempty"`
@@ -442,6 +450,20 @@ func (x *ActorState) GetAwake() bool {
 		return x.Awake
 	}
 	return false
+}
+
+func (x *ActorState) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
+func (x *ActorState) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
 }
 
 func (x *ActorState) GetPart() uint32 {
@@ -797,7 +819,9 @@ type Piece struct {
 	Last    bool     `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ActorState.
-	HostVersion   uint64 `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	HostVersion   uint64  `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	WrittenUntil  uint64  `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	Stays         []*Stay `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +903,20 @@ func (x *Piece) GetHostVersion() uint64 {
 		return x.HostVersion
 	}
 	return 0
+}
+
+func (x *Piece) GetWrittenUntil() uint64 {
+	if x != nil {
+		return x.WrittenUntil
+	}
+	return 0
+}
+
+func (x *Piece) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
 }
 
 type Restored struct {
@@ -1018,10 +1056,20 @@ type Restoration struct {
 	Token uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Pages are missing, so the state counts as none.
 	Partial bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
-	// If a loss left it: as in that Loss. A later backup may replace it, until the actor has been told.
+	// The state that the actor was left with, or was given, has no write from after this. Only a newer backup may replace it.
 	WrittenUntil uint64 `protobuf:"varint,40,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
 	// With partial: the restore has erased such state, so the actor must not start afresh.
-	Replacing     bool `protobuf:"varint,41,opt,name=replacing,proto3" json:"replacing,omitempty"`
+	Replacing bool `protobuf:"varint,41,opt,name=replacing,proto3" json:"replacing,omitempty"`
+	// The time up to which that state is complete, for as long as the actor has not changed it. Then 0.
+	AsOf uint64 `protobuf:"varint,42,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// When the actor first changed it.
+	ChangedAt uint64 `protobuf:"varint,43,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	// The actor was left with nothing, and has started afresh.
+	Afresh bool `protobuf:"varint,44,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// By datacenter: the life in which the losses were found that left the state. Their release accepts it.
+	LostLives []uint32 `protobuf:"varint,45,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
+	// A host has been told that an operator accepts the state.
+	Accepted      bool `protobuf:"varint,46,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,7 +1132,42 @@ func (x *Restoration) GetReplacing() bool {
 	return false
 }
 
-// Hold asks a leader to have the datacenters decide whether actors that have lost their state wait for a restore.
+func (x *Restoration) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Restoration) GetChangedAt() uint64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
+func (x *Restoration) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
+func (x *Restoration) GetLostLives() []uint32 {
+	if x != nil {
+		return x.LostLives
+	}
+	return nil
+}
+
+func (x *Restoration) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
+}
+
+// Hold asks a leader to have the datacenters decide on a hold, or on a release.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -1092,7 +1175,9 @@ type Hold struct {
 	// The only version of that decision that it may replace, so that a late repeat undoes nothing.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Instead, only take in this decision.
-	Decided       *Binding `protobuf:"bytes,4,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided *Binding `protobuf:"bytes,4,opt,name=decided,proto3" json:"decided,omitempty"`
+	// What to release, as a Held has given it. So a late repeat releases no later loss.
+	Lives         []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,12 +1240,21 @@ func (x *Hold) GetDecided() *Binding {
 	return nil
 }
 
+func (x *Hold) GetLives() []uint32 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // Held has the latest decision, if there has been any. Until that is as wanted, ask again with its version.
 type Held struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Decided       *Binding               `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seq     uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Error   *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Decided *Binding               `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	// By datacenter: the life up to which a release must reach, to cover every loss that the leader knows of.
+	Lives         []uint32 `protobuf:"varint,4,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1310,13 @@ func (x *Held) GetDecided() *Binding {
 	return nil
 }
 
+func (x *Held) GetLives() []uint32 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 var File_berth_v1_backup_proto protoreflect.FileDescriptor
 
 const file_berth_v1_backup_proto_rawDesc = "" +
@@ -1240,14 +1341,16 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\tR\x04home\"\x80\x02\n" +
+	"\x04home\x18\x04 \x01(\tR\x04home\"\xcb\x02\n" +
 	"\n" +
 	"ActorState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12)\n" +
 	"\aentries\x18\x03 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12!\n" +
 	"\fhost_version\x18\x04 \x01(\x04R\vhostVersion\x12\x14\n" +
-	"\x05awake\x18\x05 \x01(\bR\x05awake\x12\x13\n" +
+	"\x05awake\x18\x05 \x01(\bR\x05awake\x12#\n" +
+	"\rwritten_until\x18\x06 \x01(\x04R\fwrittenUntil\x12$\n" +
+	"\x05stays\x18\a \x03(\v2\x0e.berth.v1.StayR\x05stays\x12\x13\n" +
 	"\x04part\x18\x82\x01 \x01(\rR\x04part\x12\x13\n" +
 	"\x04more\x18\x83\x01 \x01(\bR\x04more\x12\"\n" +
 	"\fpart_offsets\x18\x84\x01 \x03(\x04R\vpartOffsets\x12\x1e\n" +
@@ -1288,7 +1391,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12.\n" +
 	"\x06backup\x18\x04 \x01(\v2\x16.berth.v1.BackupHeaderR\x06backup\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12'\n" +
-	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\"\xb9\x01\n" +
+	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\"\x84\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -1296,16 +1399,18 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04page\x18\x04 \x01(\rR\x04page\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12)\n" +
 	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12!\n" +
-	"\fhost_version\x18\a \x01(\x04R\vhostVersion\"r\n" +
+	"\fhost_version\x18\a \x01(\x04R\vhostVersion\x12#\n" +
+	"\rwritten_until\x18\b \x01(\x04R\fwrittenUntil\x12$\n" +
+	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\"r\n" +
 	"\bRestored\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\"\x8a\x02\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\"\x9e\x02\n" +
 	"\aVerdict\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.berth.v1.Verdict.KindR\x04kind\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"~\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x91\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\r\n" +
@@ -1315,21 +1420,31 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x06INTACT\x10\x05\x12\t\n" +
 	"\x05NEWER\x10\x06\x12\r\n" +
-	"\tDESTROYED\x10\a\"\x80\x01\n" +
+	"\tDESTROYED\x10\a\x12\x11\n" +
+	"\rWRITTEN_SINCE\x10\b\"\x87\x02\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
 	"\rwritten_until\x18( \x01(\x04R\fwrittenUntil\x12\x1c\n" +
-	"\treplacing\x18) \x01(\bR\treplacing\"o\n" +
+	"\treplacing\x18) \x01(\bR\treplacing\x12\x13\n" +
+	"\x05as_of\x18* \x01(\x04R\x04asOf\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18+ \x01(\x04R\tchangedAt\x12\x16\n" +
+	"\x06afresh\x18, \x01(\bR\x06afresh\x12\x1d\n" +
+	"\n" +
+	"lost_lives\x18- \x03(\rR\tlostLives\x12\x1a\n" +
+	"\baccepted\x18. \x01(\bR\baccepted\"\x85\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
-	"\adecided\x18\x04 \x01(\v2\x11.berth.v1.BindingR\adecided\"l\n" +
+	"\adecided\x18\x04 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
+	"\x05lives\x18\x05 \x03(\rR\x05lives\"\x82\x01\n" +
 	"\x04Held\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
-	"\adecided\x18\x03 \x01(\v2\x11.berth.v1.BindingR\adecidedB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\adecided\x18\x03 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
+	"\x05lives\x18\x04 \x03(\rR\x05livesB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_backup_proto_rawDescOnce sync.Once
@@ -1362,31 +1477,34 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Hold)(nil),         // 13: berth.v1.Hold
 	(*Held)(nil),         // 14: berth.v1.Held
 	(*Entry)(nil),        // 15: berth.v1.Entry
-	(*Error)(nil),        // 16: berth.v1.Error
-	(*Binding)(nil),      // 17: berth.v1.Binding
+	(*Stay)(nil),         // 16: berth.v1.Stay
+	(*Error)(nil),        // 17: berth.v1.Error
+	(*Binding)(nil),      // 18: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
 	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
 	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
 	15, // 3: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	4,  // 4: berth.v1.Backup.wanted:type_name -> berth.v1.Location
-	16, // 5: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	1,  // 6: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	9,  // 7: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	15, // 8: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	16, // 9: berth.v1.Restored.error:type_name -> berth.v1.Error
-	11, // 10: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 11: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	16, // 12: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	17, // 13: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	16, // 14: berth.v1.Held.error:type_name -> berth.v1.Error
-	17, // 15: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 4: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
+	4,  // 5: berth.v1.Backup.wanted:type_name -> berth.v1.Location
+	17, // 6: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	1,  // 7: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	9,  // 8: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	15, // 9: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	16, // 10: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	17, // 11: berth.v1.Restored.error:type_name -> berth.v1.Error
+	11, // 12: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 13: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	17, // 14: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	18, // 15: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	17, // 16: berth.v1.Held.error:type_name -> berth.v1.Error
+	18, // 17: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }

@@ -48,13 +48,18 @@ type Binding struct {
 	// The tokens of the actor's last moves whose callers chose the idempotency key, oldest first.
 	// Those may be repeated at any time, so they must outlast a loss of the actor's state.
 	Moves []uint64 `protobuf:"fixed64,10,rep,packed,name=moves,proto3" json:"moves,omitempty"`
-	// Only under the key that says so for a whole shard: actors that have lost their state wait for a restore. See Hold.
+	// Only under the key that says so for a whole shard: an operator also holds actors that have older state. See Hold.
 	Holds bool `protobuf:"varint,110,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Only under that key. By datacenter: an operator has released the losses that were found or declared up to this life.
+	ReleasedLives []uint32 `protobuf:"varint,112,rep,packed,name=released_lives,json=releasedLives,proto3" json:"released_lives,omitempty"`
+	// By datacenter: the life at which the actor lost all of its state in that earlier home, or 0.
+	// Until those losses are released, it may not start afresh. See internal/directory/hold.go.
+	LostLives []uint32 `protobuf:"varint,113,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
 	// Only under a namespace's key, which no actor can have.
 	Namespace *Namespace `protobuf:"bytes,70,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The highest of any host that the actor was placed on in its earlier homes.
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	// By datacenter: when that last proposed to move the actor away, by its wall clock in milliseconds since 1970, or 0.
+	// By datacenter: when the actor last left it, by a move or as an orphan, in milliseconds since 1970, or 0.
 	// Only backups read it.
 	LeftAt []uint64 `protobuf:"varint,111,rep,packed,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
 	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
@@ -170,6 +175,20 @@ func (x *Binding) GetHolds() bool {
 	return false
 }
 
+func (x *Binding) GetReleasedLives() []uint32 {
+	if x != nil {
+		return x.ReleasedLives
+	}
+	return nil
+}
+
+func (x *Binding) GetLostLives() []uint32 {
+	if x != nil {
+		return x.LostLives
+	}
+	return nil
+}
+
 func (x *Binding) GetNamespace() *Namespace {
 	if x != nil {
 		return x.Namespace
@@ -272,7 +291,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xaa\x03\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xf0\x03\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -288,7 +307,10 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\thome_life\x18\t \x01(\rR\bhomeLife\x12\x14\n" +
 	"\x05moves\x18\n" +
 	" \x03(\x06R\x05moves\x12\x14\n" +
-	"\x05holds\x18n \x01(\bR\x05holds\x121\n" +
+	"\x05holds\x18n \x01(\bR\x05holds\x12%\n" +
+	"\x0ereleased_lives\x18p \x03(\rR\rreleasedLives\x12\x1d\n" +
+	"\n" +
+	"lost_lives\x18q \x03(\rR\tlostLives\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +

@@ -157,7 +157,9 @@ type Request struct {
 	// Of a call: an earlier attempt went unanswered, so it may be what killed a host. See Trial.
 	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Gateway to host: this call woke the actor, so its State is on the way and the host need not ask for it yet.
-	StateSent     bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
+	StateSent bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
+	// With DECLARE_LOST: only say whether the declaration would be refused, and save nothing.
+	CheckOnly     bool `protobuf:"varint,110,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Request) GetRepeat() bool {
 func (x *Request) GetStateSent() bool {
 	if x != nil {
 		return x.StateSent
+	}
+	return false
+}
+
+func (x *Request) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
 	}
 	return false
 }
@@ -757,8 +766,10 @@ type Ask struct {
 	Unreachable uint64 `protobuf:"varint,80,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Of a call that creates: the gateway wants to hear of candidates while it waits. See Answer.candidate.
 	WantsCandidates bool `protobuf:"varint,90,opt,name=wants_candidates,json=wantsCandidates,proto3" json:"wants_candidates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Request.
+	CheckOnly     bool `protobuf:"varint,110,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
@@ -899,6 +910,13 @@ func (x *Ask) GetUnreachable() uint64 {
 func (x *Ask) GetWantsCandidates() bool {
 	if x != nil {
 		return x.WantsCandidates
+	}
+	return false
+}
+
+func (x *Ask) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
 	}
 	return false
 }
@@ -1047,7 +1065,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xe6\x05\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x85\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1081,7 +1099,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
 	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\x12\x1d\n" +
 	"\n" +
-	"state_sent\x18K \x01(\bR\tstateSent\"5\n" +
+	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
+	"\n" +
+	"check_only\x18n \x01(\bR\tcheckOnly\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\"\x96\x03\n" +
@@ -1113,7 +1133,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x05maybe\x18\x03 \x01(\bR\x05maybe\x12\x18\n" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
 	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
-	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\xcf\x03\n" +
+	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\"\xee\x03\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1132,7 +1152,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\bdeadline\x18\r \x01(\x03R\bdeadline\x12$\n" +
 	"\runanswered_by\x18\x82\x01 \x01(\x04R\funansweredBy\x12 \n" +
 	"\vunreachable\x18P \x01(\x04R\vunreachable\x12)\n" +
-	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\"\xfe\x02\n" +
+	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\x12\x1d\n" +
+	"\n" +
+	"check_only\x18n \x01(\bR\tcheckOnly\"\xfe\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

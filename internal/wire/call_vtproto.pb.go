@@ -49,6 +49,7 @@ func (m *Request) CloneVT() *Request {
 	r.Trace = m.Trace.CloneVT()
 	r.Repeat = m.Repeat
 	r.StateSent = m.StateSent
+	r.CheckOnly = m.CheckOnly
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -187,6 +188,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.UnansweredBy = m.UnansweredBy
 	r.Unreachable = m.Unreachable
 	r.WantsCandidates = m.WantsCandidates
+	r.CheckOnly = m.CheckOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -279,6 +281,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.CheckOnly {
+		i--
+		if m.CheckOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CreateForbidden {
 		i--
@@ -846,6 +860,18 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.CheckOnly {
+		i--
+		if m.CheckOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.WantsCandidates {
 		i--
 		if m.WantsCandidates {
@@ -1180,6 +1206,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.CreateForbidden {
 		n += 3
 	}
+	if m.CheckOnly {
+		n += 3
+	}
 	if m.Trace != nil {
 		l = m.Trace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1367,6 +1396,9 @@ func (m *Ask) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreachable))
 	}
 	if m.WantsCandidates {
+		n += 3
+	}
+	if m.CheckOnly {
 		n += 3
 	}
 	if m.UnansweredBy != 0 {
@@ -2025,6 +2057,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CreateForbidden = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckOnly = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)
@@ -3311,6 +3363,26 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsCandidates = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckOnly = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredBy", wireType)

@@ -644,7 +644,9 @@ type State struct {
 	// The session in which the generation was placed. A host takes the page in no other.
 	Session uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
 	// If the state is marked as older: an operator restored it from a backup. Otherwise it is what a loss of data left.
-	Restored bool   `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	// If the state is marked as older: an operator has accepted it, so an actor with no hook for lost state goes on with it.
+	Accepted bool   `protobuf:"varint,110,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Quota    *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.
 	Crashes       uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
@@ -748,6 +750,13 @@ func (x *State) GetSession() uint64 {
 func (x *State) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *State) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
 	}
 	return false
 }
@@ -1624,7 +1633,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\fR\x04from\"\xbc\x02\n" +
+	"\x04from\x18\x05 \x01(\fR\x04from\"\xd8\x02\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1637,7 +1646,8 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x10\n" +
 	"\x03key\x18\b \x01(\tR\x03key\x12\x18\n" +
 	"\asession\x18\t \x01(\x04R\asession\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\x12%\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12\x1a\n" +
+	"\baccepted\x18n \x01(\bR\baccepted\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x19\n" +
 	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +

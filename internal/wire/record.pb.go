@@ -516,9 +516,11 @@ type Losses struct {
 	// The late losses of this shard in every datacenter, in the order in which they were learned here. See internal/home/late.go.
 	Late []*Loss `protobuf:"bytes,45,rep,name=late,proto3" json:"late,omitempty"`
 	// No actor is still running that should have been told of one of the first so many of those.
-	LateStopped   uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LateStopped uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
+	// Nor is one that should have been told that its older state is accepted, by this version of the decision on holds.
+	ReleaseStopped uint64 `protobuf:"varint,110,opt,name=release_stopped,json=releaseStopped,proto3" json:"release_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Losses) Reset() {
@@ -568,6 +570,13 @@ func (x *Losses) GetLate() []*Loss {
 func (x *Losses) GetLateStopped() uint32 {
 	if x != nil {
 		return x.LateStopped
+	}
+	return 0
+}
+
+func (x *Losses) GetReleaseStopped() uint64 {
+	if x != nil {
+		return x.ReleaseStopped
 	}
 	return 0
 }
@@ -780,6 +789,8 @@ type Progress struct {
 	Rejoining bool `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	// Actors that came here in an earlier life than this have lost their state, or the last of it.
 	IntactSince uint32 `protobuf:"varint,5,opt,name=intact_since,json=intactSince,proto3" json:"intact_since,omitempty"`
+	// The last life that it began with no data at all, or 0. Actors that came here before that wait for a restore.
+	EmptiedIn uint32 `protobuf:"varint,110,opt,name=emptied_in,json=emptiedIn,proto3" json:"emptied_in,omitempty"`
 	// The last session number that it gave out in this life.
 	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Someone has shown that it lost data, and that has yet to be reported.
@@ -883,6 +894,13 @@ func (x *Progress) GetRejoining() bool {
 func (x *Progress) GetIntactSince() uint32 {
 	if x != nil {
 		return x.IntactSince
+	}
+	return 0
+}
+
+func (x *Progress) GetEmptiedIn() uint32 {
+	if x != nil {
+		return x.EmptiedIn
 	}
 	return 0
 }
@@ -1359,11 +1377,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"w\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xa0\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
-	"\flate_stopped\x18. \x01(\rR\vlateStopped\"\xf9\x01\n" +
+	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12'\n" +
+	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +
@@ -1384,13 +1403,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xdd\x06\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xfc\x06\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
 	"\x05seats\x18\x03 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x1c\n" +
 	"\trejoining\x18\x04 \x01(\bR\trejoining\x12!\n" +
-	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
+	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1d\n" +
+	"\n" +
+	"emptied_in\x18n \x01(\rR\temptiedIn\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12%\n" +
 	"\x0eloss_witnessed\x18\a \x01(\bR\rlossWitnessed\x12(\n" +
 	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12.\n" +

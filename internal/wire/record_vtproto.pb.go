@@ -149,6 +149,7 @@ func (m *Losses) CloneVT() *Losses {
 	}
 	r := new(Losses)
 	r.LateStopped = m.LateStopped
+	r.ReleaseStopped = m.ReleaseStopped
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
 		for k, v := range rhs {
@@ -229,6 +230,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.Head = m.Head
 	r.Rejoining = m.Rejoining
 	r.IntactSince = m.IntactSince
+	r.EmptiedIn = m.EmptiedIn
 	r.Sessions = m.Sessions
 	r.LossWitnessed = m.LossWitnessed
 	r.LossReportedIn = m.LossReportedIn
@@ -810,6 +812,13 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleaseStopped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseStopped))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LateStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateStopped))
 		i--
@@ -1019,6 +1028,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptiedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedIn))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LongHorizon {
 		i--
@@ -1661,6 +1677,9 @@ func (m *Losses) SizeVT() (n int) {
 	if m.LateStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateStopped))
 	}
+	if m.ReleaseStopped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseStopped))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1819,6 +1838,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.LongHorizon {
 		n += 3
+	}
+	if m.EmptiedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3082,6 +3104,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseStopped", wireType)
+			}
+			m.ReleaseStopped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseStopped |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4097,6 +4138,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LongHorizon = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedIn", wireType)
+			}
+			m.EmptiedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptiedIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
