@@ -14,7 +14,6 @@ import (
 
 // A backup that runs on a schedule goes on running after a loss. It must not put a file without the actors in place of the one with them.
 func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
-	knownBug(t, "empty-backup-replaces-good")
 	t.Parallel()
 	restores := func(s *opsSite, to string) {
 		s.Log(s.cli("restore a.backup --dir cluster --dc " + to))
@@ -72,7 +71,6 @@ func opsKeepCalling(keys int, call func(key int)) (stop func()) {
 
 // One datacenter of three is lost, and a second has restarted since. The runbook's first step is the hold.
 func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
-	knownBug(t, "hold-comes-too-late")
 	t.Parallel()
 	for name, restart := range map[string]bool{"control": false, "a survivor has restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -104,7 +102,7 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 
 // A datacenter is cut off while another is declared lost. The operator has set the hold first, and has been told that it is done.
 func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
-	knownBugInSoak(t, "hold-comes-too-late")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1})
 	berth := func(args ...string) (out string) {
 		w.until(fmt.Sprint(args, " succeeds"), func() bool {

@@ -12,7 +12,6 @@ import (
 
 // Two of a datacenter's four nodes are down, so some of its shards have no leader. The others serve, and every datacenter hears them.
 func TestARefusedDeclarationOfLossLosesNothing(t *testing.T) {
-	knownBug(t, "refused-declaration-destroys")
 	w := start(t, 4)
 	kept := w.counters(euWest)
 	down := w.processes("node", euWest)[2:]
@@ -47,7 +46,7 @@ func TestARefusedDeclarationOfLossLosesNothing(t *testing.T) {
 
 // The third node has links to every other datacenter, and answers `berth status`.
 func TestADatacenterWithARunningNodeIsNotDeclaredLost(t *testing.T) {
-	knownBugInSoak(t, "refused-declaration-destroys")
+	soak(t)
 	w := start(t, 3)
 	w.counters(euWest)
 	w.each(w.Kill, w.processes("node", euWest)[1:]...)

@@ -103,7 +103,7 @@ func (a *Actor) wake() {
 		return
 	}
 	a.awake, a.generation = true, a.generation+1
-	m := &wire.State{Term: term, Session: session, Key: a.key, Id: a.id, Generation: a.generation, Lost: a.lost, Restored: a.restored}
+	m := &wire.State{Term: term, Session: session, Key: a.key, Id: a.id, Generation: a.generation, Lost: a.lost, Restored: a.restored, Accepted: a.restored}
 	for _, key := range slices.Sorted(maps.Keys(a.entries)) {
 		m.Entries = append(m.Entries, &wire.Entry{Key: []byte(key), Value: a.entries[key]})
 	}
@@ -141,7 +141,7 @@ func (a *Actor) onSave(m *wire.Save) {
 // due returns when the earliest alarm is, if there is one that can run.
 func (a *Actor) due() (time.Time, bool) {
 	accepts := func(k *host.Kind) bool { return k.Name == wire.KindOf(a.key) && k.Restores }
-	if _, older := a.entries[wire.OlderKey]; older && !slices.ContainsFunc(a.h.host.Kinds, accepts) {
+	if _, older := a.entries[wire.OlderKey]; older && !a.restored && !slices.ContainsFunc(a.h.host.Kinds, accepts) {
 		return time.Time{}, false
 	}
 	if value, ok := a.entries[wire.DueKey]; ok {

@@ -74,7 +74,6 @@ func TestAnAlarmRingsThoughTwoHostsWereKilled(t *testing.T) {
 // P6: the hook for lost state "is given the time up to which the state is known to be complete". The backup is taken after a
 // loss and before its witness. Every datacenter has heard of that loss by the time of the restore.
 func TestARestoreTellsOfALossThatShowedAfterItsBackup(t *testing.T) {
-	knownbug.Expect(t, "restore-tells-false-time")
 	withLateWitness(t, func(s *backupStage, old disk, show func()) {
 		s.header, s.bundle = s.backUp(dcA, func() {})
 		s.header.Taken = s.wall()
@@ -99,7 +98,6 @@ func TestARestoreTellsOfALossThatShowedAfterItsBackup(t *testing.T) {
 // Its hook for lost state does nothing, as docs/operations/backup-and-restore.md advises. The backup now has the only
 // copy of its acknowledged writes. Either the call must wait, or the restore must still be possible.
 func TestACallAfterALossLeavesTheBackupRestorable(t *testing.T) {
-	knownbug.Expect(t, "read-blocks-restore")
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
 	s.restartHosts()
@@ -121,7 +119,6 @@ func TestACallAfterALossLeavesTheBackupRestorable(t *testing.T) {
 // An actor that has moved is in two files of a round. The runbook restores the lost datacenter's own file first, and that may be
 // the older. The actor has not run in between, so nothing speaks against the newer.
 func TestTheNewerOfTwoBackupsPrevails(t *testing.T) {
-	knownbug.Expect(t, "older-backup-prevails")
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
 	olderHeader, olderBundle := s.header, s.bundle

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -39,7 +38,6 @@ func (s *backupStage) homeFill() byte {
 // A restore "replaces older state that disks have left only if the backup is newer than all of that".
 // The operator restores two files, newest first. The first is interrupted, and is run again after the second.
 func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
-	knownbug.Expect(t, "older-backup-prevails")
 	for name, interrupted := range map[string]bool{"the newest file first": false, "the newest file interrupted": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)
@@ -77,7 +75,6 @@ func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
 // An actor is restored, sleeps on, and then runs and is backed up again. Its disks then go back to while it slept.
 // They have left it older state of which it has not been told, so a hold must hold it, and the newer backup must replace that.
 func TestANewerBackupReplacesRestoredStateThatDisksWentBackTo(t *testing.T) {
-	knownbug.Expect(t, "older-backup-prevails")
 	for name, woken := range map[string]bool{"it ran before the disks were copied": true, "it slept until then": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)

@@ -123,10 +123,20 @@ func (s *backupStage) wantVerdict(token uint64, want wire.Verdict_Kind) {
 }
 
 func (s *backupStage) hold(on bool) {
-	for held := new(wire.Held); held.Decided.GetHolds() != on || held.Decided == nil; {
-		held = s.ask(1, &wire.Hold{On: on, Version: held.Decided.GetVersion()}).(*wire.Held)
+	for m := (&wire.Hold{On: on}); m != nil; {
+		held := s.ask(1, m).(*wire.Held)
+		if held.Error != nil {
+			s.Fatal(held.Error)
+		}
+		m = m.Follow(held)
 	}
 	s.run(time.Second)
+}
+
+// wipeAndRelease is a loss for which the operator means to restore no backup.
+func (s *backupStage) wipeAndRelease() {
+	s.wipe()
+	s.hold(false)
 }
 
 func TestABackupIsOfOneMoment(t *testing.T) {

@@ -22,11 +22,7 @@ const aRound = 100 * 365 * 24 * time.Hour
 // operator is a reckless one: it restores any backup anywhere at any time, many at once, and walks away from some.
 // It holds and releases at random. backups.go has the checks.
 type operator struct {
-	lastSeq  uint64
-	awaiting map[uint64]func(wire.Message)
-	files    [][]byte
-	busy     int
-	released bool // for good
+	files [][]byte
 
 	counts   map[backedUp]uint32
 	restored map[string]bool // by ID
@@ -34,8 +30,18 @@ type operator struct {
 	lossTimes map[int64]bool
 }
 
+// admin is what every run needs of an operator, since a loss holds actors until somebody releases them.
+type admin struct {
+	lastSeq  uint64
+	awaiting map[uint64]func(wire.Message)
+	busy     int
+	holding  bool          // a shard has been seen to hold
+	heldFrom time.Duration // none did before this
+	released bool          // for good
+}
+
 func (w *world) hireOperator() {
-	w.operator = &operator{awaiting: map[uint64]func(wire.Message){}, counts: map[backedUp]uint32{}, restored: map[string]bool{}}
+	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}}
 	w.operator.lossTimes = map[int64]bool{}
 	p := &w.plan
 	p.faults = append(p.faults[:min(2, len(p.faults))], named(pick(w, "wipe", "lose"), pick(w, "wipe", "lose", "roll back", "depose"))...)
@@ -48,7 +54,7 @@ func (w *world) operate() {
 		return
 	}
 	switch dc, files := pick(w, w.datacenters...), w.operator.files; {
-	case w.operator.busy >= 6:
+	case w.admin.busy >= 6:
 	case w.oneIn(8):
 		w.hold(dc, !w.oneIn(4), func(bool) {})
 	case len(files) == 0 || w.oneIn(2):
@@ -61,7 +67,7 @@ func (w *world) operate() {
 
 // askLeader is what a node's admin does, once. done gets nil if there is no answer.
 func askLeader[A wire.Message](w *world, from *datacenter, home string, shard uint32, question wire.Message, seq *uint64, done func(A)) {
-	o, n := w.operator, pick(w, from.nodes...)
+	o, n := &w.admin, pick(w, from.nodes...)
 	to, named := w.cluster.DC(home)
 	if !named {
 		to = from.index
@@ -70,6 +76,9 @@ func askLeader[A wire.Message](w *world, from *datacenter, home string, shard ui
 	*seq = o.lastSeq
 	number := *seq
 	o.busy++
+	if o.awaiting == nil {
+		o.awaiting = map[uint64]func(wire.Message){}
+	}
 	o.awaiting[number] = func(m wire.Message) {
 		delete(o.awaiting, number)
 		answer, _ := m.(A)
@@ -84,16 +93,16 @@ func askLeader[A wire.Message](w *world, from *datacenter, home string, shard ui
 	w.after(time.Second, func() { o.receive(number, nil) })
 }
 
-func (o *operator) receive(seq uint64, m wire.Message) {
+func (o *admin) receive(seq uint64, m wire.Message) {
 	if done := o.awaiting[seq]; done != nil {
 		done(m)
 	}
 }
 
-func (o *operator) mayHold() bool { return o != nil && !o.released }
+func (w *world) mayHold() bool { return (w.operator != nil || w.admin.holding) && !w.admin.released }
 
 // takes reports whether a message was for the operator.
-func (o *operator) takes(m wire.Message) bool {
+func (o *admin) takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.BackedUp, *wire.Restored, *wire.Held:
 		o.receive(m.(interface{ GetSeq() uint64 }).GetSeq(), m)
@@ -177,34 +186,76 @@ func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done fun
 
 // hold takes one shard after another, and stops at the first that fails.
 func (w *world) hold(dc *datacenter, on bool, done func(ok bool)) {
-	var step func(shard uint32, version uint64)
-	step = func(shard uint32, version uint64) {
+	var step func(shard uint32, m *wire.Hold)
+	step = func(shard uint32, m *wire.Hold) {
 		if int(shard) == w.plan.shards {
 			done(true)
 			return
 		}
-		m := &wire.Hold{On: on, Version: version}
 		askLeader(w, dc, "", shard, m, &m.Seq, func(answer *wire.Held) {
-			switch {
-			case answer == nil || answer.Error != nil:
+			if answer == nil || answer.Error != nil {
 				done(false)
-			case answer.Decided.GetHolds() == on:
-				step(shard+1, 0)
-			default:
-				step(shard, answer.Decided.GetVersion())
+			} else if next := m.Follow(answer); next != nil {
+				step(shard, next)
+			} else {
+				step(shard+1, &wire.Hold{On: on})
 			}
 		})
 	}
-	step(0, 0)
+	step(0, &wire.Hold{On: on})
+}
+
+// holding reports whether any shard's disks have a hold that is yet to be released.
+func (w *world) holding() bool {
+	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+		return dc.loss == nil && slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.holding(dc.index) })
+	})
+}
+
+// watchHolds is an operator who has no backups, and so releases each hold soon after it shows.
+func (w *world) watchHolds() {
+	again := func(bool) { w.after(pollEvery, w.watchHolds) }
+	switch {
+	case w.operator != nil || w.admin.released:
+	case w.holding():
+		w.admin.holding = true
+		w.after(w.spread(time.Second), func() { w.hold(pick(w, w.datacenters...), false, again) })
+	default:
+		if !w.admin.holding {
+			w.admin.heldFrom = w.now
+		}
+		again(true)
+	}
+}
+
+// releaseForGood requires that a release ends every hold, in every datacenter. No call may be held after that.
+func (w *world) releaseForGood(alive []*datacenter) {
+	if w.operator == nil && !w.admin.holding && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) {
+		return
+	}
+	w.require(func(e errands) {
+		e.run("release", func(report func(bool)) {
+			w.hold(pick(w, alive...), false, func(ok bool) { report(ok && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty)) })
+		})
+	})
+	w.admin.released = true
+	w.history.AddFault(check.Fault{Kind: check.Hold, Start: w.admin.heldFrom, End: w.now})
+	w.awaitAlarms(alive)
+}
+
+// empty reports whether a shard has yet to rejoin with nothing, after which it will hold its actors.
+func (dc *datacenter) empty() bool {
+	return slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.seat(dc.index).GetBeat() == 0 })
 }
 
 // dismissOperator requires that a restore can finish, and that the hold can be ended.
 func (w *world) dismissOperator(alive []*datacenter) {
 	if w.operator == nil {
+		w.releaseForGood(alive)
 		return
 	}
 	w.await(2*recoveryTime, "no progress", func() string {
-		if w.operator.busy > 0 {
+		if w.admin.busy > 0 {
 			return "the operator is still at work"
 		}
 		return ""
@@ -216,10 +267,5 @@ func (w *world) dismissOperator(alive []*datacenter) {
 		})
 		w.inspectRestored(file)
 	}
-	w.require(func(e errands) {
-		e.run("release", func(report func(bool)) { w.hold(pick(w, alive...), false, report) })
-	})
-	w.operator.released = true
-	w.history.AddFault(check.Fault{Kind: check.Hold, End: w.now})
-	w.awaitAlarms(alive)
+	w.releaseForGood(alive)
 }

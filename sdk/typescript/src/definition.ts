@@ -62,7 +62,8 @@ export interface ActorSpec<Name extends string, S, A, M> {
    * Runs first, once, if the actor's home has lost its state, or may have lost the last writes to it. The state is then
    * empty, or an older one without its connections: see `Context.stateAsOf`. The hook may mend it, or do nothing to go
    * on from there.
-   * If there is no such hook, or it fails, calls fail with `state_lost`.
+   * If it fails, calls fail with `state_lost`. So they do if there is no such hook, unless an operator has restored
+   * the actor, or has accepted its older state.
    */
   readonly onStateLost?: Hook<S, A>;
   /** Runs at or after an alarm's time, at least once. If it fails, it runs again after 1 s, then 2 s, and so on. */

@@ -89,6 +89,9 @@ export class Actor implements Generation {
       this.#question.answered();
       if (!this.storage.loading) {
         this.phase = "serving";
+        // With no hook for lost state, it goes on with older state that an operator has accepted.
+        if (page.accepted && this.storage.stateAsOf !== undefined && !this.kind.hooks.has("$restore"))
+          this.storage.settleLoss();
         this.calls.lastUsed = this.shard.host.now();
         if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);
         if (this.#destroying) this.stop(true);

@@ -94,7 +94,8 @@ export class Home implements Host {
       record.awake = true;
       const entries = Array.from(record.entries, ([key, value]) => ({ key: toArray(key), value: toArray(value) }));
       const generation = ++record.generation;
-      this.tell(create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, lost, restored }));
+      const loss = { lost, restored, accepted: restored };
+      this.tell(create(wire.StateSchema, { term: TERM, session: 1n, key, id, generation, entries, ...loss }));
     }
     return { key, id, generation: record.generation };
   }
