@@ -24,13 +24,11 @@ func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
 		out, err := s.attempt(line)
 		s.Logf("berth %s: error %v\n%s\n%s", line, err, out, s.cli("backup verify a.backup"))
 	}
-	// The hold is on at all times, as docs/operations/backup-and-restore.md suggests for nodes that come back on empty disks by themselves.
 	for name, again := range map[string]bool{"control": false, "under the hold": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newOpsSite(t, 2, 1, 1, 1)
 			s.host("a")
 			s.expect(1, s.counts("a", "a", "add"))
-			s.cli("restore hold --dir cluster --dc a")
 			nightly(s, "backup a.backup --dir cluster --dc a")
 			s.wipe("a-node-1")
 			s.start("a-node-1")
@@ -49,7 +47,7 @@ func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
 		s.cli("backup a.backup --dir cluster --dc a")
 		s.wipe("a-node-1")
 		nightly(s, "backup a.backup --dir cluster")
-		s.insist("restore hold --dir cluster --dc b")
+		nightly(s, "backup a.backup --dir cluster --dc b")
 		s.insist("dc declare-lost a --yes --dir cluster")
 		restores(s, "b")
 	})
@@ -69,7 +67,7 @@ func opsKeepCalling(keys int, call func(key int)) (stop func()) {
 	return func() { done.Store(true); calling.Wait() }
 }
 
-// One datacenter of three is lost, and a second has restarted since. The runbook's first step is the hold.
+// One datacenter of three is lost, and a second has restarted since. No hold can be decided before the declaration.
 func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 	t.Parallel()
 	for name, restart := range map[string]bool{"control": false, "a survivor has restarted": true} {
@@ -88,11 +86,8 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 			stop := opsKeepCalling(s.keys, func(key int) { s.ask(time.Millisecond, "a", fmt.Sprint("c-", key), "get") })
 			defer stop()
 
-			out, err := s.attempt("restore hold --dir cluster --dc a")
-			t.Logf("the hold: error %v\n%s", err, out)
 			t.Log(s.insist("dc declare-lost c --yes --dir cluster"))
-			time.Sleep(time.Second) // to type it again
-			s.insist("restore hold --dir cluster --dc a")
+			time.Sleep(time.Second) // to type the next command
 			t.Log(s.insist("restore c.backup --dir cluster --dc a"))
 			s.cli("restore release --dir cluster --dc a")
 			s.expect(1, s.counts("a", "c", "get"))
@@ -100,7 +95,7 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 	}
 }
 
-// A datacenter is cut off while another is declared lost. The operator has set the hold first, and has been told that it is done.
+// A datacenter is cut off while another is declared lost.
 func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
 	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1})
@@ -129,7 +124,6 @@ func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
 		})
 	}
 	creating.Wait()
-	t.Log(berth("restore", "hold", "--dc", usEast))
 	t.Log(berth("dc", "declare-lost", euWest, "--yes"))
 
 	var afresh atomic.Int32

@@ -116,7 +116,6 @@ func TestABackupBringsADatacenterBack(t *testing.T) {
 
 	// One datacenter is lost, and another loses its only disk.
 	w.must(w.Lose(w.ctx, euWest))
-	w.until("the hold is decided", func() bool { _, err := w.berth("", "restore", "hold"); return err == nil })
 	w.until("it is declared lost", func() bool { _, err := w.berth("", "dc", "declare-lost", euWest, "--yes"); return err == nil })
 	w.each(w.Wipe, w.processes("node", usWest)...)
 	w.each(w.Start, w.processes("node", usWest)...)
@@ -199,7 +198,6 @@ func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
 	var file bytes.Buffer
 	out, err := backup.NewWriter(&file, header)
 	w.must(errors.Join(err, out.Add(wire.Marshal(bundle)), out.End()))
-	w.until("the hold is decided", func() bool { _, err := w.berth("", "restore", "hold"); return err == nil })
 	w.each(w.Wipe, w.processes("node", usWest)...)
 	w.each(w.Start, w.processes("node", usWest)...)
 	w.until("its home is back", func() bool { return w.once(usWest, "POST", "witness/call/add", "").Code == "held_for_restore" })
@@ -213,4 +211,22 @@ func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
 	if entries := bundle.Actors[0].Entries; !bytes.Equal(entries[len(entries)-1].Value, largest.Value) {
 		t.Fatal("the largest entry is gone")
 	}
+}
+
+// awaitHeld requires that a counter which has lost its state is held, and never answers.
+func (w *world) awaitHeld(from, key string) {
+	w.Helper()
+	w.until(key+" is held", func() bool {
+		a := w.once(from, "POST", key+"/call/get", "")
+		if !a.Retryable {
+			w.Fatalf("%s is not held: %s", key, a.Body)
+		}
+		return a.Code == "held_for_restore"
+	})
+}
+
+// release is what an operator with no backup does after a loss.
+func (w *world) release() {
+	w.Helper()
+	w.until("the hold is released", func() bool { _, err := w.berth("", "restore", "release"); return err == nil })
 }

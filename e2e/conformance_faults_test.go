@@ -298,6 +298,7 @@ func tellLoss(s *story) {
 	s.each(s.Wipe, nodes...)
 	s.each(s.Start, nodes...)
 	s.ready(nodes...)
+	s.release()
 	if after := s.call("k", "add", "", "1001"); after.ID != before.ID {
 		s.Fatalf("%s became %s", before.ID, after.ID)
 	}

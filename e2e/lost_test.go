@@ -44,6 +44,7 @@ func TestDatacentersAreDeclaredLostWhileAllSurvivorsRejoin(t *testing.T) {
 	}
 	w.ready(survivors...)
 	kept.add(euCentral)
+	w.release()
 
 	// us-east does not run boards, so it must find the orphan a home that does.
 	var after answer
@@ -70,6 +71,7 @@ func TestANodeOfALostDatacenterStopsBesideItsReplacement(t *testing.T) {
 	})
 	w.each(w.Start, nodes...)
 	w.ready(nodes...)
+	w.release()
 	c := w.counters(usEast)
 
 	w.each(w.Kill, nodes...)

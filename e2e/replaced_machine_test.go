@@ -191,6 +191,7 @@ func TestAnOldNodeCostsTheReplacementNothing(t *testing.T) {
 			s.insist("dc declare-lost a --yes --dir cluster")
 			s.start(s.in("a")...)
 			s.awaitReady(s.in("a")...)
+			s.insist("restore release --dir cluster")
 			s.host("a")
 			s.expect(1, s.counts("a", "a", "add"))
 

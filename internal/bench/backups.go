@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"berth.dev/berth/internal/bench/workload"
 	"berth.dev/berth/internal/check"
@@ -36,23 +37,28 @@ func (s *saboteur) recoverFrom(ctx context.Context, dc workload.DC, restore bool
 		what := strings.Join(args[:2], " ") + ", for " + dc.String()
 		return s.step(ctx, what, func(ctx context.Context) error { return s.operate(ctx, "", args...) })
 	}
-	declare := func() error { return step("dc", "declare-lost", dc.String(), "--yes") }
-	if !restore {
-		return declare()
-	}
 	start := s.now()
 	defer func() { s.history.AddFault(check.Fault{Kind: check.Hold, Start: start, End: s.now()}) }()
-	if err := step("restore", "hold"); err != nil {
+	if err := step("dc", "declare-lost", dc.String(), "--yes"); err != nil {
 		return err
 	}
-	if err := declare(); err != nil {
-		return err
+	if !restore {
+		return step("restore", "release")
 	}
 	bringBack := func(ctx context.Context) error { return s.operate(ctx, "", "restore", s.backupOf(dc)) }
 	if err := s.try(ctx, "restore its backup, for "+dc.String(), bringBack); err != nil {
 		return err
 	}
 	return step("restore", "release")
+}
+
+// releaseWiped follows the return of a datacenter whose disks were all emptied at the given time, since that holds its actors.
+func (s *saboteur) releaseWiped(ctx context.Context, dc string, wiped time.Duration) {
+	defer func() { s.history.AddFault(check.Fault{Kind: check.Hold, Start: wiped, End: s.now()}) }()
+	err := s.step(ctx, "restore release, for "+dc, func(ctx context.Context) error { return s.operate(ctx, dc, "restore", "release") })
+	if err != nil {
+		s.announce(err.Error()) // the checker then finds calls that are held for no reason
+	}
 }
 
 // operate runs a command at the first node that is running in a datacenter, or in any.

@@ -176,10 +176,23 @@ func (s *saboteur) onMachines(ctx context.Context, f workload.Fault, victims []d
 	s.record(f, start, s.now(), victims)
 	for _, p := range own {
 		if undoing == "start" && p.Role == provision.RoleNode {
-			s.catchUps.Go(func() { s.watchCatchUp(ctx, p, f.Do) })
+			s.catchUps.Go(func() {
+				s.watchCatchUp(ctx, p, f.Do)
+				if f.Do == workload.Wipe && s.wipesAll(ctx, p.DC, victims) {
+					s.releaseWiped(ctx, p.DC, start)
+				}
+			})
 		}
 	}
 	return err
+}
+
+// wipesAll reports whether every node of a datacenter is among the victims.
+func (s *saboteur) wipesAll(ctx context.Context, dc string, victims []dev.Process) bool {
+	all, err := s.cluster.processes(ctx)
+	return err == nil && !slices.ContainsFunc(all, func(p dev.Process) bool {
+		return p.Role == provision.RoleNode && p.DC == dc && !slices.ContainsFunc(victims, func(v dev.Process) bool { return v.Name == p.Name })
+	})
 }
 
 func (s *saboteur) lose(ctx context.Context, f workload.Fault) error {

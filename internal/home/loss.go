@@ -211,7 +211,7 @@ func (h *Home) newlyAccepted(b *wire.Binding) bool {
 		return false
 	}
 	note := h.restoration(b)
-	return !note.Accepted && h.dir.Holds().Decided.Releases(note.LostLives)
+	return unchanged(note) && !note.Accepted && h.dir.Holds().Decided.Releases(note.LostLives)
 }
 
 // acceptIfReleased comes before an actor is placed on a host. With no hook for lost state, it serves only state that is accepted.

@@ -99,7 +99,7 @@ func TestRestoresThatStartTogetherFitTheirBatches(t *testing.T) {
 func TestAnActorThatDoesNotStopDelaysNoOtherRestore(t *testing.T) {
 	s := newBackupStage(t)
 	other := s.create(kind + "other").woken
-	s.wipe()
+	s.wipeAndRelease()
 	stuck := s.call(0)
 	stuck.deaf = true
 	began := s.now

@@ -48,7 +48,7 @@ func TestAMoveAddsLittleToTheGeneration(t *testing.T) {
 	s := newBackupStage(t)
 	for range 2 {
 		last := s.call(0).woken.Generation
-		s.wipe()
+		s.wipeAndRelease()
 		if now := s.call(0).woken.Generation; now <= last {
 			t.Fatalf("generation %d follows %d after a loss of data", now, last)
 		}
@@ -65,7 +65,7 @@ func TestAMoveAddsLittleToTheGeneration(t *testing.T) {
 // The next incarnation cannot know what this one gave out, so this one must stay in its own range.
 func TestAnIncarnationStaysInItsRangeOfGenerations(t *testing.T) {
 	s := newBackupStage(t)
-	s.wipe()
+	s.wipeAndRelease()
 	floor := s.call(0).woken.Generation - 1 // each incarnation's range is this wide
 	s.sleepAt(2*floor - 2)
 	s.wantNoWake(0)
@@ -87,9 +87,10 @@ func TestNoGenerationIsTooLargeForADouble(t *testing.T) {
 	if s.moveTo(1) == nil {
 		t.Fatal("out of range: the actor moves")
 	}
-	s.wipe()
+	s.wipeAndRelease()
 	s.wantNoWake(0)
 	s.declareALost()
+	s.hold(false)
 	s.wantNoWake(1)
 	b := s.latest()
 	if b.Home != 1 || b.Generation >= 1<<53-1 {

@@ -13,7 +13,7 @@ import (
 func TestAnEarlierLifeThatComesBackMarksItsStateAsOlder(t *testing.T) {
 	s := newBackupStage(t)
 	old := s.copyDisk(0)
-	s.wipe()
+	s.wipeAndRelease()
 	s.write(s.call(0), 2, 1)
 	s.leadOn(t, 0, old.data, false)
 	s.run(2 * prologue)
@@ -67,7 +67,7 @@ func TestALostLifeThatComesBackCostsItsReplacementNothing(t *testing.T) {
 	for _, rejoins := range []bool{false, true} {
 		s := newBackupStage(t)
 		old := s.declareALost()
-		s.wipe()
+		s.wipeAndRelease()
 		s.write(s.call(0), 2, 1)
 		if _, bundle := s.backUp(0, func() {}); bundle == nil {
 			t.Fatal("the replacement has saved nothing")

@@ -236,7 +236,18 @@ func TestOnlyANewerBackupReplacesOlderState(t *testing.T) {
 
 	s, _ = newRollbackStage(t, backUpNow)
 	s.tell(s.call(0))
+	s.write(s.call(0), 3, 1)
+	s.wantVerdict(1, wire.Verdict_WRITTEN_SINCE)
+
+	s, old = newRollbackStage(t, backUpNow)
+	s.tell(s.call(0)) // a hook that changes nothing
+	newerHeader, newerBundle := s.header, s.bundle
+	backUpNow(s) // of the older state, though it has no mark
+	s.wantOlder(s.bundle.Actors[0].Entries, 1, old)
 	s.wantVerdict(1, wire.Verdict_NEWER)
+	s.header, s.bundle = newerHeader, newerBundle
+	s.wantVerdict(2, wire.Verdict_RESTORED)
+	s.wantOlder(s.call(0).woken.Entries, 2, disk{taken: s.header.Taken})
 
 	s, _ = newRollbackStage(t, backUpNow)
 	if s.hold(true); s.call(0) != nil {

@@ -187,16 +187,16 @@ func TestARestoreLeavesAloneWhatItMust(t *testing.T) {
 		"moved":          {func(s *backupStage) { s.change(wire.Op_MOVE); s.wipe() }, wire.Verdict_INTACT},
 		"destroyed":      {func(s *backupStage) { s.change(wire.Op_DESTROY); s.wipe() }, wire.Verdict_DESTROYED},
 		"succeeded":      {func(s *backupStage) { s.change(wire.Op_DESTROY); s.call(0); s.wipe() }, wire.Verdict_DESTROYED},
-		"started afresh": {func(s *backupStage) { s.wipe(); s.write(s.call(0), 2, 1) }, wire.Verdict_NEWER},
+		"started afresh": {func(s *backupStage) { s.wipeAndRelease(); s.write(s.call(0), 2, 1) }, wire.Verdict_WRITTEN_SINCE},
 		"starts afresh as it is stopped": {func(s *backupStage) {
-			s.wipe()
+			s.wipeAndRelease()
 			h := s.call(0)
 			h.frozen = true // it misses the first order
 			s.after(100*time.Millisecond, func() {
 				h.frozen = false
 				s.save(h, "new", "")
 			})
-		}, wire.Verdict_NEWER},
+		}, wire.Verdict_WRITTEN_SINCE},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)
@@ -209,7 +209,7 @@ func TestARestoreLeavesAloneWhatItMust(t *testing.T) {
 func TestAnInterruptedRestoreCountsForNothing(t *testing.T) {
 	for _, home := range []wire.DC{0, 1} {
 		s := newBackupStage(t)
-		s.wipe()
+		s.wipeAndRelease()
 		s.restore(1, savedPages-1)
 		s.wantVerdict(2, wire.Verdict_KIND_UNSPECIFIED) // the first may yet go on
 		if _, bundle := s.backUp(0, func() {}); bundle != nil {

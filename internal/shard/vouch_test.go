@@ -150,6 +150,7 @@ func TestALifeThatWasVouchedForAndWipedIsNotRepeated(t *testing.T) {
 	s.cut[dcA] = false
 	s.run(2 * prologue)
 	s.wantRejoined(dcA, true)
+	s.hold(false)
 	if next := s.call(dcA).woken.Generation; next <= generation {
 		t.Fatalf("generation %d follows %d", next, generation)
 	}
@@ -199,6 +200,9 @@ func TestNumbersFromAVouchAreNotRepeatedThoughNobodyRemembersThem(t *testing.T) 
 			s.restartHosts()
 			next(s, old)
 			s.run(2 * prologue)
+			if s.leaders[dcA].Holding() {
+				s.hold(false)
+			}
 			s.wantNumbersAbove(vouched, *s.call(dcA))
 		})
 	}

@@ -38,7 +38,27 @@ type admin struct {
 	holding  bool          // a shard has been seen to hold
 	heldFrom time.Duration // none did before this
 	released bool          // for good
+	asked    bool          // for a release
+	accepted map[acceptance]bool
 }
+
+// acceptance is a generation that was given older state, which an operator had accepted.
+type acceptance struct {
+	id         string
+	generation uint64
+}
+
+func (w *world) noteAccepted(m *wire.State) {
+	if !w.admin.asked && !w.operator.hasRestored(m.Id) {
+		w.failf("not told: the state of %s is said to be accepted, and no operator has done that", m.Id)
+	}
+	if w.admin.accepted == nil {
+		w.admin.accepted = map[acceptance]bool{}
+	}
+	w.admin.accepted[acceptance{m.Id, m.Generation}] = true
+}
+
+func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
 
 func (w *world) hireOperator() {
 	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}}
@@ -186,6 +206,7 @@ func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done fun
 
 // hold takes one shard after another, and stops at the first that fails.
 func (w *world) hold(dc *datacenter, on bool, done func(ok bool)) {
+	w.admin.asked = w.admin.asked || !on
 	var step func(shard uint32, m *wire.Hold)
 	step = func(shard uint32, m *wire.Hold) {
 		if int(shard) == w.plan.shards {

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// read is a call that changes nothing, to an actor that has nothing. Its host saves only that the hook has run.
+func (s *backupStage) read(h *host) {
+	h.saves++
+	s.say(h, &wire.Save{
+		Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
+		Entries: []*wire.Entry{{Key: []byte{wire.AgeKey}, Value: make([]byte, 8)}},
+	})
+	s.run(10 * tick)
+}
+
+func TestEachLossHoldsItsActorsUntilItIsReleased(t *testing.T) {
+	s := newBackupStage(t)
+	for loss := range 2 {
+		s.wipe()
+		if s.call(dcA) != nil || !s.leaders[dcA].Holding() {
+			t.Fatalf("not held after loss %d", loss)
+		}
+		s.hold(false)
+		if s.call(dcA) == nil || s.leaders[dcA].Holding() {
+			t.Fatalf("held after the release of loss %d", loss)
+		}
+	}
+}
+
+func TestADeclarationHoldsItsOrphans(t *testing.T) {
+	s := newBackupStage(t)
+	s.declareALost()
+	if s.call(dcB) != nil {
+		t.Fatal("not held")
+	}
+	if err := s.moveTo(dcC); err != nil || s.call(dcC) != nil {
+		t.Fatalf("not held after a move: %v", err)
+	}
+	s.hold(false)
+	if s.call(dcC) == nil {
+		t.Fatal("held after the release")
+	}
+}
+
+func TestALateReleaseCoversNoLaterLoss(t *testing.T) {
+	s := newBackupStage(t)
+	s.wipeAndRelease()
+	held := s.ask(dcB, new(wire.Hold)).(*wire.Held)
+	s.wipe()
+	s.ask(dcB, &wire.Hold{Version: held.Decided.Version, Lives: held.Lives})
+	s.run(time.Second)
+	if s.call(dcA) != nil {
+		t.Fatal("not held")
+	}
+}
+
+func TestAReadAfterAReleaseLeavesTheBackupRestorable(t *testing.T) {
+	s := newBackupStage(t)
+	s.wipeAndRelease()
+	s.read(s.call(dcA))
+	if _, bundle := s.backUp(dcA, func() {}); bundle != nil {
+		t.Fatalf("an actor with nothing passes for newer than its backup: %v", bundle)
+	}
+	s.wantVerdict(1, wire.Verdict_RESTORED)
+	s.tell(s.call(dcA))
+	s.write(s.call(dcA), 2, 1)
+	s.wantVerdict(2, wire.Verdict_RESTORED_BEFORE)
+}
+
+func TestABackupThatLacksHeldActorsIsNotWhole(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(*backupStage)
+		in    wire.DC
+	}{
+		"empty disks":                 {(*backupStage).wipe, dcA},
+		"the replacement":             {func(s *backupStage) { s.declareALost(); s.wipe() }, dcA},
+		"the new home":                {func(s *backupStage) { s.declareALost(); s.call(dcB) }, dcB},
+		"the replacement, if adopted": {func(s *backupStage) { s.declareALost(); s.call(dcB); s.wipe() }, dcA},
+		"an earlier home":             {func(s *backupStage) { s.moveTo(dcB); s.moveTo(dcA); s.declareALost() }, dcB},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			c.story(s)
+			if _, bundle := s.backUp(c.in, func() {}); len(bundle.GetOmitted()) != 1 {
+				t.Fatalf("whole, though it lacks the actor: %v", bundle)
+			}
+			s.hold(false)
+			if _, bundle := s.backUp(c.in, func() {}); bundle != nil {
+				t.Fatalf("not whole after the release: %v", bundle)
+			}
+		})
+	}
+}
+
+func TestARestoreOrAReleaseAcceptsOlderState(t *testing.T) {
+	s, _ := newRollbackStage(t, func(*backupStage) {})
+	s.hold(false)
+	old := s.copyDisk(dcA)
+	s.write(s.call(dcA), 2, 1)
+	s.run(time.Second)
+	s.putBack(old)
+	before := s.call(dcA).woken
+	if before.Accepted {
+		t.Fatal("accepted by the release of an earlier loss")
+	}
+	s.hold(false)
+	if after := s.call(dcA).woken; !after.Accepted || after.Generation <= before.Generation {
+		t.Fatal("not accepted: the host of an actor that was awake does not hear of the release")
+	}
+
+	s.wipe()
+	s.wantVerdict(1, wire.Verdict_RESTORED)
+	if !s.call(dcA).woken.Accepted {
+		t.Fatal("not accepted after a restore")
+	}
+}
+
+func TestACheckOfADeclarationSavesNothing(t *testing.T) {
+	s := newBackupStage(t)
+	s.cut[dcC] = true
+	s.run(prologue)
+	var err *wire.Error
+	for range 3 {
+		err = s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: dcC, CheckOnly: true}).(*wire.Answer).Error
+		s.run(4 * abroad)
+	}
+	if err != nil || s.leaders[dcA].Lost()|s.leaders[dcB].Lost() != 0 {
+		t.Fatalf("saved, or refused: %v", err)
+	}
+}
