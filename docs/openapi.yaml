@@ -359,6 +359,7 @@ paths:
     post:
       operationId: declareLost
       summary: Vouch that a datacenter is off for good
+      description: It is refused while any node of that datacenter is in reach. Its actors then fail with `held_for_restore` until a restore or a release.
       tags: [operator]
       requestBody: {$ref: "#/components/requestBodies/Confirmation"}
       responses:
@@ -418,18 +419,18 @@ paths:
   /v1/admin/restore/hold:
     post:
       operationId: hold
-      summary: Keep actors that have lost their state from starting afresh
+      summary: Also hold actors that have older state
       tags: [operator]
-      description: Their calls fail with `held_for_restore` until they are restored. It is safe to repeat.
+      description: Their calls fail with `held_for_restore` until they are restored, as those of actors with no state do anyway. It is safe to repeat.
       responses:
         "200": {description: Every datacenter that can be reached knows.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/restore/release:
     post:
       operationId: release
-      summary: End that hold
+      summary: End every hold, and accept the losses so far
       tags: [operator]
-      description: It is safe to repeat.
+      description: Actors that were not restored go on with older state, or with none. It covers no later loss.
       responses:
         "200": {description: Every datacenter that can be reached knows.}
         default: {$ref: "#/components/responses/Problem"}

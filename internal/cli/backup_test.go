@@ -151,3 +151,57 @@ func TestABackupNamesEachFailureAndHasTheRest(t *testing.T) {
 	}
 	wantNamed(t, s.Verify(path+".incomplete"), notes, "abroad", "restless")
 }
+
+func TestABackupReplacesOnlyAnEarlierOneOfItsDatacenter(t *testing.T) {
+	from := &wire.BackedUp{Cluster: "one", Datacenter: "a", Shards: 1}
+	s, _ := sessionAt(t, func([]byte) wire.Message { return from })
+	path := filepath.Join(t.TempDir(), "backup")
+	backUp := func() error { return s.Backup(t.Context(), path, 1e3, backup.Options{}) }
+	if err := errors.Join(backUp(), backUp()); err != nil {
+		t.Fatal(err)
+	}
+	wantKept := func() {
+		t.Helper()
+		before, _ := os.ReadFile(path)
+		err := backUp()
+		if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(before, after) {
+			t.Fatalf("replaced by a backup of %v: %v", from, err)
+		}
+	}
+	for _, from = range []*wire.BackedUp{{Cluster: "one", Datacenter: "b", Shards: 1}, {Cluster: "two", Datacenter: "a", Shards: 1}} {
+		wantKept()
+	}
+	if err := os.WriteFile(path, []byte("no backup"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wantKept()
+}
+
+func TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten(t *testing.T) {
+	var paths []string
+	for _, taken := range []uint64{2, 3, 1} {
+		var file bytes.Buffer
+		w, err := backup.NewWriter(&file, &wire.BackupHeader{Shards: 1, Taken: taken})
+		err = errors.Join(err, w.Add(wire.Marshal(&wire.Bundle{Actors: []*wire.ActorState{smallActor(fmt.Sprint(taken))}})), w.End())
+		path := filepath.Join(t.TempDir(), "backup")
+		if err := errors.Join(err, os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, path)
+	}
+	var order []uint64
+	s, notes := sessionAt(t, func(body []byte) wire.Message {
+		var m wire.Restore
+		_ = m.UnmarshalVT(body)
+		order = append(order, m.Backup.Taken)
+		verdict := &wire.Verdict{Kind: wire.Verdict_RESTORED}
+		if m.Backup.Taken == 3 {
+			verdict.Kind = wire.Verdict_WRITTEN_SINCE
+		}
+		return &wire.Restored{Verdicts: []*wire.Verdict{verdict}}
+	})
+	wantNamed(t, s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}), notes, "3")
+	if !slices.Equal(order, []uint64{3, 2, 1}) {
+		t.Fatalf("restored in the order %v", order)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -130,5 +131,32 @@ func TestACheckOfADeclarationSavesNothing(t *testing.T) {
 	}
 	if err != nil || s.leaders[dcA].Lost()|s.leaders[dcB].Lost() != 0 {
 		t.Fatalf("saved, or refused: %v", err)
+	}
+}
+
+func TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter(t *testing.T) {
+	knownbug.Expect(t, "home-destroyed")
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.write(s.call(dcA), 2, 1)
+	s.run(time.Second)
+	s.declareALost()
+	s.wipe()
+	s.wantVerdict(1, wire.Verdict_RESTORED)
+	if fill := s.homeFill(); fill != 2 {
+		t.Fatalf("lost write: the actor wakes with write %d, and write 2 was acknowledged", fill)
+	}
+}
+
+// Its hook for lost state could set the alarm again, but runs only when somebody calls.
+func TestAnActorWhoseAlarmWasLostIsWokenToBeTold(t *testing.T) {
+	knownbug.Expect(t, "lost-alarm-wakes-nobody")
+	s := newBackupStage(t) // its alarm is due after a minute
+	s.onRing = func(*host, *wire.Ring) {}
+	before := s.call(dcA).woken.Generation
+	s.wipeAndRelease()
+	s.run(2 * time.Minute)
+	if now := s.ask(dcA, &wire.Inspect{Key: savedKey, Id: s.latest().Id}).(*wire.Inspected); now.Generation <= before {
+		t.Fatal("lost alarm: nothing has woken the actor")
 	}
 }

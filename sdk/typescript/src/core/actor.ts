@@ -90,7 +90,7 @@ export class Actor implements Generation {
       if (!this.storage.loading) {
         this.phase = "serving";
         // With no hook for lost state, it goes on with older state that an operator has accepted.
-        if (page.accepted && this.storage.stateAsOf !== undefined && !this.kind.hooks.has("$restore"))
+        if (page.accepted && this.storage.stateAsOf !== undefined && !this.kind?.hooks.has("$restore"))
           this.storage.settleLoss();
         this.calls.lastUsed = this.shard.host.now();
         if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);
