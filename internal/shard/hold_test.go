@@ -153,10 +153,12 @@ func TestAnActorWhoseAlarmWasLostIsWokenToBeTold(t *testing.T) {
 	knownbug.Expect(t, "lost-alarm-wakes-nobody")
 	s := newBackupStage(t) // its alarm is due after a minute
 	s.onRing = func(*host, *wire.Ring) {}
-	before := s.call(dcA).woken.Generation
 	s.wipeAndRelease()
 	s.run(2 * time.Minute)
-	if now := s.ask(dcA, &wire.Inspect{Key: savedKey, Id: s.latest().Id}).(*wire.Inspected); now.Generation <= before {
-		t.Fatal("lost alarm: nothing has woken the actor")
+	for _, h := range s.hosts {
+		if h.woken.GetLost() {
+			return
+		}
 	}
+	t.Fatal("lost alarm: nothing has woken the actor")
 }

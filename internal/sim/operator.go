@@ -35,11 +35,12 @@ type admin struct {
 	lastSeq  uint64
 	awaiting map[uint64]func(wire.Message)
 	busy     int
-	holding  bool          // a shard has been seen to hold
-	heldFrom time.Duration // none did before this
+	holding  bool          // a datacenter has lost everything
+	heldFrom time.Duration // no shard held before this
 	released bool          // for good
 	asked    bool          // for a release
 	accepted map[acceptance]bool
+	wentOnIn map[string]uint64 // by ID: the last generation that took up older state with no hook
 }
 
 // acceptance is a generation that was given older state, which an operator had accepted.
@@ -53,9 +54,12 @@ func (w *world) noteAccepted(m *wire.State) {
 		w.failf("not told: the state of %s is said to be accepted, and no operator has done that", m.Id)
 	}
 	if w.admin.accepted == nil {
-		w.admin.accepted = map[acceptance]bool{}
+		w.admin.accepted, w.admin.wentOnIn = map[acceptance]bool{}, map[string]uint64{}
 	}
 	w.admin.accepted[acceptance{m.Id, m.Generation}] = true
+	if !w.plan.restores && slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.OlderKey }) {
+		w.admin.wentOnIn[m.Id] = max(w.admin.wentOnIn[m.Id], m.Generation)
+	}
 }
 
 func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
@@ -239,13 +243,17 @@ func (w *world) watchHolds() {
 	switch {
 	case w.operator != nil || w.admin.released:
 	case w.holding():
-		w.admin.holding = true
+		w.expectHold()
 		w.after(w.spread(time.Second), func() { w.hold(pick(w, w.datacenters...), false, again) })
 	default:
-		if !w.admin.holding {
-			w.admin.heldFrom = w.now
-		}
 		again(true)
+	}
+}
+
+// expectHold follows the first sign that a datacenter has lost everything.
+func (w *world) expectHold() {
+	if !w.admin.holding && w.operator == nil {
+		w.admin.holding, w.admin.heldFrom = true, max(0, w.now-pollEvery)
 	}
 }
 

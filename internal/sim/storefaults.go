@@ -276,6 +276,7 @@ func (w *world) wipeAllDisks(dc *datacenter) {
 		n.kill()
 	}
 	dc.wipeMachines(w.now)
+	w.expectHold()
 	w.inflictAWhile(check.Fault{Kind: check.Wipe, In: dc.set(), Nodes: len(dc.nodes)}, func() { w.startAll(dc) })
 }
 
