@@ -3,9 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -147,4 +149,81 @@ func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
 	if strings.Contains(fmt.Sprint(counts), "0") {
 		t.Errorf("after the restore the counters are at %v, and each is at 1 in the backup", counts)
 	}
+}
+
+// runbook returns the commands of "A lost datacenter" in docs/operations.md, for a site that has lost e and restores in a.
+func runbook(s *opsSite) (lines []string) {
+	page, err := os.ReadFile("../docs/operations.md")
+	s.must(err)
+	_, section, _ := strings.Cut(string(page), "### A lost datacenter\n")
+	_, block, _ := strings.Cut(section, "```sh\n")
+	block, _, _ = strings.Cut(block, "```")
+	for line := range strings.Lines(strings.NewReplacer("eu-west", "e", "us-east", "a").Replace(block)) {
+		line, _, _ = strings.Cut(strings.TrimPrefix(line, "berth "), "#")
+		if strings.Contains(line, "declare-lost") {
+			line += " --yes"
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// The cluster is secured, backups run on a schedule throughout, callers keep writing, and d is frozen, which cuts it off.
+func TestTheRunbookForALostDatacenter(t *testing.T) {
+	t.Parallel()
+	s := newOpsSite(t, 2, 1, 1, 1, 1, 1)
+	homes := []string{"a", "d", "e"}
+	for _, dc := range homes {
+		s.host(dc)
+		s.expect(1, s.counts(dc, dc, "add"))
+	}
+	s.cli("backup e.backup --dir cluster --dc e")
+	stopBackups := opsKeepCalling(len(homes), func(i int) {
+		_, _ = s.attempt(fmt.Sprintf("backup %[1]s.backup --dir cluster --dc %[1]s", homes[i])) // nobody reads a schedule's errors
+		time.Sleep(time.Second)
+	})
+	defer stopBackups()
+
+	s.wipe("e-node-1")
+	s.killHost("e")
+	s.signal(syscall.SIGSTOP, "d-node-1")
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	for key := range s.keys {
+		for _, home := range []string{"a", "e"} {
+			writing.Go(func() {
+				if a := s.ask(4*patience, "b", fmt.Sprint(home, "-", key), "add"); a.Status != http.StatusOK || a.Count != 2 {
+					t.Errorf("%s-%d had counted 1, and answers %d %s", home, key, a.Status, a.Body)
+				}
+			})
+		}
+	}
+	s.until("both are seen to be gone", func() bool {
+		text, _ := s.attempt("status --dir cluster --dc a")
+		return strings.Contains(text, "No node of d answers") && strings.Contains(text, "No node of e answers")
+	})
+
+	steps := runbook(s)
+	t.Log(s.insist(steps[0])) // it is refused until every shard has missed e
+	if text, _ := s.attempt("status --dir cluster --dc a"); !strings.Contains(text, "berth restore release") {
+		t.Errorf("the status does not say what to do next:\n%s", text)
+	}
+	s.signal(syscall.SIGCONT, "d-node-1")
+	stopReading := opsKeepCalling(s.keys, func(key int) { s.ask(time.Millisecond, "d", fmt.Sprint("e-", key), "get") })
+	defer stopReading()
+	s.start("e-node-1")
+	s.awaitReady("e-node-1")
+	if out, err := s.attempt("backup e.backup --dir cluster --dc e"); err == nil {
+		t.Errorf("the replacement's backup passes for whole: %s", out)
+	}
+	for _, step := range steps[1:] {
+		t.Log(s.cli(step))
+	}
+
+	writing.Wait()
+	s.expect(2, s.counts("c", "e", "get"))
+	s.expect(1, s.counts("c", "e", "told"))
+	s.expect(2, s.counts("c", "a", "get"))
+	s.expect(1, s.counts("c", "d", "get"))
+	s.insist("backup e.backup --dir cluster --dc e")
 }

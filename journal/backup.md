@@ -19,6 +19,8 @@ Considered and not built:
 
 ## The hold
 
+This is the first design. A loss now [holds its actors by itself](bug-hold-comes-too-late.md), and an actor that has only been read [can be restored](bug-read-blocks-restore.md).
+
 Traffic reaches busy actors long before a restore does, and their hooks start them afresh. A flag in the home cannot stop that: an orphan goes to whichever datacenter asks first,
 and a home that comes back empty has lost its flags. So the hold is a decision, under a key that no actor can have, and a rejoin reads it with the bindings.
 It names the version that it replaces, or a late repeat would undo a release.

@@ -1,0 +1,15 @@
+# An older backup beat newer state
+
+**How it showed.** In three ways. Of two files, the first to reach an actor was kept. An interrupted restore let an older file replace what the disks had left. And restored state that disks had gone back to was neither held nor replaced.
+
+**The cause.** The home's note said how old a state was only if a loss had left it, and a restore overwrote the note.
+
+**The fix.** One rule: state that the actor has not changed is replaced by any that is newer (`home/restore.go: restorable`). The note keeps the time for restored state too, through an interrupted restore, and through another loss.
+A backup carries that time. `berth restore` takes several files and starts with the newest, since a restored actor serves, and may write, at once.
+
+**Tests.** `TestTheNewerOfTwoBackupsPrevails`, `TestAnOlderBackupNeverReplacesWhatTheDisksLeft` and `TestANewerBackupReplacesRestoredStateThatDisksWentBackTo`.
+The simulator's checker forbade replacing restored state. It now allows that until the actor has written.
+
+**Cost.** A new field in a backup's actors; older files are still read. If disks go back to restored state and no newer backup comes, the hook has `StateAsOf` but no `BackupTime`.
+
+**Limit.** Backups are ordered by the clocks of the machines that took them.

@@ -1,0 +1,15 @@
+# A restored actor with no hook could not be used
+
+**How it showed.** After a restore with "0 failed", or any reported loss, an actor whose kind had no hook for lost state answered `state_lost` until a deploy.
+
+**The cause.** Only a hook could accept older state.
+
+**The fix.** An operator can too. A restore accepts the state that it brings, and `berth restore release` accepts what the losses so far have left. The home says so in `State`, and a host of either SDK then goes on as if an empty hook had run.
+A release stops the actors that are awake and refusing calls, so that they hear of it. An actor with no hook and no state at all still answers `state_lost`, and can be destroyed.
+
+**Tests.** `TestARestoreOrAReleaseAcceptsOlderState` in `internal/shard`, and a test of each SDK, which used to demand `state_lost` after a restore.
+The simulator takes an acceptance for the report of the loss, and fails if a host is told of one that no operator made.
+
+**Cost.** A new field in the host protocol. Each release makes every shard read its placements once, at a pace.
+
+An alarm that was lost [still wakes nobody](bug-lost-alarm-wakes-nobody.md).
