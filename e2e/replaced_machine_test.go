@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -111,7 +112,6 @@ func (w *opsWriters) check(s *opsSite) {
 // "A new machine that takes over the address is the same case" as a lost disk, says docs/operations.md.
 // The old machine is repaired later, and boots with its unit still enabled.
 func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
-	knownBug(t, "replaced-machine-returns")
 	s := newOpsSite(t, 6, 3, 1, 1)
 	s.host("a")
 	s.expect(1, s.counts("a", "a", "add"))
@@ -122,9 +122,15 @@ func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
 	writers := s.opsWrite("a", 1)
 	time.Sleep(3 * time.Second)
 	t.Logf("%d writes in the 3 s before", writers.acknowledged.Load())
+	before := s.contents(s.disk(old))
 	s.start(old)
-	t.Logf("restarts: %v", s.opsSupervise(30*time.Second, append(s.in("a"), old)...))
+	if restarts := s.opsSupervise(30*time.Second, append(s.in("a"), old)...); len(restarts) != 1 || restarts[old] == 0 {
+		t.Errorf("only the old machine should have stopped, and these were started again: %v", restarts)
+	}
 	s.kill(old)
+	if after := s.contents(s.disk(old)); !maps.Equal(before, after) {
+		t.Errorf("the old machine's folder held\n%v\nand now holds\n%v", before, after)
+	}
 	s.opsSupervise(10*time.Second, s.in("a")...)
 	writers.check(s) // and the nodes' logs are checked for panics
 	for _, problem := range s.overview("b").Problems {
@@ -134,10 +140,30 @@ func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
 	}
 }
 
+// The old machine boots while the new one is frozen, so it cannot find out by itself. Its peers tell it once the new one answers.
+// The last node of the last datacenter dials no link at all.
+func TestAReplacedMachineIsToldToStop(t *testing.T) {
+	s := newOpsSite(t, 2, 1, 1, 3)
+	for _, name := range []string{"c-node-1", "c-node-3"} {
+		old := s.opsFailMachine(name)
+		s.start(name)
+		s.awaitReady(s.in("c")...)
+		s.signal(syscall.SIGSTOP, name)
+		s.start(old)
+		s.until("the old machine runs", func() bool { return strings.Contains(s.log(old), "started") })
+		s.signal(syscall.SIGCONT, name)
+		s.until("the old machine has stopped", func() bool { return !s.running(old) })
+		if code := s.nodes[old].process.ProcessState.ExitCode(); code != 8 || !strings.Contains(s.log(old), "another process answers at this node's address") {
+			t.Errorf("it exited with %d, having said:\n%s", code, s.log(old))
+		}
+		s.awaitReady(s.in("c")...)
+	}
+}
+
 // The old machine and the new one each make a majority with a different peer. Left alone they get there by chance, as their
 // links displace each other. Here pauses choose the moment. No disk is lost or put back after the new machine is ready.
 func TestAReplacedMachineMakesNoSecondMajority(t *testing.T) {
-	knownBugInSoak(t, "replaced-machine-returns")
+	soak(t)
 	t.Parallel()
 	for name, boots := range map[string]bool{"control": false, "the old machine boots": true} {
 		t.Run(name, func(t *testing.T) {
@@ -181,7 +207,7 @@ func TestAReplacedMachineMakesNoSecondMajority(t *testing.T) {
 
 // "An old node that is started beside the replacement's nodes exits, and says why. Neither costs the replacement anything."
 func TestAnOldNodeCostsTheReplacementNothing(t *testing.T) {
-	knownBugInSoak(t, "replaced-machine-returns")
+	soak(t)
 	t.Parallel()
 	for _, name := range []string{"a-node-1", "a-node-3"} { // the last dials no node of its own datacenter
 		t.Run(name, func(t *testing.T) {

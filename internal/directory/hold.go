@@ -30,7 +30,7 @@ type Holds struct {
 
 // Holds returns those that are in force.
 func (d *Directory) Holds() Holds {
-	return Holds{Decided: d.hold, here: d.t.DC(), firstLife: slices.Clone(d.firstLife), emptiedIn: d.t.Progress.EmptiedIn}
+	return Holds{Decided: d.hold, here: d.t.DC(), firstLife: slices.Clone(d.firstLife), emptiedIn: d.t.Progress.EmptyUntilLife}
 }
 
 // Orphan reports whether an actor's home has been declared lost.
@@ -55,7 +55,7 @@ func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Un
 
 // Holding reports whether there is a hold that an operator has yet to release.
 func (d *Directory) Holding() bool {
-	emptiedIn := d.t.Progress.EmptiedIn
+	emptiedIn := d.t.Progress.EmptyUntilLife
 	return d.hold.GetHolds() || !d.hold.Releases(d.firstLife) || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
 }
 

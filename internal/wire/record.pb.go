@@ -781,8 +781,6 @@ type Progress struct {
 	Rejoining bool `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	// Actors that came here in an earlier life than this have lost their state, or the last of it.
 	IntactSince uint32 `protobuf:"varint,5,opt,name=intact_since,json=intactSince,proto3" json:"intact_since,omitempty"`
-	// The last life that it began with no data at all, or 0. Actors that came here before that wait for a restore.
-	EmptiedIn uint32 `protobuf:"varint,110,opt,name=emptied_in,json=emptiedIn,proto3" json:"emptied_in,omitempty"`
 	// The last session number that it gave out in this life.
 	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Someone has shown that it lost data, and that has yet to be reported.
@@ -819,6 +817,8 @@ type Progress struct {
 	Rejoins []*Rejoin `protobuf:"bytes,48,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/directory/founding.go.
 	Founded bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
+	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
+	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
 	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -886,13 +886,6 @@ func (x *Progress) GetRejoining() bool {
 func (x *Progress) GetIntactSince() uint32 {
 	if x != nil {
 		return x.IntactSince
-	}
-	return 0
-}
-
-func (x *Progress) GetEmptiedIn() uint32 {
-	if x != nil {
-		return x.EmptiedIn
 	}
 	return 0
 }
@@ -1028,6 +1021,13 @@ func (x *Progress) GetFounded() bool {
 		return x.Founded
 	}
 	return false
+}
+
+func (x *Progress) GetEmptyUntilLife() uint32 {
+	if x != nil {
+		return x.EmptyUntilLife
+	}
+	return 0
 }
 
 func (x *Progress) GetLongHorizon() bool {
@@ -1395,15 +1395,13 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xfc\x06\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x87\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
 	"\x05seats\x18\x03 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x1c\n" +
 	"\trejoining\x18\x04 \x01(\bR\trejoining\x12!\n" +
-	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1d\n" +
-	"\n" +
-	"emptied_in\x18n \x01(\rR\temptiedIn\x12\x1a\n" +
+	"\fintact_since\x18\x05 \x01(\rR\vintactSince\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12%\n" +
 	"\x0eloss_witnessed\x18\a \x01(\bR\rlossWitnessed\x12(\n" +
 	"\x10loss_reported_in\x18\x14 \x01(\rR\x0elossReportedIn\x12.\n" +
@@ -1423,7 +1421,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x15missing_earliest_life\x18. \x01(\rR\x13missingEarliestLife\x12.\n" +
 	"\x13missing_latest_life\x18/ \x01(\rR\x11missingLatestLife\x12*\n" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
-	"\afounded\x181 \x01(\bR\afounded\x12!\n" +
+	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
+	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"Y\n" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

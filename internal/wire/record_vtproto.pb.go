@@ -233,7 +233,6 @@ func (m *Progress) CloneVT() *Progress {
 	r.Head = m.Head
 	r.Rejoining = m.Rejoining
 	r.IntactSince = m.IntactSince
-	r.EmptiedIn = m.EmptiedIn
 	r.Sessions = m.Sessions
 	r.LossWitnessed = m.LossWitnessed
 	r.LossReportedIn = m.LossReportedIn
@@ -250,6 +249,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.MissingEarliestLife = m.MissingEarliestLife
 	r.MissingLatestLife = m.MissingLatestLife
 	r.Founded = m.Founded
+	r.EmptyUntilLife = m.EmptyUntilLife
 	r.LongHorizon = m.LongHorizon
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
@@ -1030,12 +1030,12 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EmptiedIn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedIn))
+	if m.EmptyUntilLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyUntilLife))
 		i--
-		dAtA[i] = 0x6
+		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0xf0
+		dAtA[i] = 0xd8
 	}
 	if m.LongHorizon {
 		i--
@@ -1837,8 +1837,8 @@ func (m *Progress) SizeVT() (n int) {
 	if m.LongHorizon {
 		n += 3
 	}
-	if m.EmptiedIn != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedIn))
+	if m.EmptyUntilLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyUntilLife))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4159,11 +4159,11 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LongHorizon = bool(v != 0)
-		case 110:
+		case 123:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedIn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyUntilLife", wireType)
 			}
-			m.EmptiedIn = 0
+			m.EmptyUntilLife = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4173,7 +4173,7 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EmptiedIn |= uint32(b&0x7F) << shift
+				m.EmptyUntilLife |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
