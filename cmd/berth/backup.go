@@ -48,6 +48,8 @@ type restoreCmd struct {
 		Files  []string `arg:"" name:"file" help:"The backups, in any order, or - for the standard input."`
 		Rate   float64  `default:"32" help:"At most so many megabytes a second."`
 		Actors float64  `default:"10000" help:"At most so many actors a second."`
+
+		Overwrite []string `sep:"none" placeholder:"NAMESPACE/NAME/KEY" help:"Restore only this actor, and discard whatever state it has now. It may be repeated."`
 	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter. This is the default."`
 	Hold    struct{} `cmd:"" help:"Also hold actors whose disks go back in time, until they are restored. Those that lose all of their state are held without this."`
 	Release struct{} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
@@ -60,7 +62,13 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 		return s.End(s.Hold(ctx, verb == "hold"))
 	case c.From.Rate <= 0 || c.From.Actors <= 0:
 		return errNoRate
+	case len(c.From.Overwrite) > 0 && len(c.From.Files) > 1:
+		return errors.New("--overwrite takes one file")
 	}
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = cli.MaxOffers // or most would need a new connection
-	return s.End(s.Restore(ctx, c.From.Files, cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}))
+	pace := cli.Pace{Megabytes: c.From.Rate, Actors: c.From.Actors}
+	if len(c.From.Overwrite) > 0 {
+		return s.End(s.Overwrite(ctx, c.From.Files[0], c.From.Overwrite, pace))
+	}
+	return s.End(s.Restore(ctx, c.From.Files, pace))
 }

@@ -13,6 +13,8 @@ import (
 type Offer struct {
 	// File is where to read the parts of actors that have PartOffsets, one for each question.
 	File io.ReaderAt
+	// Overwrite is as in wire.Restore.
+	Overwrite bool
 
 	header *wire.BackupHeader
 	token  uint64
@@ -77,7 +79,7 @@ func (o *Offer) Next() *wire.Restore {
 	if len(o.waiting) == 0 {
 		return nil
 	}
-	m, size := &wire.Restore{Datacenter: o.waiting[0].home, Shard: o.shard, Backup: o.header, Token: o.token}, 0
+	m, size := &wire.Restore{Datacenter: o.waiting[0].home, Shard: o.shard, Backup: o.header, Token: o.token, Overwrite: o.Overwrite}, 0
 	// A first page waits for its actor to stop. Later pages go without any, or one actor that does not stop would delay each.
 	first := o.waiting[0].page == 0
 	o.waiting = slices.DeleteFunc(o.waiting, func(a *offered) bool {

@@ -78,7 +78,7 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 	slices.SortStableFunc(files, func(a, b verified) int { return b.contents.Taken.Compare(a.contents.Taken) })
 	var failures error
 	for _, f := range files {
-		finished, err := s.restore(ctx, f, pace)
+		finished, err := s.restore(ctx, f, pace, nil)
 		if failures = errors.Join(failures, err); !finished {
 			return failures
 		}
@@ -94,10 +94,10 @@ type verified struct {
 	contents Contents
 }
 
-// restore offers one file's actors, and reports whether it got to the last.
-func (s *Session) restore(ctx context.Context, f verified, pace Pace) (finished bool, err error) {
+// restore offers one file's actors, and reports whether it got to the last. See restorer for overwrite.
+func (s *Session) restore(ctx context.Context, f verified, pace Pace, overwrite map[string]bool) (finished bool, err error) {
 	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: f.contents}}
-	r.outcome.Failed = f.contents.Failed
+	r.outcome.Failed, r.overwrite = f.contents.Failed, overwrite
 	err = r.run(ctx, f.File, pace)
 	finished = err == nil
 	o := r.outcome
@@ -145,6 +145,8 @@ type restorer struct {
 	*Session
 	token   uint64
 	failing outages
+	// If overwrite is not nil, only the actors with its keys are offered, and each is set to true once it has been overwritten.
+	overwrite map[string]bool
 
 	mu      sync.Mutex
 	outcome Outcome
@@ -157,6 +159,7 @@ func (r *restorer) run(ctx context.Context, file *os.File, pace Pace) error {
 	var p pacer
 	err := backup.AwakeFirst(file, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
 		backup.OmitUnrestorable(header, bundle) // these were named when the file was verified
+		r.keepNamed(bundle)
 		size := backup.Size(bundle)
 		weight := int64(min(size, maxOfferedBytes))
 		if err := room.Acquire(ctx, weight); err != nil {
@@ -168,7 +171,7 @@ func (r *restorer) run(ctx context.Context, file *os.File, pace Pace) error {
 		offers.Go(func() error {
 			defer room.Release(weight)
 			offer := backup.NewOffer(header, r.token, bundle, r.count)
-			offer.File = file
+			offer.File, offer.Overwrite = file, r.overwrite != nil
 			return r.offer(ctx, offer)
 		})
 		return nil
@@ -209,6 +212,9 @@ func (r *restorer) count(key string, v *wire.Verdict) {
 	switch o := &r.outcome; v.Kind {
 	case wire.Verdict_RESTORED:
 		o.Restored++
+		if r.overwrite != nil {
+			r.overwrite[key] = true
+		}
 	case wire.Verdict_RESTORED_BEFORE:
 		o.RestoredBefore++
 	case wire.Verdict_INTACT:

@@ -223,7 +223,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		h.acceptIfReleased(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
-		blank := last.generation == 0 // no generation has had the chance to save anything
+		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
 		h.sendFirstPage(a, gateway, blank)
 	}
 	return Route{Host: a.session.host, Generation: a.generation, Woke: asleep}, nil

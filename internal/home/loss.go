@@ -149,7 +149,8 @@ func (h *Home) stateLost(b *wire.Binding) bool {
 }
 
 func everLostState(b *wire.Binding, intactSince uint32, all *wire.Losses) bool {
-	return b.StateLost || b.HomeLife < intactSince || lateLoss(all.Late, b) != nil
+	_, overwritten := slices.BinarySearch(all.Overwritten, b.Id)
+	return b.StateLost || b.HomeLife < intactSince || lateLoss(all.Late, b) != nil || overwritten
 }
 
 // markIfOlder must come before an actor's state is run, moved or replaced.

@@ -23,6 +23,8 @@ type Restore struct {
 	Binding *wire.Binding
 	Token   uint64 // the same in every attempt
 	Taken   uint64 // the backup's time
+	// Overwrite is an operator's word that the state may replace any other: see overwrite.go.
+	Overwrite bool
 	// Done is called at most once. Its verdict may leave only once the lead is confirmed.
 	Done func(wire.Verdict_Kind)
 }
@@ -71,10 +73,10 @@ func (h *Home) Restore(r Restore) {
 		if c.restore.waiting = &r; c.stage == filling {
 			h.fill(c)
 		}
-	case !h.stateLost(r.Binding):
+	case !h.stateLost(r.Binding) && !h.mayOverwrite(&r):
 		h.t.Note("did not restore over intact state")
 		r.Done(wire.Verdict_INTACT)
-	case !h.restorable(r.Binding, r.writtenUntil()):
+	case !h.restorable(r.Binding, r.writtenUntil()) && !h.mayOverwrite(&r):
 		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.writtenUntil()))
 	case r.Page > 0 || len(h.changes) >= maxChanges/2: // the other half is for callers
 		r.Done(startAgain)
@@ -177,7 +179,7 @@ func (h *Home) afterWrites(c *change, fn func()) {
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
 		h.markIfOlder(c.Binding) // an actor that was running could not be marked
-		if !h.restorable(c.Binding, c.restore.writtenUntil) {
+		if !h.restorable(c.Binding, c.restore.writtenUntil) && !h.mayOverwrite(c.restore.waiting) {
 			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token, c.restore.writtenUntil)) })
 			return
 		}
@@ -202,6 +204,9 @@ func (h *Home) fill(c *change) {
 		if was := h.restoration(b); was.Replacing || !h.blank(b) && !was.Afresh {
 			h.t.Note("let a restore replace older state")
 			in.partial.Replacing, in.partial.WrittenUntil = true, was.WrittenUntil // or an older backup could finish the job
+		}
+		if r.Overwrite {
+			h.beginOverwrite(b, in)
 		}
 		if !h.blank(b) {
 			h.outboxes.Erase(b) // it may have been serving, and have sockets

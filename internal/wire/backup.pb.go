@@ -729,8 +729,10 @@ type Restore struct {
 	Shard      uint32        `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Backup     *BackupHeader `protobuf:"bytes,4,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The same throughout one restore of one file, and never 0.
-	Token         uint64   `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
-	Pieces        []*Piece `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Token  uint64   `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
+	Pieces []*Piece `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// The operator has named these actors, whose state is to be replaced whatever it is.
+	Overwrite     bool `protobuf:"varint,20,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +807,13 @@ func (x *Restore) GetPieces() []*Piece {
 		return x.Pieces
 	}
 	return nil
+}
+
+func (x *Restore) GetOverwrite() bool {
+	if x != nil {
+		return x.Overwrite
+	}
+	return false
 }
 
 // Piece is a page of one actor's state. Each is sent once the one before has been answered.
@@ -1382,7 +1391,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04termJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xc0\x01\n" +
+	"\"\xde\x01\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1391,7 +1400,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12.\n" +
 	"\x06backup\x18\x04 \x01(\v2\x16.berth.v1.BackupHeaderR\x06backup\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12'\n" +
-	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\"\x84\x02\n" +
+	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\x12\x1c\n" +
+	"\toverwrite\x18\x14 \x01(\bR\toverwrite\"\x84\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +

@@ -519,8 +519,10 @@ type Losses struct {
 	LateStopped uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
 	// Nor is one that should have been told that its older state is accepted, by this version of the decision on holds.
 	ReleaseStopped uint64 `protobuf:"varint,110,opt,name=release_stopped,json=releaseStopped,proto3" json:"release_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The IDs, in order, of the actors that had lost nothing until an operator had a restore overwrite their state.
+	Overwritten   []string `protobuf:"bytes,120,rep,name=overwritten,proto3" json:"overwritten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Losses) Reset() {
@@ -579,6 +581,13 @@ func (x *Losses) GetReleaseStopped() uint64 {
 		return x.ReleaseStopped
 	}
 	return 0
+}
+
+func (x *Losses) GetOverwritten() []string {
+	if x != nil {
+		return x.Overwritten
+	}
+	return nil
 }
 
 // Loss is one of those. Its times are on the leader's wall clock, in milliseconds since 1970.
@@ -1377,12 +1386,13 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xa0\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xc2\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
 	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12'\n" +
-	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\"\xf9\x01\n" +
+	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12 \n" +
+	"\voverwritten\x18x \x03(\tR\voverwritten\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +

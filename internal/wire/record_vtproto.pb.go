@@ -164,6 +164,11 @@ func (m *Losses) CloneVT() *Losses {
 		}
 		r.Late = tmpContainer
 	}
+	if rhs := m.Overwritten; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Overwritten = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -811,6 +816,17 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Overwritten) > 0 {
+		for iNdEx := len(m.Overwritten) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Overwritten[iNdEx])
+			copy(dAtA[i:], m.Overwritten[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Overwritten[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.ReleaseStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseStopped))
@@ -1679,6 +1695,12 @@ func (m *Losses) SizeVT() (n int) {
 	}
 	if m.ReleaseStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseStopped))
+	}
+	if len(m.Overwritten) > 0 {
+		for _, s := range m.Overwritten {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3123,6 +3145,38 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwritten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Overwritten = append(m.Overwritten, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
