@@ -82,11 +82,9 @@ func salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
 			}
 		}
 	}
-	path, err := unusedName(filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard)))
-	if err != nil {
-		return Salvaged{}, err
-	}
-	_, err = writeFile(path, func(out io.Writer) error { return writeSalvage(out, header, source, note) }, func() bool { return true })
+	stem := filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard))
+	path, err := writeFile(stem, func(out io.Writer) error { return writeSalvage(out, header, source, note) },
+		func() (string, error) { return unusedName(stem) })
 	return Salvaged{path, contentsOf(header, tally), lost}, err
 }
 

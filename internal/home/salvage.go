@@ -58,9 +58,7 @@ func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
 	if r.state.Entries == nil {
 		return nil
 	}
-	// The copy may lack what was acknowledged after its last proof of leadership, so it is marked as after a loss.
-	incomplete := &wire.Loss{CompleteUntil: s.progress.CompleteUntil, WrittenUntil: s.progress.WrittenUntil}
-	r.state.Entries = withMark(r.state.Entries, mergeLosses(s.h.storedUnmarkedLoss(b), incomplete))
+	s.date(b, r)
 	for {
 		part := r.state
 		if err := add(&wire.Bundle{Shard: uint32(s.h.t.Shard), Actors: []*wire.ActorState{part}}); err != nil || !part.More {
@@ -71,4 +69,21 @@ func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
 			return errors.New("writing the backup took so long that the store closed its cursor")
 		}
 	}
+}
+
+// date says how old an actor's state is. The copy may lack what was acknowledged after its last proof of leadership.
+func (s *Salvage) date(b *wire.Binding, r *reading) {
+	asOf := max(1, s.progress.CompleteUntil)
+	r.state.WrittenUntil = s.progress.WrittenUntil
+	if loss := s.h.storedUnmarkedLoss(b); loss != nil {
+		asOf = markFor(loss, asOf)
+		if loss.Datacenter == s.dc { // it has not run since
+			r.state.WrittenUntil = loss.WrittenUntil
+		}
+	}
+	if unchanged(&r.note) {
+		asOf, r.state.WrittenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil
+	}
+	r.state.Entries = withMark(r.state.Entries, asOf)
+	r.state.Stays = b.Stays
 }
