@@ -81,6 +81,8 @@ func (c *checker) proper(o *op) bool {
 		return !o.Retryable && o.Stream != nil
 	case "unavailable", "no_majority", "no_host", "overloaded", "timeout", "stale_actor":
 		return o.Retryable
+	case held:
+		return o.Retryable && slices.ContainsFunc(c.Faults, func(f *fault) bool { return f.holds(o) })
 	case "unknown_home":
 		return !o.Retryable && c.lostBy(o.To, o.End)
 	case "not_found":
@@ -170,6 +172,14 @@ func (c *checker) disturbed(o *op, dc string) bool {
 }
 
 func (f *fault) stops() bool { return f.Kind == outage || f.Kind == dataLoss || f.Kind == lost }
+
+// holds reports whether the fault may have left an actor with no state, which no operator had released when o was sent.
+func (f *fault) holds(o *op) bool {
+	if f.Kind == lost {
+		return f.Start < o.End && (f.Released == 0 || o.Start < f.Released+failover)
+	}
+	return f.Kind == dataLoss && f.Kept == 0 && f.overlaps(o.Start-failover, o.End)
+}
 
 // strikes reports whether the fault is of the node that o was sent to.
 func (f *fault) strikes(o *op) bool {

@@ -40,8 +40,8 @@ func (c *checker) checkRecovery(e *expectation) {
 			c.violate(servesAgain, e, "no write ever succeeded to", key)
 			return
 		}
-		if first.End-e.From > took {
-			took, slowest = first.End-e.From, first
+		if after := first.End - e.From - e.Waited; after > took {
+			took, slowest = after, first
 		}
 	}
 	c.measured = append(c.measured, fmt.Sprintf("%s %.1f s (load %s)", e.Row, took.Seconds(), e.Load))

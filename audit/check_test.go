@@ -202,6 +202,7 @@ var doctorings = []doctoring{
 		t.call(get)
 	}},
 	{"state_lost out of the blue", lossHasCause, func(t *tale) { o := t.ask(get); refuse(o, "state_lost", false); o.ID = "A" }},
+	{"an actor is held that lost nothing", properError, func(t *tale) { refuse(t.ask(add), held, false) }},
 	{"a fault's error is final", properError, func(t *tale) { o := t.ask(add); refuse(o, "unavailable", false); o.Retryable = false }},
 	{"a slow answer", tenSeconds, func(t *tale) { t.ask(consistent).End += 11 * time.Second }},
 	{"a cut-off home refuses its own", servesOwn, func(t *tale) {

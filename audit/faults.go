@@ -247,7 +247,23 @@ func (s *saboteur) loseTwo(ctx context.Context) (settled bool) {
 			return false
 		}
 	}
+	s.release(ctx, dcs[3:]...)
 	return sleep(ctx, 6*time.Second) && s.settle(ctx)
+}
+
+// release lets the actors of datacenters that were declared lost start afresh.
+func (s *saboteur) release(ctx context.Context, gone ...string) {
+	log.Printf("%.1f berth restore release", s.now().Seconds())
+	if err := eventually(ctx, func() error { return s.command("restore", "release", "--dc", s.alive[0]) }); err != nil {
+		s.complain(heals, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.Faults {
+		if f.Kind == lost && slices.Contains(gone, f.DC) {
+			f.Released = s.now()
+		}
+	}
 }
 
 // settle waits until every living datacenter is ready and serves its residents, and ends the faults that are open.

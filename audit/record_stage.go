@@ -11,8 +11,9 @@ type expectation struct {
 	From, Until moment
 	Load        string // the machine's load average
 
-	Row  string
-	Keys []string // that must each take a write
+	Row    string
+	Keys   []string // that must each take a write
+	Waited moment   // after From, until the status asked for an operator's word and got it
 
 	Refuses bool
 	Nodes   []string // that were running

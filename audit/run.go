@@ -76,12 +76,24 @@ var errOwing = errors.New("an alarm or a close hook has yet to run")
 func (r *recorder) insist(ctx context.Context, request op) error {
 	return eventually(ctx, func() error {
 		if o := r.send(request); o.Retryable || o.Code == "unknown_actor_name" {
+			r.releaseIfHeld(o)
 			return errors.New(o.String())
 		} else if o.Owing {
 			return errOwing
 		}
 		return nil
 	})
+}
+
+// held is the refusal of a call to an actor that has lost all its state, until a restore or a release.
+const held = "held_for_restore"
+
+// releaseIfHeld does what an operator with no backup does on seeing that refusal. The checker judges whether it had a cause.
+func (r *recorder) releaseIfHeld(o *op) {
+	if o.Code == held && r.releasing.TryLock() {
+		defer r.releasing.Unlock()
+		log.Printf("%.1f berth restore release: %v", r.now().Seconds(), r.command("restore", "release", "--dc", o.DC))
+	}
 }
 
 // readEverything asks about every key that was ever used, in each of the three ways.

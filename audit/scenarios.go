@@ -66,7 +66,10 @@ const (
 	rowDeclared      = "declared loss"
 )
 
-const longDead = 10 * time.Second
+const (
+	longDead = 10 * time.Second
+	lease    = 3 * time.Second // for so long, a node that runs on can vouch for one that restarts
+)
 
 func pickOf[T any](s *stage, from ...T) T { return pick(s.rng, from...) }
 
@@ -97,7 +100,7 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 	s.expectService(rowBadDisks, back, stopped)
 }
 
-// secondRestart restarts a second node, on any disk, once one has been dead for 10 s.
+// secondRestart restarts a second node, on any disk, once one has been dead for 10 s. In a cut, one that outstays the lease waits for the heal or for an operator.
 func (s *stage) secondRestart(cut bool) { s.secondRestartBy(cut, "", "") }
 
 // secondRestartBy takes how the first node dies and how the second stops, or leaves those to the seed.
@@ -114,18 +117,31 @@ func (s *stage) secondRestartBy(cut bool, dies, stops string) {
 	for _, n := range []node{second, s.members[2]}[:pickOf(s, 1, 2)] {
 		stopped := s.stops(outage)
 		s.down(cmp.Or(stops, pickOf(s, "kill", "stop")), n)
+		disk, absence := intact, s.absence()
 		if n == second {
-			s.damage(pickOf(s, intact, old, empty), n)
+			disk = pickOf(s, intact, old, empty)
 		}
-		s.wait(s.absence())
-		s.expectService(rowSecondRestart, s.up(n), stopped)
+		s.damage(disk, n)
+		s.wait(absence)
+		switch back := s.up(n); {
+		case !cut || absence < lease:
+			s.expectService(rowSecondRestart, back, stopped)
+		case disk == intact:
+			s.expectRefusal(9*time.Second, "")
+			s.vouch(stopped, append(s.switchOff(dead), "--cut-off")...)
+		default: // no operator can vouch for that disk
+			s.expectRefusal(9*time.Second, "")
+			heal()
+			heal, cut = func() {}, false
+			s.expectService(rowHeal, s.now(), stopped)
+		}
 		s.wait(7 * time.Second)
 	}
 	heal()
 	s.up(dead)
 }
 
-// powerCut stops every node, and one stays away. Meanwhile some other datacenters are cut off.
+// powerCut stops every node, and one stays away, so an operator must say that it is off. Meanwhile some other datacenters are cut off.
 // With two of them it must wait for the heal: journal/rejoin-quorum.md shows why.
 func (s *stage) powerCut(othersCutOff int) {
 	s.changeBindings(3 * time.Second)
@@ -137,13 +153,16 @@ func (s *stage) powerCut(othersCutOff int) {
 	stopped := s.stops(outage)
 	s.down(pickOf(s, "kill", "kill", "stop"), s.members...)
 	s.wait(s.absence())
-	back := s.up(s.members[1:]...)
+	s.up(s.members[1:]...)
 	if othersCutOff == 2 {
-		s.expectRefusal(12*time.Second, "")
+		s.expectRefusal(7*time.Second, s.members[0].Name)
+		// The word that a node is off must not stand in for the other datacenters. So the command fails, and its shards wait on.
+		_ = s.command("dc", "vouch", s.dc, "--yes", "--off", s.members[0].Name)
+		s.expectRefusal(7*time.Second, "")
 		heal()
-		s.expectService(rowHeal, s.now(), stopped)
+		s.servesOrWaitsFor(s.members[0], rowHeal, stopped)
 	} else {
-		s.expectService(rowPowerCut, back, stopped)
+		s.waitsFor(s.members[0], stopped)
 		s.changeBindings(7 * time.Second)
 		heal()
 	}
@@ -165,7 +184,8 @@ func (s *stage) lateDisk() {
 	s.restartHosts()
 	s.damage(old, s.members[1:]...)
 	heal()
-	s.expectService(rowPowerCut, s.up(s.members[1:]...), stopped)
+	s.up(s.members[1:]...)
+	s.waitsFor(s.members[0], stopped)
 	s.wait(4 * time.Second)
 	s.bringBackWitness(stopped, s.members[0]).Witnessed = true
 }
@@ -185,12 +205,13 @@ func (s *stage) returnsAsAnotherGoes(verb string) {
 		s.up(away)
 		s.wait(gap)
 		s.down(verb, goes)
+		s.servesOrWaitsFor(goes, rowReturn, stopped) // the other may have become a voter in time
 	} else {
 		s.down(verb, goes)
 		s.wait(gap)
 		s.up(away)
+		s.waitsFor(goes, stopped)
 	}
-	s.expectService(rowReturn, s.now(), stopped)
 	s.changeBindings(7 * time.Second)
 	s.up(goes)
 }
@@ -232,7 +253,11 @@ func (s *stage) badDisks(bad, missing int) {
 		s.damage(disk, s.members[i])
 	}
 	s.wait(s.absence())
-	s.expectService(rowBadDisks, s.up(victims[:len(victims)-missing]...), stopped)
+	if back := s.up(victims[:len(victims)-missing]...); missing > 0 {
+		s.waitsFor(s.members[len(s.members)-1], stopped)
+	} else {
+		s.expectService(rowBadDisks, back, stopped)
+	}
 	s.wait(6 * time.Second)
 	if missing > 0 {
 		s.bringBackWitness(stopped, s.members[len(s.members)-1])
@@ -383,12 +408,12 @@ func (s *stage) restartAndVouch() {
 	s.down("kill", s.members...)
 	s.up(s.members...)
 	s.wait(noLeader)
-	s.vouch(stopped)
+	s.vouch(stopped, "--cut-off")
 }
 
-func (s *stage) vouch(stopped *fault) {
+func (s *stage) vouch(stopped *fault, word ...string) {
 	asked := s.now()
-	s.operate(operatorVouches, "dc", "vouch", s.dc, "--yes")
+	s.operate(operatorVouches, append([]string{"dc", "vouch", s.dc, "--yes"}, word...)...)
 	s.expectService(rowVouch, asked, stopped)
 }
 
@@ -403,12 +428,20 @@ func (s *stage) nothingVouches(operator bool) {
 	s.wait(s.absence())
 	missing := s.rng.IntN(2)
 	s.up(s.members[missing:]...)
-	s.expectRefusal(12*time.Second, "vouch")
-	if operator {
-		s.vouch(stopped)
+	why, word := "vouch", []string{"--cut-off"}
+	if missing > 0 {
+		why, word = s.members[0].Name, append(word, s.switchOff(s.members[0])...)
+	}
+	s.expectRefusal(12*time.Second, why)
+	switch {
+	case operator:
+		s.vouch(stopped, word...)
 		s.wait(pickOf(s, 7*time.Second, 18*time.Second)) // the operator's word holds for 15 s
 		heal()
-	} else {
+	case missing > 0:
+		heal()
+		s.waitsFor(s.members[0], stopped)
+	default:
 		heal()
 		s.expectService(rowHeal, s.now(), stopped)
 	}
@@ -432,9 +465,9 @@ func (s *stage) thawBesideAnOldDisk() {
 		s.up(n)
 		s.wait(pickOf(s, 0, time.Second))
 	}
-	s.expectRefusal(12*time.Second, "vouch")
+	s.expectRefusal(12*time.Second, dies.Name)
 	heal()
-	s.expectService(rowBadDisks, s.now(), stopped)
+	s.waitsFor(dies, stopped)
 	s.wait(4 * time.Second)
 	s.bringBackWitness(stopped, dies)
 }
@@ -471,6 +504,7 @@ func (s *stage) declareLost() {
 	emigrating()
 	s.operate(lossIsDeclared, "dc", "declare-lost", gone, "--yes")
 	s.expectService(rowDeclared, s.now(), stopped)
+	s.release(s.ctx, gone)
 	s.adopt(orphans)
 	s.wait(8 * time.Second)
 }

@@ -63,6 +63,8 @@ type recorder struct {
 
 	mu sync.Mutex
 	record
+
+	releasing sync.Mutex // held while an operator releases actors
 }
 
 func (r *recorder) now() moment { return since(r.epoch) }

@@ -207,7 +207,7 @@ func (s *stage) operate(rule string, args ...string) {
 }
 
 // expectService writes to each probed resident, again and again, until one write succeeds. That ends the fault which stopped the datacenter.
-func (s *stage) expectService(row string, from moment, stopped *fault) {
+func (s *stage) expectService(row string, from moment, stopped *fault) *expectation {
 	e := &expectation{Row: row, DC: s.dc, From: from, Load: loadAverage()}
 	for i := range probes {
 		e.Keys = append(e.Keys, residentKey(s.dc, i))
@@ -218,7 +218,8 @@ func (s *stage) expectService(row string, from moment, stopped *fault) {
 		defer served()
 		for i := 0; ctx.Err() == nil; i++ {
 			s.background.Go(func() {
-				if s.send(op{Kind: add, Key: key, DC: s.dc, Node: nodes[i%len(nodes)].Name, Timeout: 2 * time.Second}).ok() {
+				o := s.send(op{Kind: add, Key: key, DC: s.dc, Node: nodes[i%len(nodes)].Name, Timeout: 2 * time.Second})
+				if s.releaseIfHeld(o); o.ok() {
 					served()
 				}
 			})
@@ -231,6 +232,7 @@ func (s *stage) expectService(row string, from moment, stopped *fault) {
 	s.Expectations = append(s.Expectations, e)
 	s.mu.Unlock()
 	log.Printf("%.1f serves after %.1f s", e.Until.Seconds(), (e.Until - from).Seconds())
+	return e
 }
 
 // expectRefusal waits while the datacenter must refuse everything, and asks it why. The load makes the requests.
@@ -244,6 +246,52 @@ func (s *stage) expectRefusal(length time.Duration, why string) {
 	s.wait(e.From + length - s.now())
 	e.Until = s.now()
 	s.Expectations = append(s.Expectations, e)
+}
+
+// waitsFor requires that the datacenter refuse everything while a voter is missing, and serve once an operator has said that it is off.
+// With more than three nodes, only the shards that it votes in must wait.
+func (s *stage) waitsFor(missing node, stopped *fault) {
+	if len(s.members) > 3 {
+		s.servesOrWaitsFor(missing, rowVouch, stopped)
+		return
+	}
+	s.expectRefusal(9*time.Second, missing.Name)
+	s.vouch(stopped, s.switchOff(missing)...)
+}
+
+// servesOrWaitsFor is for when the missing node may not have been a voter. The datacenter must serve, or else ask for an operator's word, within the usual time.
+func (s *stage) servesOrWaitsFor(missing node, row string, stopped *fault) {
+	from := s.now()
+	ctx, served := context.WithTimeout(s.ctx, recoveryBound)
+	var operator sync.WaitGroup
+	asked := from
+	operator.Go(func() {
+		for sleep(ctx, time.Second) {
+			if slices.ContainsFunc(s.askStatus(s.dc).Problems, func(p problem) bool { return strings.Contains(p.Advice, "--off "+missing.Name) }) {
+				off := s.switchOff(missing)
+				asked = s.now()
+				s.operate(operatorVouches, append([]string{"dc", "vouch", s.dc, "--yes"}, off...)...)
+				return
+			}
+		}
+	})
+	e := s.expectService(row, from, stopped)
+	served()
+	if operator.Wait(); asked != from {
+		e.Row, e.Waited = rowVouch, asked-from
+	}
+}
+
+// switchOff kills a missing node that is only frozen, so that the operator's word is true. It returns that word.
+func (s *stage) switchOff(n node) []string {
+	s.stageMu.Lock()
+	faults := s.absent[n.Name]
+	s.stageMu.Unlock()
+	if last := faults[len(faults)-1]; last.Kind == nodeFroze {
+		s.down("kill", n)
+		last.End = s.now()
+	}
+	return []string{"--off", n.Name}
 }
 
 // askStatus records what 'berth status' says at a datacenter.

@@ -167,6 +167,24 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"W5", "a close hook's writes were dropped", func(r *Record, a []*Attempt) { read(a[11], "v") }},
 		{"W6", "a part was skipped", func(r *Record, a []*Attempt) { a[2].Kind = "stream"; a[2].events("data: q 0\n\ndata: q 2\n\n") }},
 		{"H1", "an inner call was saved twice", func(r *Record, a []*Attempt) { write(r, "u").Op, write(r, "v").Op = -1, -1 }},
+		{"E13", "a call that was answered by a read wrote later", func(r *Record, a []*Attempt) { write(r, "u").Op = a[11].Op }},
+		{"H6", "a batch got the reply to a shorter one", func(r *Record, a []*Attempt) {
+			e := write(r, "s")
+			e.What, e.Batch, e.Inner = "flush", []int64{1, 2}, &Exec{Batch: []int64{1}}
+		}},
+		{"T1", "a push was never flushed", func(r *Record, a []*Attempt) { write(r, "u").What = "push" }},
+		{"B7", "started afresh with no release", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			write(r, "told").Due, write(r, "told").Parent, r.Held = 0, "", [2]T{3 * sec, 9 * sec}
+		}},
+		{"D2", "one bad disk after a mended loss", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); r.Mended = sec }},
+		{"D3", "served without a voter", func(r *Record, a []*Attempt) { r.Phases[0].Waits = "x" }},
+		{"R5", "a shard that waits left a call in doubt", func(r *Record, a []*Attempt) {
+			refuse(a[4], "unavailable")
+			r.Phases[0].Waits, a[4].Outcome = "x", "maybe"
+		}},
+		{"R11", "refused for a disk that is not full", func(r *Record, a []*Attempt) { refuse(a[4], "disk_full") }},
+		{"D12", "a state that JSON cannot keep", func(r *Record, a []*Attempt) { a[1].Reply.What = "unsavable" }},
 		{"H3", "a lower version", func(r *Record, a []*Attempt) { a[1].Reply.Version = 2 }},
 		{"H5", "an innocent is locked out", func(r *Record, a []*Attempt) { refuse(a[4], "unavailable"); a[4].Detail = "the actor is quarantined" }},
 	} {

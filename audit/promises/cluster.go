@@ -30,8 +30,8 @@ func nodeName(dc string, i int) string { return fmt.Sprintf("%s-node-%d", dc, i)
 func hostName(dc string, i int) string { return fmt.Sprintf("%s-audit-%d", dc, i) }
 func hostsOf(dc string) []string       { return []string{hostName(dc, 1), hostName(dc, 2), hostName(dc, 3)} }
 
-// nodesPerDC is more than 3 only in the scenarios that say so. Dead nodes' replicas then move within seconds.
-var nodesPerDC = 3
+// These differ only in the scenarios that say so.
+var nodesPerDC, rebuildAfter = 3, "15s"
 
 func nodesOf(dc string) (all []string) {
 	for i := range nodesPerDC {
@@ -67,6 +67,8 @@ type run struct {
 	held                   sync.Map // "from to" to how many faults hold that back
 	order0                 []string // the datacenters, if a scenario has drawn them before the load
 	focus                  []string // where most of the contended load goes
+
+	operator sync.Mutex // held through a command that several may want to run
 
 	mu      sync.Mutex
 	rec     Record
@@ -113,7 +115,7 @@ func (r *run) start(port int) {
 	r.port = port
 	r.dev = r.spawn("dev.log", nil, r.berth, "dev", "--dir", r.dir+"/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
 		"--shards", fmt.Sprint(r.shards), "--node-memory", "2GiB",
-		"--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", map[bool]string{true: "15s", false: "2s"}[nodesPerDC == 3])
+		"--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter)
 	if !within(90*sec, func() bool { b, _ := os.ReadFile(r.dir + "/dev.log"); return bytes.Contains(b, []byte("is serving")) }) {
 		must(fmt.Errorf("berth dev did not start: see %s/dev.log", r.dir))
 	}
@@ -347,7 +349,7 @@ func (h *host) end(signal syscall.Signal) {
 func (r *run) doHost(verb, name string) {
 	if verb == "start" {
 		h := &host{ended: make(chan bool), Cmd: r.spawn("hosts.log", []string{"BERTH_HOST_NAME=" + name, fmt.Sprint("BERTH_HOST_VERSION=", r.version.Load()),
-			"BERTH_NODES=" + r.addresses(name[:strings.Index(name, "-audit")])}, r.host, r.dir+"/"+name+".execs")}
+			"AUDIT_KIND=" + map[bool]string{true: spareKind}[strings.HasSuffix(name, "-spare")], "BERTH_NODES=" + r.addresses(name[:strings.Index(name, "-audit")])}, r.host, r.dir+"/"+name+".execs")}
 		r.hosts.Store(name, h)
 		go func() {
 			if err := h.Wait(); !h.doomed.Load() {

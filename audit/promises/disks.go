@@ -54,6 +54,9 @@ func rewind(r *run, d T) {
 		r.do(map[bool]string{true: "wipe", false: "rollback"}[strings.HasSuffix(how, "emptied")], n[:map[bool]int{true: 2, false: 3}[how == "two"]]...)
 		r.power("start", dc)
 	})
+	if how == "three emptied" {
+		r.release(o[1], dc)
+	}
 	r.heal("old disks", "R4", uncut)
 }
 
@@ -138,12 +141,19 @@ func vouch(r *run, d T) {
 		if lie {
 			r.rec.Lie[0] = now()
 		}
-		_, err := r.cli("dc", "vouch", dc, "--yes", "--url", r.nodes[up[0]].URL)
+		word := []string{"dc", "vouch", dc, "--cut-off", "--yes", "--url", r.nodes[up[0]].URL}
+		if len(up) < 3 {
+			word = append(word, "--off", n[2])
+		}
+		_, err := r.cli(word...)
 		p := Phase{Name: fmt.Sprintf("vouched: %.200v", err), Minority: o[:1]}
 		if !lie && !strings.Contains(how, "two disks") {
 			if p.Owed, p.Grace = "R5", 4*sec; err != nil {
 				r.saw("R5", "%v", err)
 			}
+		}
+		if strings.Contains(how, "two disks") { // nothing is left to serve
+			p.Waits, p.Grace = dc, 4*sec
 		}
 		r.phase(p, d, nil)
 	}
@@ -170,12 +180,19 @@ func vouch(r *run, d T) {
 	if lie {
 		r.rec.Lie[1] = now() + 8*sec
 	}
+	if strings.Contains(how, "two disks") {
+		r.phase(Phase{Name: "healed, with nothing on any disk"}, 3*sec, uncut)
+		if uncut = nil; r.advice(dc) != nil {
+			r.command("R5", "dc", "vouch", dc, "--off", n[2], "--yes", "--url", r.nodes[up[0]].URL)
+		}
+		r.release(o[1], dc)
+	}
 	if r.heal("cut", "R6", uncut); len(up) < 3 {
 		r.heal("the missing node", "R8", func() { r.do("start", n[2]) })
 	}
 }
 
-// lateDisk has the power fail, and the node with the best disk return only after the others have served for a while.
+// lateDisk has the power fail, and the node with the best disk return only after the others have served for a while, on an operator's word.
 func lateDisk(r *run, d T) {
 	how := r.variant("no disk is bad", "one lags by seconds, and one goes back as far", "one lags by 300 ms, and one goes back as far",
 		"one lags by 300 ms, and one is emptied", "in a cut, one lags by seconds, and one is emptied", "one lags by seconds, and no disk is bad")
@@ -201,7 +218,10 @@ func lateDisk(r *run, d T) {
 		r.lost(dc)
 		r.do(map[bool]string{true: "wipe", false: "rollback"}[strings.HasSuffix(how, "emptied")], n[1])
 	}
-	r.phase(Phase{Name: "power is back, but for " + n[0], Owed: "R3", Grace: 11 * sec}, d, func() { uncut(); r.do("start", append(slices.Clone(n[1:]), hostsOf(dc)...)...) })
+	r.waitForWord(Phase{Name: "power is back, but for " + n[0], Owed: "R3", Grace: 11 * sec}, dc, n[0], d, func() {
+		uncut()
+		r.do("start", append(slices.Clone(n[1:]), hostsOf(dc)...)...)
+	})
 	r.heal("the missing node", "R8", func() { r.do("start", n[0]) })
 }
 
@@ -214,12 +234,6 @@ func backup(r *run, d T) {
 	if time.Sleep(d); strings.Contains(how, "older") {
 		copyAll()
 	}
-	insist := func(promise string, args ...string) {
-		var err error
-		if !within(60*sec, func() bool { _, err = r.cli(args...); return err == nil }) {
-			r.saw(promise, "%v", err)
-		}
-	}
 	meanwhile := func(dc string) {
 		wait := r.between(0, 300*ms)
 		_, upset := r.upset(dc)
@@ -231,8 +245,8 @@ func backup(r *run, d T) {
 		if from == dc || from == o[3] {
 			meanwhile(from)
 		}
-		insist("B2", "backup", "take", r.dir+"/"+from+".backup", "--dc", from, "--rate", "4")
-		insist("B2", "backup", "verify", r.dir+"/"+from+".backup")
+		r.command("B2", "backup", "take", r.dir+"/"+from+".backup", "--dc", from, "--rate", "4")
+		r.command("B2", "backup", "verify", r.dir+"/"+from+".backup")
 		time.Sleep(r.between(0, sec))
 	}
 	r.rec.Round = [2]T{start, now()}
@@ -256,7 +270,7 @@ func backup(r *run, d T) {
 		if declared {
 			r.destroyAll(o[:1])
 			time.Sleep(4 * sec)
-			insist("B6", "restore", "hold", "--dc", o[1])
+			r.command("B6", "restore", "hold", "--dc", o[1])
 			r.declare(o[:1], o[1:])
 			if into = o[1]; strings.HasSuffix(how, "replaced") {
 				r.replace(o[:1])
@@ -265,7 +279,7 @@ func backup(r *run, d T) {
 			}
 			return
 		}
-		insist("B6", "restore", "hold", "--dc", o[1])
+		r.command("B6", "restore", "hold", "--dc", o[1])
 		r.lost(dc)
 		r.power("kill", dc)
 		r.do(map[bool]string{true: "wipe", false: "rollback"}[strings.HasSuffix(how, "emptied")], n...)
@@ -277,9 +291,9 @@ func backup(r *run, d T) {
 		if from == dc {
 			meanwhile(into)
 		}
-		insist("B3", "restore", "from", r.dir+"/"+from+".backup", "--dc", into, "--actors", "300")
+		r.command("B3", "restore", "from", r.dir+"/"+from+".backup", "--dc", into, "--actors", "300")
 	}
-	r.phase(Phase{Name: "released"}, 2*sec, func() { insist("B6", "restore", "release", "--dc", o[1]) })
+	r.phase(Phase{Name: "released"}, 2*sec, func() { r.command("B6", "restore", "release", "--dc", o[1]) })
 	r.heal("restored", "R8", func() {
 		if into != dc {
 			r.replace(o[:1])
@@ -306,6 +320,9 @@ func losses(r *run, d T) {
 	r.phase(Phase{Name: "losses: " + how}, 0, nil)
 	var wg sync.WaitGroup
 	for _, dc := range o[:2] {
+		if strings.Contains(how, "empty") {
+			r.releasing(dc, o[2])
+		}
 		rng := rand.New(rand.NewPCG(r.rng.Uint64(), 0))
 		between := func(least, most T) T { return least + T(rng.Int64N(int64(most-least))) }
 		wg.Go(func() {
@@ -363,7 +380,9 @@ func zombie(r *run, d T) {
 		uncut = r.cut(o[:2], o[2:], false)
 		time.Sleep(3 * sec)
 	}
-	r.phase(Phase{Name: "declared lost"}, d/2, func() { r.declare(o[:1], o[2:]) })
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare(o[:1], o[2:]) })
+	r.release(o[2], o[0])
+	time.Sleep(d / 2)
 	r.phase(Phase{Name: "its old nodes run " + how}, d, func() {
 		if how == "cut off" {
 			uncut = r.cut(o[:1], nil, false)

@@ -105,6 +105,9 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 			}
 		}
 	}
+	for _, h := range histories {
+		h.flushes(histories)
+	}
 	v.once(saved)
 	v.deadlines()
 }
@@ -241,7 +244,7 @@ func (h *history) cause(last, told *Exec, why string) {
 		}
 	}
 	if !slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		return slices.Contains([]string{"wipe", "rollback", "lose"}, f.Verb) && f.From+sec > last.At &&
+		return slices.Contains([]string{"wipe", "rollback", "lose"}, f.Verb) && f.From+sec > last.At && (h.Mended == 0 || f.From < h.Mended) &&
 			slices.ContainsFunc(homes, func(dc string) bool { return h.Lost[dc] != 0 && strings.HasPrefix(f.Name, dc) })
 	}) {
 		h.failAt(map[bool]string{true: "B4", false: "D2"}[told.Backup], last.At, "no disk that had them failed, and yet "+why+"\n      "+told.String())
@@ -260,6 +263,9 @@ func (h *history) told() {
 			return a.ID == h.id && lost(a.Home) || a.Kind == "move" && lost(a.To) || a.creates() && lost(cmp.Or(a.Place, a.DC))
 		}) && (!strings.Contains(e.Key, "/inner-") || len(h.Lost) == 0) {
 			h.failAt("D8", e.At, "an actor was told of a loss, though none of its homes had lost more than one disk: "+e.String())
+		}
+		if h.Held[0] < e.At && e.At < h.Held[1] && e.Due == 0 {
+			h.failAt("B7", 0, "an actor started afresh before an operator had released it: "+e.String())
 		}
 		if e.Due == 0 && e.Parent != "" {
 			h.failAt("D5", e.At, "an actor with older state was not given its time: "+e.String())
@@ -435,6 +441,31 @@ func (h *history) walk() {
 	}
 }
 
+// flushes checks that each batch which an alarm has seen taken is in the state of its target, and that no push is left behind.
+func (h *history) flushes(histories map[string]*history) {
+	if !h.swept {
+		return
+	}
+	flushed := false
+	for e := h.final.at; e.up != nil; e = e.up {
+		switch {
+		case e.What == "push" && !flushed && e.At < h.Quiet-5*sec:
+			h.failAt("T1", 0, "an alarm never flushed this: "+e.String())
+			return
+		case e.What != "flush":
+		case e.Inner == nil || !slices.Equal(e.Batch, e.Inner.Batch):
+			flushed = true
+			h.failAt("H6", e.At, fmt.Sprintf("a call between actors succeeded with the reply to another body\n      %v\n      %v", e, e.Inner))
+		default:
+			flushed = true
+			h.counts["batches flushed"]++
+			if sink := histories[e.Inner.ID]; sink != nil && sink.swept && (sink.writes[e.Inner.Head] == nil || !holds(sink.final.at, sink.writes[e.Inner.Head])) {
+				h.failAt("H6", e.At, fmt.Sprintf("a call between actors succeeded, and its write is gone\n      %v\n      %v", e, e.Inner))
+			}
+		}
+	}
+}
+
 // socket checks what one client saw.
 func (v *verdict) socket(s *Socket, all []*Attempt) {
 	v.counts["sockets"]++
@@ -481,6 +512,10 @@ func (v *verdict) once(saved map[int64][]*Exec) {
 		}
 		if op > 0 && writes[0].What == "fail" {
 			v.fail("D9", "a failed handler's write was saved", all...)
+		} else if op > 0 && writes[0].What == "unsavable" {
+			v.fail("D12", "a state that JSON cannot keep was saved", all...)
+		} else if op > 0 && len(all) == 1 && all[0].Reply != nil && all[0].Reply.What == "get" {
+			v.fail("E13", "a call was answered by a run that wrote nothing, and another run's write was saved: "+writes[0].String(), all...)
 		} else if op > 0 && !slices.ContainsFunc(all, func(b *Attempt) bool { return b.Outcome != "no" }) {
 			v.fail(map[bool]string{true: "E10", false: "E2"}[all[0].Code == expired], "a refused write was saved: "+writes[0].String(), all...)
 		}
@@ -507,6 +542,8 @@ func (v *verdict) once(saved map[int64][]*Exec) {
 		case !a.call() || a.Kind == "get":
 		case a.Kind == "stream" && len(runs[op]) > 1:
 			v.fail("W6", "a stream's handler started twice", a)
+		case a.Kind == "take" && a.ok() && a.Reply.What == "get":
+			v.counts["calls that found a lock taken"]++
 		case len(all) > 1 && a.Pad > 1000:
 			v.counts["writes with large replies repeated under one key"]++
 		case len(all) > 1:

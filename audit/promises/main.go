@@ -65,8 +65,14 @@ func main() {
 	if *scenario == "blinks" {
 		os.Setenv("AUDIT_LIMIT_MS", "700")
 	}
-	if *scenario == "rebuild" {
-		nodesPerDC = 4
+	if *scenario == "rebuild" { // dead nodes' replicas move within seconds
+		nodesPerDC, rebuildAfter = 4, "2s"
+	}
+	if *scenario == "deposed" { // so that the first node leads, and the second follows it
+		*shards = 1
+	}
+	if *scenario == "refused4" {
+		nodesPerDC, rebuildAfter = 4, "5m"
 	}
 	dir, _ := filepath.Abs(cmp.Or(*out, filepath.Join(os.TempDir(), fmt.Sprint("audit-", os.Getpid()))))
 	must(os.Mkdir(dir, 0o755))
@@ -139,7 +145,7 @@ func story(r *Record, key string) {
 }
 
 func (a *Attempt) String() string {
-	s := fmt.Sprintf("op %d %s %s", a.Op, a.Kind, a.Key)
+	s := fmt.Sprintf("op %d %s %s", a.Op, a.Kind, strings.Replace(a.Key, longPrefix, "…", 1))
 	for _, f := range [][2]string{{"pin", a.Pin}, {"to", a.To}, {"place", a.Place}, {"name", a.Name}, {"keyed", map[bool]string{true: "yes"}[a.Keyed]},
 		{"timeout", strings.TrimPrefix(a.Timeout.Round(ms).String(), "0s")}, {"pad", strings.TrimPrefix(fmt.Sprint(a.Pad), "0")}} {
 		if f[1] != "" {
@@ -157,6 +163,9 @@ func (e *Exec) String() string {
 	s := fmt.Sprintf("%s of %s (%s) ran at %.3f on %s/%d: op=%d gen=%d n=%d %s->%s %s", e.What, e.Key, e.ID, e.At.Seconds(), e.Host, e.Pid, e.Op, e.Gen, e.N, e.Parent, e.Head, e.Name)
 	if e.Due != 0 {
 		s += fmt.Sprintf(" due=%.3f", e.Due.Seconds())
+	}
+	if e.Batch != nil {
+		s += fmt.Sprint(" batch=", e.Batch)
 	}
 	if e.Seq != 0 {
 		s += fmt.Sprint(" seq=", e.Seq)

@@ -9,7 +9,10 @@ import (
 	"strings"
 )
 
-const tooSlow = 4 * sec // a probe that waits longer was not served
+const (
+	tooSlow = 4 * sec // a probe that waits longer was not served
+	atOnce  = 3 * sec // a refusal takes no longer
+)
 
 func quantile(all []*Attempt, q float64) T {
 	waits := []T{}
@@ -67,6 +70,7 @@ func (v *verdict) progress() {
 		for _, name := range slices.Sorted(maps.Keys(groups)) {
 			v.judge(p, name, groups[name])
 		}
+		v.refusals(p, phases[p])
 		if p.Name == "calm" {
 			v.trips(groups["new"])
 		}
@@ -111,6 +115,22 @@ func (v *verdict) judge(p *Phase, name string, all []*Attempt) {
 	}
 	v.table = append(v.table, fmt.Sprintf("    %-26s %5d  p50 %-8v p99 %-8v max %-8v well after %-5v %s", name, len(all),
 		quantile(all, 0.5), quantile(all, 0.99), quantile(all, 1), recovered.Round(100*ms), strings.Trim(fmt.Sprint(codes)[3:], "[]")))
+}
+
+// refusals judges a phase in which a datacenter must wait. It serves no call, and once it has found that out it says so at once.
+func (v *verdict) refusals(p *Phase, all []*Attempt) {
+	for _, a := range all {
+		if a.Class != "own" || a.DC != p.Waits || !a.call() || a.Done > p.End && a.Sent > p.End-atOnce {
+			continue
+		}
+		if a.ok() && a.Done < p.End {
+			v.fail("D3", p.Name+": a shard served, though a voter that may have its only copy of a write was missing", a)
+		} else if a.Node != "sdk" && a.Sent > p.Start+p.Grace {
+			if v.counts["requests that a waiting shard must refuse"]++; !a.ok() && (!a.Retryable || a.Outcome != "no") || a.Done-a.Sent > atOnce {
+				v.fail(v.timely("R5", a.Sent, a.Done), p.Name+": a shard that waits did not refuse at once", a)
+			}
+		}
+	}
 }
 
 // trips judges K7: the median create takes less than two round trips to a majority.

@@ -34,6 +34,7 @@ type Order struct {
 	Pad, Fat, Seq  int    `json:",omitempty"` // bytes to add to the reply, and to the state; a message's number, or a stream's parts
 	Work, In       T      `json:",omitempty"` // how long the handler takes; when an alarm is due
 	Name, Relation string `json:",omitempty"` // an alarm's or a socket's; the key that a relay calls
+	Noise          int    `json:",omitempty"` // random bytes to keep in the state
 }
 
 // An Attempt is one HTTP request, or one request of the Go client. Repeats under one Idempotency-Key share an Op.
@@ -61,7 +62,7 @@ type Attempt struct {
 	Garbled        string `json:",omitempty"` // what was wrong with a reply's bytes, or a stream's parts
 }
 
-var methods = []string{"add", "get", "fail", "set", "cancel", "relay", "stream"}
+var methods = []string{"add", "get", "fail", "set", "cancel", "relay", "stream", "take", "release", "push", "hang", "late", "unsavable"}
 
 func (a *Attempt) ok() bool   { return a.Outcome == "ok" }
 func (a *Attempt) call() bool { return slices.Contains(methods, a.Kind) }
@@ -78,11 +79,12 @@ type Exec struct {
 	Wall                     int64 `json:",omitempty"` // an alarm's time on the wall clock, in ms
 	Op, N                    int64 `json:",omitempty"` // the Op of a relay's inner call is negative
 	What, ID, Key, Host, DC  string
-	Head, Parent, Name, Torn string `json:",omitempty"`
-	Gen, Version             uint64 `json:",omitempty"`
-	Pid, Seq                 int    `json:",omitempty"`
-	Backup                   bool   `json:",omitempty"`
-	Inner                    *Exec  `json:",omitempty"`
+	Head, Parent, Name, Torn string  `json:",omitempty"`
+	Gen, Version             uint64  `json:",omitempty"`
+	Pid, Seq                 int     `json:",omitempty"`
+	Backup                   bool    `json:",omitempty"`
+	Batch                    []int64 `json:",omitempty"` // the pushes that a flush sends, or that its target was sent
+	Inner                    *Exec   `json:",omitempty"`
 
 	up          *Exec // the write that it follows
 	enter, exit int   // its place in a walk of its actor's tree of writes
@@ -113,6 +115,7 @@ type Phase struct {
 	Grace      T        // how long recovery may take
 	Minority   []string // datacenters that can reach no majority
 	Off        []string // datacenters of which nothing is asked
+	Waits      string   // a datacenter that must refuse its own actors' calls
 }
 
 // A Fault lasts until it is undone. Its Name is a process, "links", or a datacenter.
@@ -137,6 +140,8 @@ type Record struct {
 	Declared   bool         // some were declared lost
 	Lie        [2]T         // from a false vouch until a witness was back in reach
 	Round      [2]T         // the last whole round of backups, if it was restored under a hold
+	Held       [2]T         // from the loss of all of a datacenter's state until an operator released its actors
+	Mended     T            // from then on, at most one disk of a datacenter was bad
 	Quiet      T            // when the load had stopped, and the sweep began
 	Listings   map[string][]string
 	Problems   []string            // what `berth status` said at the end

@@ -27,6 +27,10 @@ var scenarios = map[string]struct {
 	"rebuild": {mayhem, 60 * sec}, // on four nodes
 	"tenants": {tenants, sec}, "mayhem": {mayhem, 60 * sec}, "losses": {losses, 45 * sec},
 	"zombie": {zombie, 10 * sec}, "isolated": {isolated, 50 * sec},
+	"locks": {locks, sec}, "flushes": {flushes, 20 * sec}, "hangs": {hangs, 12 * sec}, "overload": {overload, 15 * sec}, "latewrites": {lateWrites, sec},
+	"deposed": {deposed, 30 * sec}, "onedisk": {oneDisk, 9 * sec}, "twin": {twin, 15 * sec}, "oldepoch": {oldEpoch, 5 * sec}, "fulldisk": {fullDisk, 10 * sec},
+	"refused3": {refused, 5 * sec}, "refused4": {refused, 5 * sec}, "unheld": {unheld, 5 * sec},
+	"longkeys": {longKeys, 12 * sec}, "hostile": {hostile, sec},
 }
 
 func except(out ...string) []string {
@@ -370,12 +374,14 @@ func lose(r *run, d T, n int) {
 	}
 	time.Sleep(sec)
 	r.phase(Phase{Name: fmt.Sprint("lost ", gone), Owed: "C5", Grace: 6 * sec, Off: gone}, d/2, func() { r.destroyAll(gone) })
-	r.phase(Phase{Name: "declared lost", Owed: "L2", Grace: 6 * sec, Off: gone}, d/2, func() { r.declare(gone, o[n:]) })
+	r.phase(Phase{Name: "declared lost", Owed: "L2", Grace: 6 * sec, Off: gone}, 0, func() { r.declare(gone, o[n:]) })
+	r.release(o[n], gone...)
+	time.Sleep(d / 3)
 	r.phase(Phase{Name: "replaced"}, 5*sec, func() { r.replace(gone) })
 	r.heal("replaced", "L3", nil)
 }
 
-// second has one node dead while another restarts, then while the power fails, and has it return as a third dies.
+// second has one node dead while another restarts, then while the power fails, and has it return as a third dies. The last two need an operator's word, and may lose nothing.
 func second(r *run, d T) {
 	dc := r.begin(1)[0]
 	n := nodesOf(dc)
@@ -384,9 +390,12 @@ func second(r *run, d T) {
 	}
 	step("node 1 dead in "+dc, "R1", 7*sec, func() { r.do("kill", n[0]) })
 	step("node 2 restarted too", "R2", 5*sec, func() { r.do([]string{"kill", "stop"}[r.rng.IntN(2)], n[1]); r.do("start", n[1]) })
-	step("node 1 returns as node 3 dies", "R3", 11*sec, func() { r.do("kill", n[2]); r.do("start", n[0]) })
+	wait := func(name, off string, change func()) {
+		r.waitForWord(Phase{Name: name, Owed: "R3", Grace: 11 * sec}, dc, off, 11*sec+d/6, change)
+	}
+	wait("node 1 returns as node 3 dies", n[2], func() { r.do("kill", n[2]); r.do("start", n[0]) })
 	r.heal("node 3 back", "R8", func() { r.do("start", n[2]) })
-	step("power is back, but for node 1", "R3", 11*sec, func() { r.power("kill", dc); r.do("start", append(n[1:], hostsOf(dc)...)...) })
+	wait("power is back, but for node 1", n[0], func() { r.power("kill", dc); r.do("start", append(n[1:], hostsOf(dc)...)...) })
 	r.heal("node 1 back", "R8", func() { r.do("start", n[0]) })
 }
 
@@ -403,6 +412,11 @@ func cutRestart(r *run, d T) {
 	step("one disk wiped", "R1", 5*sec, func() { r.do("wipe", n[1]); r.do("start", n[1]) })
 	step("one node dead", "C2", 7*sec, func() { within(20*sec, func() bool { return r.allReady(dc) }); r.do("kill", n[0]) })
 	step("a second restarted", "R2", 5*sec, func() { r.do("kill", n[2]); r.do("start", n[2]) })
+	r.waitForWord(Phase{Name: "a second is down for longer than the lease", Owed: "R2", Grace: 5 * sec, Minority: o[:1]}, dc, n[0], 5*sec+d/6, func() {
+		r.do("kill", n[2])
+		time.Sleep(5 * sec)
+		r.do("start", n[2])
+	})
 	r.heal("cut", "C6", func() { r.do("start", n[0]); uncut() })
 }
 

@@ -25,32 +25,42 @@ func promises() (ids []string) {
 }
 
 const (
-	withCuts   = "faults cut cutrestart chaos mayhem rebuild storms vouch"
-	withLosses = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie"
+	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
+	withBackups = "backup unheld"
+	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld"
 )
 
-// testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed, and none tests one that has "".
+// testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
 var testedBy = map[string]string{
 	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
-	"D3": "second latedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "",
-	"E12": "",
-	"C1":  "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
-	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter",
-	"R5": "vouch", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "",
-	"L1": "lose1 lose2 zombie backup", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
-	"B1": "backup", "B2": "backup", "B3": "backup", "B4": "backup", "B5": "backup", "B6": "backup",
-	"H3": "routine", "H4": "tenants",
-	"S1": "tenants", "S2": "tenants", "S3": "tenants", "S4": "tenants", "S5": "tenants", "S6": "", "S7": "", "S8": "", "S9": "tenants",
+	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites",
+	"E12": "overload", "E13": "locks",
+	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
+	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
+	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk",
+	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
+	"B1": withBackups, "B2": withBackups, "B3": withBackups, "B4": withBackups, "B5": withBackups, "B6": withBackups,
+	"B7": "unheld oldepoch lose1 lose2 zombie", "B8": "unheld",
+	"H3": "routine", "H4": "tenants", "H6": "flushes",
+	"S1": "tenants", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 }
 
-// showsAs lists, for a promise that has no check of its own, the checks that fail when it is broken.
+// showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
 var showsAs = map[string]string{
 	"K2": "K1", "A2": "X7 X8", "A4": "K1 K8 A1 A3 X7 X8", "X1": "X2 X3 X7 E4", "C3": "K1 K4", "D3": "D1 D2 D4", "D10": "D1 D2 D4", "D11": "D1 K4 X2",
-	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4",
+	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4", "L4": "L1 D1 D8", "S3": "R9", "S8": "R9",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
-var givenUp = map[string]string{}
+var givenUp = map[string]string{
+	"R2": "`two-old-disks` and `rejecting-firewall`, if in a cut the second node is down for over 3 s: the shard waits for the heal or for `dc vouch`",
+	"R3": "`one-bad-disk`, if a voter stays off after a power cut, or dies as the third node returns: the shard waits for it or for `dc vouch --off`",
+	"C1": "`one-bad-disk` and `two-old-disks`, if during the cut a voter is missing beside a restart, or two nodes restart together: the shard waits for the heal or for `dc vouch`",
+	"C2": "the same fixes as C1, in the same cases",
+	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; and for `one-bad-disk`, as R3",
+	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
+	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends",
+}
 
 // A result is one line of a summary, which is the name of a run and the last line that it printed.
 type result struct {
@@ -112,7 +122,7 @@ func verdictOf(id string, runs []result) (word, detail string, tested []result) 
 		details = append(details, "Given up for "+givenUp[id]+".")
 	}
 	if showsAs[id] != "" {
-		details = append(details, "Judged by "+strings.ReplaceAll(showsAs[id], " ", ", ")+".")
+		details = append(details, "Broken if any of these is: "+strings.ReplaceAll(showsAs[id], " ", ", ")+".")
 	}
 	for _, note := range slices.Sorted(maps.Keys(notes)) {
 		details = append(details, fmt.Sprintf("`%s`: %d.", note, notes[note]))

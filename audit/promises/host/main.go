@@ -10,11 +10,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net/http"
 	"os"
 	"os/signal"
@@ -25,12 +27,17 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/client"
+	"berth.dev/berth/internal/pki"
 )
 
 type state struct {
 	N     int64
 	Head  string          // the last write
 	Slots map[string]slot // what the key-value space must hold
+
+	Taken   bool    `json:",omitempty"` // as a lock is
+	Pending []int64 `json:",omitempty"` // what has been pushed, and not yet flushed
+	Ratio   float64 `json:",omitempty"`
 }
 
 type slot struct {
@@ -44,17 +51,20 @@ type order struct {
 	Pad, Fat, Seq  int
 	Work, In       time.Duration
 	Name, Relation string
+	Noise          int
+	Batch          []int64
 }
 
 type exec struct {
 	At, Turn, Due            time.Duration `json:",omitempty"`
 	Op, N, Wall              int64         `json:",omitempty"`
 	What, ID, Key, Host, DC  string
-	Head, Parent, Name, Torn string `json:",omitempty"`
-	Gen, Version             uint64 `json:",omitempty"`
-	Pid, Seq                 int    `json:",omitempty"`
-	Backup                   bool   `json:",omitempty"`
-	Inner                    *exec  `json:",omitempty"`
+	Head, Parent, Name, Torn string  `json:",omitempty"`
+	Gen, Version             uint64  `json:",omitempty"`
+	Pid, Seq                 int     `json:",omitempty"`
+	Backup                   bool    `json:",omitempty"`
+	Batch                    []int64 `json:",omitempty"`
+	Inner                    *exec   `json:",omitempty"`
 }
 
 func now() time.Duration {
@@ -96,6 +106,9 @@ func torn(c *actor.Context, s *state) string {
 	*done = true
 	n := 0
 	for key, value := range c.Scan("") {
+		if key == "noise" {
+			continue
+		}
 		if want, known := s.Slots[key]; !known || !bytes.Equal(value, filler(want.Head, want.Size)) {
 			return fmt.Sprintf("entry %q has %d bytes, %.14q; the typed state expects %+v", key, len(value), value, want)
 		}
@@ -110,7 +123,7 @@ func torn(c *actor.Context, s *state) string {
 // step is the body of every handler. Finish may add to the record before it is logged.
 func step(kind string, c *actor.Context, s *state, what string, o order, finish func(*exec)) []byte {
 	e := &exec{At: now(), Op: o.Op, What: what, ID: c.ID(), Key: kind + "/" + c.Key(), Host: c.Host(), DC: c.Datacenter(),
-		Gen: c.Generation(), Version: c.HostVersion(), Pid: os.Getpid(), Parent: s.Head, Name: o.Name, Seq: o.Seq}
+		Gen: c.Generation(), Version: c.HostVersion(), Pid: os.Getpid(), Parent: s.Head, Name: o.Name, Seq: o.Seq, Batch: o.Batch}
 	if deadline, ok := c.Deadline(); ok && what != "stream" { // it was given its turn no earlier than this
 		limit := map[string]time.Duration{"sleep": time.Second, "destroy": 2 * time.Second}[what]
 		if limit == 0 {
@@ -129,6 +142,11 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 		}
 		s.Slots[key] = slot{s.Head, 15 + o.Fat}
 		c.Put(key, filler(s.Head, 15+o.Fat))
+		if o.Noise > 0 { // a disk cannot compress it
+			noise := make([]byte, o.Noise)
+			_, _ = rand.Read(noise)
+			c.Put("noise", noise)
+		}
 	}
 	if e.N, e.Head = s.N, s.Head; finish != nil {
 		finish(e)
@@ -146,11 +164,15 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 
 func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	methods := actor.Methods[state]{"crash": func(*actor.Context, *state, []byte) ([]byte, error) { os.Exit(3); return nil, nil }}
-	for _, what := range []string{"add", "get", "fail", "set", "cancel", "relay", "stream"} {
+	methods["hang"] = func(*actor.Context, *state, []byte) ([]byte, error) { select {} }
+	for _, what := range []string{"add", "get", "fail", "set", "cancel", "relay", "stream", "take", "release", "push", "late", "unsavable"} {
 		methods[what] = func(c *actor.Context, s *state, body []byte) (_ []byte, err error) {
 			var o order
 			if err := json.Unmarshal(body, &o); err != nil {
 				return nil, actor.ErrBadRequest
+			}
+			if what == "take" && s.Taken {
+				return step(kind, c, s, "get", o, nil), nil
 			}
 			var head string
 			reply := step(kind, c, s, what, o, func(e *exec) {
@@ -163,6 +185,16 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					c.SetAlarm(o.Name, time.UnixMilli(e.Wall), nil)
 				case "cancel":
 					c.CancelAlarm(o.Name)
+				case "take", "release":
+					s.Taken = what == "take"
+				case "push":
+					if s.Pending = append(s.Pending, o.Op); len(s.Pending) == 1 {
+						c.SetAlarm("flush", time.Now().Add(100*time.Millisecond), nil)
+					}
+				case "late":
+					time.AfterFunc(100*time.Millisecond, func() { c.Put("poison", []byte(e.Head)) })
+				case "unsavable":
+					s.Ratio = math.NaN()
 				case "relay":
 					name, key, _ := strings.Cut(o.Relation, "/")
 					var reply []byte
@@ -205,6 +237,21 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	switch kind {
 	case "h":
 		k.OnWake, k.OnSleep, k.OnDestroy = hook("wake"), hook("sleep"), hook("destroy")
+	case "g":
+		k.OnSleep = func(c *actor.Context, s *state) error {
+			step(kind, c, s, "sleep", order{Fat: 300_000}, nil)
+			return nil
+		}
+	case "f":
+		k.OnAlarm = func(c *actor.Context, s *state, _ actor.Alarm) (err error) {
+			step(kind, c, s, "flush", order{Batch: s.Pending, Work: 30 * time.Millisecond}, func(e *exec) {
+				body, _ := json.Marshal(order{Batch: s.Pending})
+				if body, err = c.Call("a", "inner-"+c.Key(), "add", body); err == nil {
+					s.Pending, err = nil, json.Unmarshal(body, &e.Inner)
+				}
+			})
+			return err
+		}
 	case "s":
 		k.OnConnect = func(c *actor.Context, s *state, conn actor.Conn, r actor.ConnectRequest) error {
 			conn.Attach([]byte(r.Query.Get("name")))
@@ -270,6 +317,9 @@ func main() {
 	if os.Args[1] == "bridge" {
 		bridge(os.Args[2], os.Args[3:])
 	}
+	if os.Args[1] == "hostile" {
+		hostile(strings.Split(os.Getenv("BERTH_NODES"), ","), os.Getenv("BERTH_TOKEN"))
+	}
 	if limit, err := time.ParseDuration(os.Getenv("AUDIT_LIMIT_MS") + "ms"); err == nil {
 		callTimeout = limit
 	}
@@ -279,8 +329,30 @@ func main() {
 	}
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	ready := func() { _ = os.WriteFile(fmt.Sprint(os.Args[1], ".", os.Getpid(), ".ready"), nil, 0o644) }
-	if err := actor.Serve(ctx, actor.Config{Ready: ready, Grace: 3 * time.Second}, spec("a", 2*time.Second), spec("b", 2*time.Second),
-		spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond), spec("s", 300*time.Millisecond)); err != nil {
+	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
+	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
+		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second)}
+	if only := os.Getenv("AUDIT_KIND"); only != "" {
+		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
+		config.Grace = 20 * time.Millisecond // so that it has gone before a deposed leader steps down
+	}
+	if err := actor.Serve(ctx, config, kinds...); err != nil {
 		log.Fatal(err)
 	}
+}
+
+// avoiding makes no connection to a node while a file holds that node's name.
+func avoiding(path string) *tls.Config {
+	config, err := pki.ClientTLS(os.Getenv("BERTH_CA"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		if name, _ := os.ReadFile(path); string(name) == s.PeerCertificates[0].Subject.CommonName {
+			return errors.New("no way to that node")
+		}
+		return verify(s)
+	}
+	return config
 }

@@ -1,0 +1,168 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// command repeats one of an operator's until it succeeds, and reports a broken promise if it never does.
+func (r *run) command(promise string, args ...string) {
+	var err error
+	if !within(60*sec, func() bool { _, err = r.cli(args...); return err == nil }) {
+		r.saw(promise, "%v", err)
+	}
+}
+
+var vouchCommand = regexp.MustCompile("`berth (dc vouch [^`]*)`")
+
+// advice returns the vouch that the status asks for at a node of dc, if any.
+func (r *run) advice(dc string) []string {
+	var status struct {
+		Problems []struct{ Severity, DC, Advice string }
+	}
+	_ = r.fetch(dc, "/v1/admin/status", &status)
+	for _, p := range status.Problems {
+		if match := vouchCommand.FindStringSubmatch(p.Advice); match != nil && p.DC == dc && p.Severity == "error" {
+			return strings.Fields(match[1])
+		}
+	}
+	return nil
+}
+
+// waitForWord makes a change after which dc must wait, because a node is off. It must refuse its calls until an operator
+// has run the command that the status prints, and then serve them under a promise.
+func (r *run) waitForWord(p Phase, dc, off string, d T, change func()) {
+	r.phase(Phase{Name: p.Name + ": it waits", Waits: dc, Grace: 5 * sec, Minority: p.Minority}, 9*sec, change)
+	want := []string{"dc", "vouch", dc, "--off", off}
+	if p.Minority != nil {
+		want = append(want, "--cut-off")
+	}
+	if got := r.advice(dc); !slices.Equal(got, want) {
+		r.saw("R5", "the status advises %q, and not %q: %q", got, want, r.problems(dc))
+	}
+	p.Name += ": an operator has vouched"
+	r.phase(p, 0, nil) // the time that the command takes counts
+	if _, err := r.cli(append(want, "--yes", "--url", r.nodes[r.pickNode(dc, false)].URL)...); err != nil {
+		r.saw("R5", "%v", err)
+	}
+	time.Sleep(r.rec.Phases[len(r.rec.Phases)-1].Start + d - now())
+}
+
+// expectHeld requires, of a datacenter that has lost all its state, that its actors come to be refused as held. None may start afresh until letGo.
+func (r *run) expectHeld(dc, from string) {
+	r.rec.Held = [2]T{r.rec.Lost[dc], never}
+	each(upTo(ownKeys), func(i int) {
+		var a *Attempt
+		within(40*sec, func() bool {
+			a = r.send(Attempt{Kind: "get", Class: "held", Key: ownKey(dc, i), DC: from})
+			return !a.Retryable || a.Code == "held_for_restore"
+		})
+		if a.Code != "held_for_restore" {
+			r.saw("B7", "an actor that had lost all its state was not held: %v", a)
+		}
+	})
+}
+
+// letGo releases the actors that are held, and requires that those of some datacenters are then served.
+func (r *run) letGo(from string, homes ...string) {
+	r.rec.Held[1] = now()
+	r.command("B6", "restore", "release", "--dc", from)
+	for _, dc := range homes {
+		each(upTo(ownKeys), func(i int) {
+			r.insist(map[bool]string{true: "L2", false: "R4"}[r.rec.Declared], 10*sec, Attempt{Kind: "get", Class: "held", Key: ownKey(dc, i), DC: from})
+		})
+	}
+}
+
+// release is what an operator with no backup does after all of a datacenter's state is lost.
+func (r *run) release(from string, homes ...string) {
+	for _, dc := range homes {
+		r.expectHeld(dc, from)
+	}
+	time.Sleep(2 * sec)
+	r.letGo(from, homes...)
+}
+
+// releasing is for losses that may or may not be of everything. Until the load stops, it releases a datacenter's actors whenever one is held.
+func (r *run) releasing(dc, from string) {
+	r.every(5, func() {
+		if r.send(Attempt{Kind: "get", Class: "held", Key: ownKey(dc, rand.N(ownKeys)), DC: dc}).Code == "held_for_restore" && r.operator.TryLock() {
+			defer r.operator.Unlock()
+			_, _ = r.cli("restore", "release", "--dc", from)
+		}
+	})
+}
+
+// refused declares a datacenter lost while two of its nodes are down, and the rest run. That must be refused, and cost nothing.
+func refused(r *run, d T) {
+	o := r.begin(1)
+	dc, down := o[0], r.nodesAtRandom(o[0])[:2]
+	r.phase(Phase{Name: fmt.Sprint(down, " are down")}, d, func() { r.do("kill", down...) })
+	_, err := r.cli("dc", "declare-lost", dc, "--yes", "--url", r.nodes[nodeName(o[1], 1)].URL)
+	if err == nil {
+		r.saw("L1", "%s was declared lost while a node of it ran", dc)
+	}
+	time.Sleep(2 * sec)
+	r.heal("the nodes are back", "L4", func() { r.do("start", down...) })
+}
+
+// unheld loses a datacenter's state when no operator has set a hold. Callers go on, and so does the schedule of backups. Only then comes the restore.
+func unheld(r *run, d T) {
+	how := r.variant("all disks emptied", "lost and declared lost", "all disks emptied, under a hold")
+	o := r.begin(1)
+	dc, into := o[0], o[0]
+	file := func(of string) string { return r.dir + "/" + of + ".backup" }
+	r.phase(Phase{Name: "backups"}, 0, nil)
+	start := now()
+	for _, of := range o {
+		r.command("B2", "backup", "take", file(of), "--dc", of)
+	}
+	r.rec.Round = [2]T{start, now()}
+	good, err := os.ReadFile(file(dc))
+	must(err)
+	scheduled := func(args ...string) {
+		out, err := r.cli(append([]string{"backup", "take", file(dc)}, args...)...)
+		if after, _ := os.ReadFile(file(dc)); err == nil || !bytes.Equal(after, good) {
+			r.saw("B8", "a backup after the loss succeeded, or replaced the good file: %v: %s", err, out)
+			must(os.WriteFile(file(dc), good, 0o600)) // so that the rest of the run shows something else
+		}
+	}
+	if strings.HasSuffix(how, "hold") {
+		r.command("B6", "restore", "hold", "--dc", o[1])
+	}
+	time.Sleep(2 * sec)
+	r.phase(Phase{Name: dc + ": " + how}, 0, nil)
+	if strings.HasPrefix(how, "lost") {
+		r.destroyAll(o[:1])
+		time.Sleep(4 * sec)
+		r.declare(o[:1], o[1:])
+		into = o[1]
+	} else {
+		r.lost(dc)
+		r.power("kill", dc)
+		r.do("wipe", nodesOf(dc)...)
+		r.power("start", dc)
+	}
+	r.expectHeld(dc, o[1])
+	time.Sleep(d)
+	scheduled("--dc", into) // if that is another, it is as when a list of nodes fails over
+	r.phase(Phase{Name: "restoring"}, 0, nil)
+	for _, of := range slices.Backward(o) {
+		r.command("B3", "restore", "from", file(of), "--dc", into)
+	}
+	r.letGo(o[1], dc)
+	r.heal("restored", "R8", func() {
+		if into != dc {
+			r.replace(o[:1])
+			within(40*sec, func() bool { return r.allReady(dc) })
+		}
+	})
+}
