@@ -14,7 +14,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,7 +32,7 @@ func (r *run) supervise(lasts T) {
 	}
 }
 
-// longKeys creates thousands of actors at once, whose keys have 1 KiB and belong to one shard. Berth may refuse them.
+// longKeys creates thousands of actors at once, whose keys have 1 KiB and belong to one shard. Berth may refuse them. It needs the Go client.
 func longKeys(r *run, d T) {
 	how := r.variant("at a cut", "from everywhere")
 	o := r.begin(1)
@@ -45,20 +44,22 @@ func longKeys(r *run, d T) {
 	}
 	from, uncut := dcs, func() {}
 	r.phase(Phase{Name: "long keys, " + how}, 0, nil)
-	var wg sync.WaitGroup
-	fire := make(chan bool)
-	for _, key := range keys {
-		wg.Go(func() {
-			<-fire
-			time.Sleep(rand.N(300 * ms))
-			r.send(Attempt{Kind: "create", Class: "long", Key: key, DC: pick(from), Timeout: 3 * sec})
-		})
-	}
 	if how == "at a cut" {
 		from, uncut = o[:1], r.cut(o[:1], nil, false)
 	}
-	close(fire)
-	wg.Wait()
+	each(upTo(len(from)), func(i int) {
+		share := keys[i*len(keys)/len(from) : (i+1)*len(keys)/len(from)]
+		body, _ := json.Marshal(share)
+		resp, err := client.Post(r.bridge+"/"+from[i]+"/burst", "application/json", bytes.NewReader(body))
+		must(err)
+		defer resp.Body.Close()
+		var attempts []*Attempt
+		must(json.NewDecoder(resp.Body).Decode(&attempts))
+		for j, a := range attempts {
+			a.Op, a.Kind, a.Class, a.Key, a.DC, a.Node = r.ops.Add(1), "create", "long", share[j], from[i], "sdk"
+			r.keep(a)
+		}
+	})
 	r.supervise(d)
 	uncut()
 	r.supervise(d / 2)

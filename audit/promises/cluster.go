@@ -64,6 +64,7 @@ type run struct {
 	version                atomic.Int64
 	port                   int
 	wires                  []*wire
+	nodesOnly              bool     // use the wires
 	held                   sync.Map // "from to" to how many faults hold that back
 	order0                 []string // the datacenters, if a scenario has drawn them before the load
 	focus                  []string // where most of the contended load goes

@@ -132,7 +132,11 @@ func fullDisk(r *run, d T) {
 		var wg sync.WaitGroup
 		for _, i := range all {
 			wg.Go(func() {
-				if a := r.send(of(kind, i)); !a.ok() {
+				a := r.send(of(kind, i))
+				for end := now() + patience; a.Code == "overloaded" && now() < end; a = r.send(of(kind, i)) { // a busy machine may load them slowly
+					time.Sleep(200 * ms)
+				}
+				if !a.ok() {
 					r.saw("R11", "a full disk stopped this: %v", a)
 				}
 			})

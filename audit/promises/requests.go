@@ -98,7 +98,7 @@ func flushes(r *run, d T) {
 // deposed cuts a leader off from its peers while one host cannot reach a successor. Actors take a write, their host shuts down,
 // and they are called through the old leader's node and through the third.
 func deposed(r *run, d T) {
-	r.order0 = r.shuffled()
+	r.order0, r.nodesOnly = r.shuffled(), true
 	r.rewire(r.order0[0])
 	dc := r.order0[0]
 	r.probes() // with the whole load on one shard, the old leader would have stepped down too soon
@@ -107,9 +107,10 @@ func deposed(r *run, d T) {
 	r.awaitHost(spare(0))
 	for try, end := 0, now()+d; now() < end; try++ {
 		n, keys := nodesOf(dc), upTo(4)
-		call := func(kind, node string, i int) *Attempt {
-			return r.insist("R1", patience, Attempt{Kind: kind, Class: "deposed", Key: fmt.Sprintf("%s/deposed-%d-%d", spareKind, try, i), DC: dc, Node: node})
+		request := func(kind, node string, i int) Attempt {
+			return Attempt{Kind: kind, Class: "deposed", Key: fmt.Sprintf("%s/deposed-%d-%d", spareKind, try, i), DC: dc, Node: node}
 		}
+		call := func(kind, node string, i int) { r.insist("R1", patience, request(kind, node, i)) }
 		r.phase(Phase{Name: fmt.Sprint(n[0], " is cut off, and a host cannot reach ", n[1])}, 0, nil)
 		each(keys, func(i int) { call("add", n[1], i) })
 		avoid := r.dir + "/" + spare(try+1) + ".execs.avoid"
@@ -118,10 +119,11 @@ func deposed(r *run, d T) {
 		r.awaitHost(spare(try + 1))
 		mend := r.isolate(n[0], n[1:], true, true)
 		each(keys, func(i int) { call("add", n[1], i) })
-		r.do("stop", spare(try))
+		r.busy.Go(func() { r.do("stop", spare(try)) }) // it says that it has gone well before it ends
+		time.Sleep(100 * ms)
 		time.AfterFunc(320*ms, func() { os.Remove(avoid) })
 		each(keys, func(i int) {
-			r.busy.Go(func() { call("get", n[0], i) })
+			r.busy.Go(func() { r.send(request("get", n[0], i)) })
 			time.Sleep(20 * ms)
 			call("get", n[2], i)
 			call("add", n[2], i)

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -24,6 +25,7 @@ type wire struct {
 }
 
 // rewire has the nodes of some datacenters reach each other through wires. It restarts them, so it comes before the load.
+// Hosts learn their addresses from nodes, so unless nodesOnly is set some of their connections pass through wires too.
 func (r *run) rewire(datacenters ...string) {
 	for _, dc := range datacenters {
 		r.do("kill", nodesOf(dc)...)
@@ -34,7 +36,11 @@ func (r *run) rewire(datacenters ...string) {
 			for _, to := range nodesOf(dc) {
 				if from != to {
 					w := &wire{from: from, to: to, address: fmt.Sprint("127.0.0.1:", r.port+200+len(r.wires)), target: r.nodes[to].Address}
-					r.wires, config = append(r.wires, w), bytes.ReplaceAll(config, []byte(`"`+w.target+`"`), []byte(`"`+w.address+`"`))
+					if r.wires = append(r.wires, w); r.nodesOnly {
+						config = dialledAt(config, to, dc, w.address)
+					} else {
+						config = bytes.ReplaceAll(config, []byte(`"`+w.target+`"`), []byte(`"`+w.address+`"`))
+					}
 				}
 			}
 			must(os.WriteFile(path, config, 0o600))
@@ -45,6 +51,25 @@ func (r *run) rewire(datacenters ...string) {
 		within(40*sec, func() bool { return r.allReady(dc) })
 	}
 	r.rec.Faults = nil
+}
+
+// dialledAt changes a node's file so that it reaches a peer at another address, which it does not pass on to hosts.
+func dialledAt(config []byte, peer, dc, address string) []byte {
+	var file map[string]any
+	must(json.Unmarshal(config, &file))
+	for _, datacenter := range file["cluster"].(map[string]any)["datacenters"].([]any) {
+		for _, n := range datacenter.(map[string]any)["nodes"].([]any) {
+			if n := n.(map[string]any); n["name"] == peer {
+				if n["address_from"] == nil {
+					n["address_from"] = map[string]any{}
+				}
+				n["address_from"].(map[string]any)[dc] = address
+			}
+		}
+	}
+	config, err := json.Marshal(file)
+	must(err)
+	return config
 }
 
 func (r *run) holds(from, to string) *atomic.Int32 {

@@ -16,11 +16,13 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"math"
 	"net/http"
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -276,15 +278,16 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 
 // bridge serves /DC/NAME/KEY?kind=… by one request of the Go client, and answers as a node would.
 func bridge(listen string, datacenters []string) {
-	clients := map[string]*client.Client{}
+	clients, addresses := map[string]*client.Client{}, map[string][]string{}
 	for _, dc := range datacenters {
 		name, nodes := strings.Split(dc, "=")[0], strings.Split(dc, "=")[1]
 		c, err := client.Dial(context.Background(), client.Config{Nodes: strings.Split(nodes, ",")})
 		if err != nil {
 			log.Fatal(err)
 		}
-		clients[name] = c
+		clients[name], addresses[name] = c, strings.Split(nodes, ",")
 	}
+	http.HandleFunc("/{dc}/burst", func(w http.ResponseWriter, r *http.Request) { burst(w, r, addresses[r.PathValue("dc")]) })
 	ops := map[string]client.Op{"create": client.OpGetOrCreate, "lookup": client.OpLookup, "auth": client.OpLookupAuthoritative,
 		"destroy": client.OpDestroy, "move": client.OpMove, "reschedule": client.OpReschedule}
 	http.HandleFunc("/{dc}/{name}/{key}", func(w http.ResponseWriter, r *http.Request) {
@@ -313,6 +316,38 @@ func bridge(listen string, datacenters []string) {
 	log.Fatal(http.ListenAndServe(listen, nil))
 }
 
+// burst creates all the keys in its body at once, which is sooner than as many HTTP requests could. It answers with what became of each.
+func burst(w http.ResponseWriter, r *http.Request, nodes []string) {
+	var keys []string
+	_ = json.NewDecoder(r.Body).Decode(&keys)
+	var clients [8]*client.Client
+	for i := range clients {
+		var err error
+		if clients[i], err = client.Dial(r.Context(), client.Config{Nodes: nodes}); err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer clients[i].Close()
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 3*time.Second)
+	defer cancel()
+	attempts := make([]map[string]any, len(keys))
+	var callers sync.WaitGroup
+	for i, key := range keys {
+		callers.Go(func() {
+			name, rest, _ := strings.Cut(key, "/")
+			sent := now()
+			got, err := clients[i%len(clients)].Actor("default", name, rest).Do(ctx, client.Request{Op: client.OpGetOrCreate})
+			attempts[i] = map[string]any{"Sent": sent, "Done": now(), "Outcome": "ok", "ID": got.ID, "Home": got.Home}
+			if e, failed := errors.AsType[*client.Error](err); failed {
+				maps.Copy(attempts[i], map[string]any{"Outcome": map[bool]string{true: "maybe", false: "no"}[e.Maybe], "Code": e.Code, "Retryable": e.Retryable})
+			}
+		})
+	}
+	callers.Wait()
+	_ = json.NewEncoder(w).Encode(attempts)
+}
+
 func main() {
 	if os.Args[1] == "bridge" {
 		bridge(os.Args[2], os.Args[3:])
@@ -334,7 +369,6 @@ func main() {
 		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second)}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
-		config.Grace = 20 * time.Millisecond // so that it has gone before a deposed leader steps down
 	}
 	if err := actor.Serve(ctx, config, kinds...); err != nil {
 		log.Fatal(err)
