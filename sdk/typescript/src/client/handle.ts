@@ -1,4 +1,5 @@
 import { BerthError } from "../errors.js";
+import { isWellFormed } from "../input.js";
 import type { Pursuer } from "../retry/pursue.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import { readParts } from "./events.js";
@@ -59,7 +60,7 @@ export interface Connections {
 }
 
 type Details = Pick<Operation, "home" | "method" | "body">;
-type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams">;
+type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
 export class ActorHandle<D> {
@@ -93,6 +94,7 @@ export class ActorHandle<D> {
 
   /** Returns the key's actor, creating it if there is none. Callers that race, anywhere, get the same. */
   async getOrCreate(options: RequestOptions = {}): Promise<ActorInfo & { readonly created: boolean }> {
+    if (this.#options.id) throw new BerthError("bad_request", "a pinned request never creates");
     const { pursuer } = this.#shared;
     const { id, home, created } = await this.#do("getOrCreate", { home: this.#options.home }, options, async (rest) => {
       const found = await pursuer.repeat(this.#limits(rest), (left) => this.#find("create", left(), rest.signal));
@@ -205,8 +207,14 @@ export class ActorHandle<D> {
       key: this.#path,
       pin: this.#options.id,
       resolve: async (left) => (await this.#find(create ? "create" : "consistent", left, signal)).id,
-      attempt: (id, left) => {
-        const headers = { ...request.headers, "Idempotency-Key": idempotencyKey, "Berth-Actor-Id": id };
+      attempt: (id, left, { repeat, fence }) => {
+        const headers: Record<string, string> = {
+          ...request.headers,
+          "Idempotency-Key": idempotencyKey,
+          "Berth-Actor-Id": id,
+        };
+        if (request.calls) headers["Berth-Attempt"] = repeat ? "repeat" : "first";
+        if (fence) headers["Berth-Fence"] = String(fence);
         return this.#shared.nodes.send({ ...request, path, headers, left, signal }, read);
       },
       isFinal: (error) => error.streamOpened,
@@ -228,6 +236,7 @@ export class ActorHandle<D> {
 const callRequest = (method: string, body: Uint8Array): Request => ({
   method: "POST",
   path: `/call/${segment(method)}`,
+  calls: true,
   body,
 });
 
@@ -266,5 +275,6 @@ export function idempotencyKeys(): () => string {
 function segment(part: string): string {
   // A URL parser resolves the last two however they are escaped, which would name some other route.
   if (part === "" || part === "." || part === "..") throw new BerthError("bad_request", `a URL cannot hold "${part}"`);
+  if (!isWellFormed(part)) throw new BerthError("bad_request", "a key or name cannot hold half of a surrogate pair");
   return encodeURIComponent(part);
 }
