@@ -280,8 +280,6 @@ type Suspect struct {
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How many have in a row, with no trial passed in between.
 	Crashes uint32 `protobuf:"varint,3,opt,name=crashes,proto3" json:"crashes,omitempty"`
-	// How often it has been quarantined.
-	Quarantines uint32 `protobuf:"varint,4,opt,name=quarantines,proto3" json:"quarantines,omitempty"`
 	// When the last quarantine ends for calls, and for alarms. 0 if there was none, or an operator or a deploy has ended it.
 	QuarantinedUntil int64 `protobuf:"varint,5,opt,name=quarantined_until,json=quarantinedUntil,proto3" json:"quarantined_until,omitempty"`
 	AlarmsWaitUntil  int64 `protobuf:"varint,11,opt,name=alarms_wait_until,json=alarmsWaitUntil,proto3" json:"alarms_wait_until,omitempty"`
@@ -292,8 +290,9 @@ type Suspect struct {
 	// The host that died in its last trial, and what that trial began with.
 	Host   string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	Method string `protobuf:"bytes,9,opt,name=method,proto3" json:"method,omitempty"`
-	// That host's address, for as long as its return would shorten the quarantine.
-	MissingHost uint64 `protobuf:"fixed64,40,opt,name=missing_host,json=missingHost,proto3" json:"missing_host,omitempty"`
+	// The addresses of the hosts that were lost in its trials and have not come back, oldest first, since that work last passed a trial.
+	// Their number sets the length of a quarantine.
+	LostHosts []uint64 `protobuf:"fixed64,41,rep,packed,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
 	// When to delete this record.
 	Expires       int64 `protobuf:"varint,10,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -351,13 +350,6 @@ func (x *Suspect) GetCrashes() uint32 {
 	return 0
 }
 
-func (x *Suspect) GetQuarantines() uint32 {
-	if x != nil {
-		return x.Quarantines
-	}
-	return 0
-}
-
 func (x *Suspect) GetQuarantinedUntil() int64 {
 	if x != nil {
 		return x.QuarantinedUntil
@@ -400,11 +392,11 @@ func (x *Suspect) GetMethod() string {
 	return ""
 }
 
-func (x *Suspect) GetMissingHost() uint64 {
+func (x *Suspect) GetLostHosts() []uint64 {
 	if x != nil {
-		return x.MissingHost
+		return x.LostHosts
 	}
-	return 0
+	return nil
 }
 
 func (x *Suspect) GetExpires() int64 {
@@ -816,6 +808,8 @@ type Progress struct {
 	Rejoins []*Rejoin `protobuf:"bytes,48,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/directory/founding.go.
 	Founded bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
+	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
+	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
 	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1018,6 +1012,13 @@ func (x *Progress) GetFounded() bool {
 		return x.Founded
 	}
 	return false
+}
+
+func (x *Progress) GetEmptyUntilLife() uint32 {
+	if x != nil {
+		return x.EmptyUntilLife
+	}
+	return 0
 }
 
 func (x *Progress) GetLongHorizon() bool {
@@ -1332,23 +1333,23 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\amethods\x18\x03 \x03(\tR\amethods\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1a\n" +
 	"\bdraining\x18e \x01(\bR\bdraining\x12\x14\n" +
-	"\x05lease\x18P \x01(\x03R\x05lease\"\x97\x03\n" +
+	"\x05lease\x18P \x01(\x03R\x05lease\"\xfd\x02\n" +
 	"\aSuspect\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\acrashes\x18\x03 \x01(\rR\acrashes\x12 \n" +
-	"\vquarantines\x18\x04 \x01(\rR\vquarantines\x12+\n" +
+	"\acrashes\x18\x03 \x01(\rR\acrashes\x12+\n" +
 	"\x11quarantined_until\x18\x05 \x01(\x03R\x10quarantinedUntil\x12*\n" +
 	"\x11alarms_wait_until\x18\v \x01(\x03R\x0falarmsWaitUntil\x129\n" +
 	"\x19quarantined_until_unix_ms\x18\x06 \x01(\x04R\x16quarantinedUntilUnixMs\x12!\n" +
 	"\fhost_version\x18\a \x01(\x04R\vhostVersion\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x16\n" +
-	"\x06method\x18\t \x01(\tR\x06method\x12!\n" +
-	"\fmissing_host\x18( \x01(\x06R\vmissingHost\x12\x18\n" +
+	"\x06method\x18\t \x01(\tR\x06method\x12\x1d\n" +
+	"\n" +
+	"lost_hosts\x18) \x03(\x06R\tlostHosts\x12\x18\n" +
 	"\aexpires\x18\n" +
-	" \x01(\x03R\aexpires\"\xeb\x01\n" +
+	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\xeb\x01\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1384,7 +1385,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xdd\x06\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x87\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1410,7 +1411,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x15missing_earliest_life\x18. \x01(\rR\x13missingEarliestLife\x12.\n" +
 	"\x13missing_latest_life\x18/ \x01(\rR\x11missingLatestLife\x12*\n" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
-	"\afounded\x181 \x01(\bR\afounded\x12!\n" +
+	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
+	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"Y\n" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/wire"
+)
+
+func TestASupersededProcessIsNeverLinkedAgain(t *testing.T) {
+	const old, replacement = 1, 2
+	l := newLink()
+	if !l.found(old, clock.Now()+1) || !l.found(replacement, clock.Now()+1) {
+		t.Fatal("the process that answers at the address is not the occupant")
+	}
+	if l.install(nil, old, false) {
+		t.Error("a connection of the old process took the link")
+	}
+	if l.found(old, clock.Now()+1) { // as through a name that some cache has kept
+		t.Error("the old process is the occupant again")
+	}
+}
+
+func TestALateAnswerSupersedesNothing(t *testing.T) {
+	const dead, running = 1, 2
+	l, dialledAt := newLink(), clock.Now()
+	l.found(running, clock.Now()+1)
+	if l.found(dead, dialledAt) || !l.found(running, dialledAt) {
+		t.Error("an answer from before a restart displaced the process that came after it")
+	}
+}
+
+func TestANodeThatRestartsLearnsWhichProcessesWereSuperseded(t *testing.T) {
+	const old, replacement = 1, 2
+	replaced := wire.NodeAddr(0, 0)
+	neighbour := func(index int) *node {
+		n := &node{self: wire.NodeAddr(0, index)}
+		n.linkTable.Store(&map[wire.Addr]*link{replaced: newLink()})
+		n.links()[replaced].found(old, clock.Now()+1)
+		return n
+	}
+	running, restarted := neighbour(1), neighbour(2)
+	running.links()[replaced].found(replacement, clock.Now()+1)
+	restarted.learnSuperseded(running.supersededHere())
+	if refusal, ok := errors.AsType[*transport.Refusal](restarted.refuseSuperseded(replaced, old)); !ok || refusal.Code != wire.CodeSuperseded {
+		t.Errorf("the old process is told %v", refusal)
+	}
+	if err := restarted.refuseSuperseded(replaced, replacement); err != nil {
+		t.Errorf("the replacement is told %v", err)
+	}
+}
