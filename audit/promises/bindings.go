@@ -336,7 +336,7 @@ const expired = "(expired in a frozen node)"
 // statuses has the API's errors that this load can meet. The retryable ones are negative.
 var statuses = map[string]int{"not_found": 404, "stale_actor": -409, "idempotency_key_reused": 409, "actor_error": 422, "overloaded": -429,
 	"unavailable": -503, "no_majority": -503, "no_host": -503, "held_for_restore": -503, "stream_broken": -503, "actor_timeout": 504, "timeout": -504,
-	"quarantined": 500, "state_lost": 410, "unknown_actor_name": 404, "unknown_method": 404, "unknown_namespace": 404, "parts_lost": 409,
+	"state_lost": 410, "unknown_actor_name": 404, "unknown_method": 404, "unknown_namespace": 404, "parts_lost": 409,
 	"unknown_home": 400, "disk_full": -507}
 
 // answers checks each answer by itself.
@@ -364,7 +364,9 @@ func (v *verdict) answers() {
 			if !locked[a.Key] {
 				v.fail("H5", "an innocent actor is locked out", a)
 			}
-			locked[a.Key] = true
+			if locked[a.Key] = true; !a.Retryable {
+				v.fail("E4", "a quarantine is not retryable", a)
+			}
 			continue
 		}
 		want := statuses[a.Code]

@@ -114,6 +114,15 @@ func tenants(r *run, _ T) {
 	if status := fmt.Sprint(r.problems(o[1])); dead != 2 || !strings.Contains(text, "quarantined") || !strings.Contains(status, "apart-poison") {
 		r.saw("H4", "a poison call killed %d hosts, and got %s; the status has %s", dead, text, status)
 	}
+	if !strings.Contains(text, `"retryable":true`) {
+		r.saw("H4", "a quarantine is not retryable: %s", text)
+	}
+	if !within(20*sec, func() bool {
+		_, text = ask(o[1], "", "POST", open+"a/apart-poison/call/get", "{}")
+		return strings.Contains(text, `"N":1,`)
+	}) {
+		r.saw("H4", "24 s after a first quarantine began, the actor does not serve its state: %s", text)
+	}
 
 	r.stopped.Store(true)
 	r.busy.Wait()
