@@ -30,7 +30,7 @@ func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *
 		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(m.Pieces))}, nil
 	}
 	return relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
-		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces}
+		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces, Overwrite: m.Overwrite}
 	})
 }
 

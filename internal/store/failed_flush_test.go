@@ -71,7 +71,7 @@ func TestAStoreWhoseFlushFailsEnds(t *testing.T) {
 			case <-time.After(10 * time.Second):
 				t.Errorf("after 10 s and %d failed writes the store has not ended, though it says: %v", attempts.Load(), s.Ready())
 				failing.Store(false)
-				<-ended
+				t.Log("with the disk mended, it ended with", <-ended)
 			}
 		})
 	}
