@@ -235,7 +235,7 @@ func (r *recorder) httpRequest(o *op) (*http.Request, error) {
 
 var statusOf = map[string]int{
 	"unknown_home": 400, "not_found": 404, "unknown_actor_name": 404, "stale_actor": 409, "state_lost": 410, "actor_error": 422, "overloaded": 429,
-	"unavailable": 503, "no_majority": 503, "no_host": 503, "actor_timeout": 504, "timeout": 504, "stream_broken": 503, "parts_lost": 409, keyReused: 409,
+	"unavailable": 503, "no_majority": 503, "no_host": 503, "actor_timeout": 504, "timeout": 504, "stream_broken": 503, "parts_lost": 409, keyReused: 409, held: 503,
 }
 
 func readHeaders(header http.Header) answer {

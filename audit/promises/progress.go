@@ -123,7 +123,8 @@ func (v *verdict) refusals(p *Phase, all []*Attempt) {
 		if a.Class != "own" || a.DC != p.Waits || !a.call() || a.Done > p.End && a.Sent > p.End-atOnce {
 			continue
 		}
-		if a.ok() && a.Done < p.End {
+		leased := a.Kind == "get" && a.Sent < p.Start+3*sec // a host may answer reads until its lease from before the fault ends
+		if a.ok() && a.Done < p.End && !leased {
 			v.fail("D3", p.Name+": a shard served, though a voter that may have its only copy of a write was missing", a)
 		} else if a.Node != "sdk" && a.Sent > p.Start+p.Grace {
 			if v.counts["requests that a waiting shard must refuse"]++; !a.ok() && (!a.Retryable || a.Outcome != "no") || a.Done-a.Sent > atOnce {
