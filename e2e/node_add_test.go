@@ -7,7 +7,7 @@ import (
 
 // An operator corrects a mistyped --http by running the command again. It must take the correction, or refuse it.
 func TestARepeatedAddIsNotSilentlyIgnored(t *testing.T) {
-	knownBugInSoak(t, "commands-mislead")
+	soak(t)
 	s := newOpsSite(t, 2, 3, 1, 1)
 	n := s.place("a-node-4")
 	add := "node add a-node-4 --dir cluster --dc a --address " + n.address + " --http "

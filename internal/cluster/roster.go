@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -133,6 +134,9 @@ func (c *Cluster) Add(dc wire.DC, e *wire.Enlisted) (*Cluster, error) {
 	if a, known := c.Find(e.Name); known {
 		if n := c.Node(a); a.DC() != dc || !n.Added || n.Standing != Active || n.Address != e.Address {
 			return nil, fmt.Errorf("there is or was a node named %s, and a name is never used again", e.Name)
+		}
+		if n := c.Node(a); n.URL != e.Url || !maps.Equal(n.AddressFrom, e.AddressFrom) {
+			return nil, fmt.Errorf("%s has been added with another --http or --address-from, which cannot be changed: remove it, and add it under a new name", e.Name)
 		}
 		return c, nil
 	}
