@@ -170,7 +170,6 @@ func runbook(s *opsSite) (lines []string) {
 
 // The cluster is secured, backups run on a schedule throughout, callers keep writing, and d is frozen, which cuts it off.
 func TestTheRunbookForALostDatacenter(t *testing.T) {
-	t.Parallel()
 	s := newOpsSite(t, 2, 1, 1, 1, 1, 1)
 	homes := []string{"a", "d", "e"}
 	for _, dc := range homes {
