@@ -104,9 +104,15 @@ test("restored state is served only after the hook has been told, once, and its 
     each.loseState();
     equal(each.restore(backup), true);
   }
-  await rejects(b.call.add(), { code: "state_lost", message: /an older one is kept/ });
+  // With no hook, an actor goes on from an operator's restore, but not from disks that went back in time.
+  const c = cluster.actor(bare, "c");
+  await c.call.add();
+  c.rollBack(c.backup());
+  await rejects(c.call.add(), { code: "state_lost", message: /an older one is kept/ });
   await cluster.advance(6000);
-  deepEqual([a.state, b.state], [11, 1]);
+  deepEqual([a.state, b.state, c.state], [11, 11, 1]);
+  b.crash();
+  equal(await b.call.add(), 12);
   a.crash();
   equal(await a.call.add(), 12);
   deepEqual(told, [time]);
