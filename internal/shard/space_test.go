@@ -77,10 +77,11 @@ func TestAHostThatIgnoresAFullDiskCannotFillIt(t *testing.T) {
 	for name, writeRoom := range map[string]int64{"growth": 100 << 30, "overwrites": 0} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpaceStage(t)
-			h, value, taken := s.call(0), make([]byte, size), 0
+			s.call(0)
+			value, taken := make([]byte, size), 0
 			s.setSpace(0, 0, writeRoom)
 			for i := range 100 {
-				h = s.call(0) // a refusal ends the generation
+				h := s.call(0) // a refusal ends the generation
 				beat, entries := h.beat, 1
 				if writeRoom > 0 {
 					entries = i + 1
