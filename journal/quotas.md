@@ -25,7 +25,7 @@ They have a count of their own, which is updated in steps of 8 KiB. Of an alarm 
 ## Who refuses
 
 The home cannot refuse one call: a Save merges several, and later handlers have already seen their writes. So the host refuses, when the handler returns.
-The home only stops taking Saves from a host that has ignored a quota by 128 MiB. That stalls the actor, which is acceptable for such a host and would not be for an honest one.
+The home only stops taking Saves from a host that has ignored a quota by 128 MiB. Hooks can bring an honest host there too, so the generation is then [ended and not stalled](bug-dropped-save-hangs.md).
 The first draft judged an actor by its size alone, so lowering `actor_bytes` would have stalled an honest actor whose hook then wrote one byte. It now counts growth.
 
 ## A host that lies
