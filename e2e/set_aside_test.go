@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"berth.dev/berth/actor"
 )
 
 // This follows "Writes that were set aside" in the runbook. An operator's word is wrong, since one disk is old, and so the
@@ -16,7 +18,9 @@ import (
 func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
 	w, _, nodes := startSmall(t)
 	whole, old, behind := nodes[0], nodes[1], nodes[2]
-	w.host(usEast, storeTallies)
+	tallies := storeTallies
+	tallies.OnStateLost = func(*actor.Context, *storeTally) error { return nil } // a hook that writes would shut a restore out
+	w.host(usEast, tallies)
 	call := func(key, method string) (s storeTally) {
 		w.until(key+" answers", func() bool {
 			a := fetch("POST", old.URL+"/v1/namespaces/default/actors/tally/"+key+"/call/"+method, "")
