@@ -63,6 +63,9 @@ func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
 				s.homeRestore(newest, 2, 2*savedPages)
 			}
 			second := s.homeRestore(oldest, 3, 2*savedPages)
+			if second == wire.Verdict_RESTORED {
+				t.Fatal("the oldest file has replaced newer state, and the actor may now serve it")
+			}
 			again := s.homeRestore(newest, 4, 2*savedPages)
 			if fill := s.homeFill(); fill != 3 {
 				t.Fatalf("the actor wakes with write %d, though its disks had write 2 and a backup has write 3: the oldest file got %v, and the newest then %v",
