@@ -81,7 +81,7 @@ func storeBatchPanics(w *world) (panics int) {
 
 // P5: a cut-off datacenter serves its own actors. A burst of creates arrives just as the cut begins.
 func TestABurstOfCreatesAtACutCrashesNoNode(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := startWith(t, dev.Options{HostsPerDC: 1})
 	storeBurst(w, usEast, "decided", 1)()
 	fire := storeBurst(w, usEast, "hung", 12_000)
@@ -99,7 +99,7 @@ func TestABurstOfCreatesAtACutCrashesNoNode(t *testing.T) {
 // There is no fault here, only one caller's bursts, which Berth may refuse. They are timed to precede the sweeps of votes,
 // which come at multiples of ten seconds. That only shortens the test: bursts that follow each other meet a sweep too.
 func TestBurstsOfCreatesCrashNoNode(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := startWith(t, dev.Options{HostsPerDC: 1})
 	bursts := 0
 	for ; bursts < 12 && len(storeNodesDown(w)) == 0; bursts++ {

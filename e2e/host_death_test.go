@@ -22,7 +22,7 @@ func homeProbe(t *testing.T) language {
 // One tenant's host dies, twice, while some thousands of its actors, which have long keys, each have a slow call under way.
 // No node may crash, and another kind's actors must go on being served. The world fails the test for any panic in a log.
 func TestAHostsDeathCrashesNoNode(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	const actors = 7600
 	w := start(t, 3)
 	s, probe := &story{world: w, kind: "long", dc: usEast}, homeProbe(t)

@@ -79,7 +79,7 @@ func directoryWantNoPanic(w *world) {
 // A tenant with an ordinary token and the default limits sends one burst of creates. Nothing else is wrong.
 // Leaders rewrite all their votes at each multiple of 10 s on their machine's clock, so the burst comes just before one.
 func TestNodesSurviveATenantsBurstOfCreates(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	const createsEach, sweepEvery = 5000, 10 * time.Second
 	w := start(t, 3)
 	others := w.counters(usEast)
@@ -114,7 +114,7 @@ func TestNodesSurviveATenantsBurstOfCreates(t *testing.T) {
 
 // A datacenter goes on making claims for the first seconds of a cut, and they stay in flight until the heal.
 func TestACutOffDatacenterSurvivesABurstOfCreates(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := start(t, 3)
 	own := w.counters(usEast)
 	keys, c := directoryLongKeys("default", "counter", "a", 9000), w.client(usEast)

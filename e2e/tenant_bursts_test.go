@@ -49,7 +49,7 @@ func (p *securityPlant) panics(node int) int {
 // When a host is declared dead, findSuspects writes a record for each of up to 8,192 actors that it owed an answer, each with
 // its key twice. With keys of 900 bytes or more that is over MaxBatch. The host here does nothing but stop answering and then die.
 func TestAHostsDeathCannotPanicANode(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	securityDieOwing(t, wire.MaxKey)
 }
 
@@ -100,7 +100,7 @@ func securityDieOwing(t *testing.T, keyLength int) {
 // This takes some minutes. The Saves are so arranged that the first leader leaves the posts alone, which only spares the test
 // from having to write them all within 40 s of a change of leader.
 func TestATenantsOutboxesCannotPanicEveryLeader(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	const actors = 195_000 // of the 1,000,000 that a namespace may have by default
 	p := securityStart(t, 3072)
 	victim := p.tenant("victim", "")
@@ -156,7 +156,7 @@ func TestATenantsOutboxesCannotPanicEveryLeader(t *testing.T) {
 //
 // This needs only a client's token, and its host is an ordinary one. The creates come just as the other datacenters pause for a moment.
 func TestABurstOfCreatesCannotPanicEveryLeader(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	securityCreateInABurst(t, wire.MaxKey)
 }
 
@@ -221,7 +221,7 @@ func securityCreateInABurst(t *testing.T, keyLength int) {
 // The same on `berth dev`, with three nodes in each datacenter and the usual latencies, and with no fault at all.
 // Every datacenter votes on every claim, so it is the others that panic too, one replica after the other.
 func TestABurstOfCreatesCannotPanicAHealthyCluster(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 3, HostsPerDC: 1, NodeMemory: 1 << 30})
 	// The pause makes the bursts meet the sweep of votes at different points.
 	securityCreateAt(w, w.processes("node", apNortheast)[:1], "", 12_000, 10, 7300*time.Millisecond)
@@ -230,7 +230,7 @@ func TestABurstOfCreatesCannotPanicAHealthyCluster(t *testing.T) {
 // One user's token for a prefix will do, within its default rate of 500 requests a second at each node, if the shard cannot
 // keep up with that. So on a fast and idle machine this may pass although the bug is there.
 func TestOneUsersCreatesCannotPanicTheCluster(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 3, HostsPerDC: 1, NodeMemory: 1 << 30})
 	scope := auth.Scope{Role: auth.RoleClient, Namespace: "default", Actor: "counter", Prefix: "0"}
 	securityCreateAt(w, w.processes("node", ""), w.sign(w.cluster.Manifest(), "mallory", scope, time.Hour), auth.DefaultSubjectRate, 30, time.Second)

@@ -51,6 +51,7 @@ func (d *Directory) Learn(b *wire.Binding) {
 }
 
 // learn is the only place where a binding is written. It then tells the feed, the home, and the queries that waited for it.
+// Those may end the batch, so the caller must have written all that belongs together.
 func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	record := d.record(b.Key)
 	old := record.Binding
@@ -90,6 +91,7 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	d.dropMark(b.Key)
 	d.Changed(record, b)
 	for _, q := range waiting {
+		d.t.FlushIfFull() // each is a request of its own, and may write
 		d.advance(q)
 	}
 }

@@ -7,7 +7,7 @@
 //
 //   - binding.go reads and writes the local copy. cache.go and filter.go spare the store most of those reads.
 //   - query.go answers questions, from the local copy where that is fresh enough. read.go asks a majority where it is not.
-//   - version.go runs the consensus on the next version, and finishes one that hangs.
+//   - version.go runs the consensus on the next version, and finishes one that hangs. undecided.go bounds how many are in flight.
 //   - peer.go is what is known of each other datacenter.
 //   - feed.go spreads decisions, and catches up on those that were missed.
 //   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
@@ -55,6 +55,7 @@ type Directory struct {
 	cache     cache
 	filter    filter
 	open      map[string]*version // those in flight, by key
+	undecided undecided           // their bytes
 	deadVotes bool                // some have been deleted since the last sweep
 	reads     map[uint64]*read
 	readSeq   uint64
@@ -80,6 +81,7 @@ type Directory struct {
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
+	d.undecided.byNamespace = map[string]int{}
 	d.cache = newCache(t.CacheBytes)
 	d.consensus.Self = t.DC()
 	for i, datacenter := range t.Cluster.Datacenters {
@@ -106,10 +108,11 @@ func Open(t *lead.Term) *Directory {
 
 // serve begins to vote and to answer, with the versions that were in flight.
 func (d *Directory) serve(inFlight []*wire.Vote) {
+	d.updateFastPath()
 	for _, vote := range inFlight {
 		d.resume(vote)
+		d.t.FlushIfFull()
 	}
-	d.updateFastPath()
 	d.t.Every(renewEvery, d.renewAll)
 	d.t.Every(rejoinEvery, d.surveyLatecomers)
 	d.t.Every(trimEvery, d.trimChangeLog)

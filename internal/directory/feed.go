@@ -46,6 +46,7 @@ func (d *Directory) publish(b *wire.Binding) {
 func (d *Directory) onFeed(from *peer, m *wire.Feed) {
 	for _, b := range m.Bindings {
 		d.Learn(b)
+		d.t.FlushIfFull()
 	}
 	f, applied := &from.feed, &from.seat.Applied
 	end := m.Position + uint64(len(m.Bindings))

@@ -133,6 +133,10 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(wire.Errorf(wire.CodeNoHost, "the actor's home was declared lost, and no datacenter in reach runs %s", wire.KindOf(q.Key)))
 		return
 	}
+	if err := d.MayPropose(q.Key); err != nil {
+		q.fail(err)
+		return
+	}
 	d.t.Note("adopted an orphan")
 	b := record.Binding
 	claim := Successor(b)

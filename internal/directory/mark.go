@@ -73,6 +73,7 @@ func (d *Directory) checkMarks() {
 		if done := m.done; done != nil && d.known(m) {
 			m.done = nil
 			done()
+			d.t.FlushIfFull()
 		}
 	}
 }

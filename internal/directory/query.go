@@ -131,6 +131,10 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 		q.fail(wire.Errorf(wire.CodeOverloaded, "the node that leads the key's shard is short of memory, and creates no actors for now"))
 		return
 	}
+	if err := d.MayPropose(q.Key); err != nil {
+		q.fail(err)
+		return
+	}
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
 		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: q.Home, HomeLife: d.t.Life(q.Home),

@@ -108,6 +108,7 @@ func (d *Directory) admitLatecomer(p *peer, first *wire.Surveyed) {
 		}
 		d.hearOf(vote.Claim)
 		d.carryOut(d.open[key], d.open[key].instance.Recover())
+		d.t.FlushIfFull() // until the peer is saved as surveyed, the next leader does this again
 	}
 	d.stopSurveying(p)
 }

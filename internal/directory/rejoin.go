@@ -43,12 +43,12 @@ func (d *Directory) startRejoin() {
 		}
 	}
 	progress.Rejoining = true
-	d.dropIntents()
 	if progress.ServesAsHome {
 		d.openStoredVotes() // it keeps its life, since tryLife would stop its actors
 	} else {
 		d.tryLife(d.own().Life + 1)
 	}
+	d.dropIntents()
 	d.rejoining.Fire, d.finishing.Fire = d.repeatSurveys, d.finishRejoin
 	d.t.Timers.Set(&d.rejoining, d.t.Now)
 }
@@ -201,31 +201,38 @@ func (d *Directory) finishRejoin() {
 }
 
 // rejoin ends the rejoin, and takes up the versions in flight.
+//
+// Those may not fit one batch, and the shard must not serve with only some. So their votes come first, and the end of the
+// rejoin after them. A leader that finds only some of the votes rejoins again, as it would after a second power cut.
 func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 	lostData, servedAsHome := d.lostData(), d.ServingAsHome()
 	d.t.Timers.Stop(&d.rejoining)
 	d.t.Timers.Stop(&d.finishing)
 	d.listeningSince = d.t.Now
 	d.t.Note("rejoined")
-	d.beginLife(lostData)
-	if !servedAsHome {
-		d.t.Progress.HostBase, d.t.Progress.Sessions = uint64(d.own().Life)<<32, 0
-		d.Rejoined(lostData)
-	}
 
 	var votes []*wire.Vote
 	for _, key := range slices.Sorted(maps.Keys(inFlight)) {
 		d.t.Note("rejoined a version in flight")
 		vote := consensus.Rejoin(&d.consensus, inFlight[key][0], inFlight[key][1:], lostData)
 		d.t.Put(lead.Votes, key, vote)
+		d.t.FlushIfFull()
 		votes = append(votes, vote)
 	}
-	d.serve(votes)
 	for _, key := range inDoubt {
 		d.t.Note("settled a change that it may have proposed")
-		d.marks = append(d.marks, &mark{key: key})
-		d.Propose(Successor(d.Binding(key)))
+		intent := &wire.Vote{Claim: Successor(d.Binding(key)), Intended: true} // any leader that serves proposes it
+		d.t.Put(lead.Votes, key, intent)
+		d.t.FlushIfFull()
+		votes = append(votes, intent)
 	}
+
+	d.beginLife(lostData)
+	if !servedAsHome {
+		d.t.Progress.HostBase, d.t.Progress.Sessions = uint64(d.own().Life)<<32, 0
+		d.Rejoined(lostData)
+	}
+	d.serve(votes)
 }
 
 // beginLife saves that the shard serves, with beats and feed positions above all that it may have forgotten.
@@ -282,6 +289,7 @@ func (d *Directory) votesInFlight() map[string][]*wire.Vote {
 			inFlight[v.Claim.Key] = []*wire.Vote{v}
 		} else {
 			d.t.Delete(lead.Votes, v.Claim.Key)
+			d.t.FlushIfFull()
 		}
 	}
 	for _, first := range d.surveyed() {

@@ -16,6 +16,9 @@ type survey struct {
 	round uint64
 	since uint64 // the next position of the change log, or 0 to read all bindings
 	from  string // the next key, in that case
+	// The votes come before the bindings. This is the key of the next, once they have taken more than a page.
+	votesFrom string
+	// first is the first page, with the votes of those that follow.
 	first *wire.Surveyed
 	done  bool
 	// firstLife is the directory's when it began.
@@ -33,7 +36,7 @@ func (d *Directory) askSurvey(p *peer) {
 	}
 	if s := p.survey; !s.done {
 		d.t.Send(p.addr(), &wire.Survey{
-			Nonce: d.own().Nonce, Round: s.round, From: s.from, Since: s.since, Continued: s.first != nil,
+			Nonce: d.own().Nonce, Round: s.round, From: s.from, Since: s.since, VotesFrom: s.votesFrom, Continued: s.first != nil,
 			Beat: d.own().Beat, FirstLives: d.declarations(),
 		})
 	} else {
@@ -55,7 +58,7 @@ func (d *Directory) onSurvey(from *peer, life uint32, m *wire.Survey) {
 		}
 		return
 	}
-	page := &wire.Surveyed{Round: m.Round, From: m.From, Since: m.Since, Progress: d.t.Progress.CloneVT(), Methods: from.methods}
+	page := &wire.Surveyed{Round: m.Round, From: m.From, Since: m.Since, VotesFrom: m.VotesFrom, Progress: d.t.Progress.CloneVT(), Methods: from.methods}
 	accepted := from.seat.Nonce == m.Nonce
 	d.t.Confirm(func() {
 		if accepted {
@@ -109,27 +112,47 @@ func (d *Directory) shareLives() {
 // fill reads the votes before the bindings, so that a version decided in between is not missed.
 func (d *Directory) fill(page *wire.Surveyed, asker *peer, continued bool) {
 	if !continued {
-		d.fillVotes(page)
 		page.Marked = new(wire.Grant)
 		d.t.Stored(lead.PeerMarks, asker.marksKey(), page.Marked)
 	}
-	if page.Since == 0 {
+	if !continued || page.VotesFrom != "" {
+		d.fillVotes(page)
+	}
+	switch {
+	case page.NextVote != "":
+	case page.Since == 0:
 		d.fillBindings(page)
-	} else {
+	default:
 		d.fillChanges(page)
 	}
 }
 
 func (d *Directory) fillVotes(page *wire.Surveyed) {
-	page.Votes, page.LogEnd = d.storedVotes(), d.t.Progress.LogHead
-	for _, vote := range page.Votes {
+	page.LogEnd = d.t.Progress.LogHead
+	size := 0
+	d.t.Scan(lead.Votes, "", []byte(page.VotesFrom), func(key, value []byte) bool {
+		if size >= surveyBytes {
+			page.NextVote = string(key)
+			return false
+		}
+		vote := new(wire.Vote)
+		if lead.Decode(value, vote); vote.Intended {
+			return true
+		}
+		page.Votes, size = append(page.Votes, vote), size+len(value)
 		// The asker cannot take part in a version without the one before, which may be older than the part of the log that it reads.
 		var record wire.Record
 		if d.t.Stored(lead.Bindings, vote.Claim.Key, &record) {
 			record.Binding.Key = vote.Claim.Key
-			page.Previous = append(page.Previous, record.Binding)
+			page.Previous, size = append(page.Previous, record.Binding), size+record.Binding.SizeVT()
 		}
-	}
+		return true
+	})
+}
+
+// awaits reports whether a page is the one that is due.
+func (s *survey) awaits(m *wire.Surveyed) bool {
+	return s != nil && !s.done && m.Round == s.round && m.From == s.from && m.Since == s.since && m.VotesFrom == s.votesFrom
 }
 
 func (d *Directory) fillBindings(page *wire.Surveyed) {
@@ -150,7 +173,7 @@ func (d *Directory) fillBindings(page *wire.Surveyed) {
 
 func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 	s := from.survey
-	if s == nil || s.done || m.Round != s.round || m.From != s.from || m.Since != s.since || len(m.Progress.GetSeats()) != len(d.firstLife) {
+	if !s.awaits(m) || len(m.Progress.GetSeats()) != len(d.firstLife) {
 		return
 	}
 	from.answeredAt = d.t.Now
@@ -160,6 +183,7 @@ func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 	}
 	d.meetAll(m.Progress.Seats)
 	d.Announce(m.Methods)
+	d.t.FlushIfFull() // that may have been a whole catalog
 	if s.first != nil && from.survey != s {
 		return // its earlier pages came from another life
 	}
@@ -173,10 +197,15 @@ func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 	if s.first == nil {
 		s.first = m
 		d.checkWitness(from, m)
+	} else if m.VotesFrom != "" {
+		// A version that was decided between two pages has no vote in either, so the log is read up to where the last one ends.
+		s.first.Votes, s.first.LogEnd = append(s.first.Votes, m.Votes...), m.LogEnd
 	}
 	d.learnPage(m)
-	s.from, s.since = m.Next, m.NextPosition
-	s.done = m.Next == "" && (m.NextPosition == 0 || m.NextPosition >= s.first.LogEnd)
+	if s.votesFrom = m.NextVote; s.votesFrom == "" {
+		s.from, s.since = m.Next, m.NextPosition
+		s.done = m.Next == "" && (m.NextPosition == 0 || m.NextPosition >= s.first.LogEnd)
+	}
 	if !s.done {
 		if from.seat.Applied < from.held.tail { // otherwise the feed may be pulled meanwhile, which keeps the lease alive
 			from.feed.pullingUntil = d.t.Now + pullPatience
@@ -206,6 +235,7 @@ func (d *Directory) learnPage(m *wire.Surveyed) {
 	}
 	for _, b := range slices.Concat(bindings, m.Previous) {
 		d.Learn(b)
+		d.t.FlushIfFull()
 	}
 }
 

@@ -52,8 +52,7 @@ func (d *Directory) storedVotesAndIntents() []*wire.Vote {
 // sweepVotes rewrites the table of votes. Otherwise the next leader's storedVotes would step over the deleted vote of every
 // key that was ever created.
 func (d *Directory) sweepVotes() {
-	if d.deadVotes {
-		d.t.Sweep(lead.Votes, slices.Sorted(maps.Keys(d.open)))
+	if d.deadVotes && d.t.Sweep(lead.Votes, slices.Sorted(maps.Keys(d.open))) {
 		d.deadVotes = false
 	}
 }
@@ -82,6 +81,7 @@ func (d *Directory) openVersion(key string, record *wire.Record, saved *wire.Vot
 		v.hung.Fire = func() { d.recover(v) }
 		d.open[key] = v
 		d.countCreating(v, 1)
+		d.undecided.add(v.key, v.bytes())
 		d.watch(v)
 	}
 	return v
@@ -110,6 +110,7 @@ func (d *Directory) closeVersion(key string) []*Query {
 	}
 	delete(d.open, key)
 	d.countCreating(v, -1)
+	d.undecided.add(v.key, -v.bytes())
 	d.t.Timers.Stop(&v.hung)
 	if v.saved {
 		d.t.Delete(lead.Votes, key)
@@ -139,10 +140,12 @@ func (d *Directory) ProposeMove(claim *wire.Binding) {
 	})
 }
 
+// dropIntents may take several batches, so Progress must show the rejoin by now. The next leader then drops the rest.
 func (d *Directory) dropIntents() {
 	for _, vote := range d.storedVotesAndIntents() {
 		if vote.Intended {
 			d.t.Delete(lead.Votes, vote.Claim.Key)
+			d.t.FlushIfFull()
 		}
 	}
 }

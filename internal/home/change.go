@@ -118,7 +118,10 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if c.Op == wire.Op_RESCHEDULE {
 		return nil
 	}
-	if err := h.dir.NeedMajority(); err != nil || c.Op == wire.Op_DESTROY || c.Target == h.t.DC() {
+	if err := h.dir.NeedMajority(); err != nil {
+		return err
+	}
+	if err := h.dir.MayPropose(c.Binding.Key); err != nil || c.Op == wire.Op_DESTROY || c.Target == h.t.DC() {
 		return err
 	}
 	if !h.dir.Hears(c.Target) {
@@ -241,7 +244,7 @@ func (h *Home) propose(c *change, successor *wire.Binding) {
 }
 
 // finish ends a change. It calls answer, or if that is nil has the asker retry, and then lets the requests that were held go
-// on.
+// on. That may end the batch, so the caller must have written all that belongs together.
 func (h *Home) finish(c *change, answer func()) {
 	delete(h.changes, c.Binding.Key)
 	h.t.Timers.Stop(&c.resend)
@@ -251,6 +254,7 @@ func (h *Home) finish(c *change, answer func()) {
 	}
 	answer()
 	for _, retry := range c.held {
+		h.t.FlushIfFull() // each is a request of its own, and may write
 		retry()
 	}
 }

@@ -63,7 +63,7 @@ func (h *Home) recordGap() {
 	}
 }
 
-// recordLoss follows a rejoin that found a loss. Its work does not grow with the number of sleeping actors.
+// recordLoss follows a rejoin that found a loss. It is one batch with the end of that, so its writes must not grow with the number of actors.
 func (h *Home) recordLoss() {
 	progress := &h.t.Progress
 	progress.IntactSince = max(progress.IntactSince, progress.MissingLatestLife)
@@ -85,9 +85,9 @@ func (h *Home) recordLoss() {
 		h.OnLateLosses([]*wire.Loss{loss})
 	}
 
-	// A destroyed actor may have saved a call whose receipt is lost. An outcome query would then say that the call did nothing.
+	// Inquest believes none of these now. Each is erased in an event of its own.
 	for _, key := range slices.Sorted(maps.Keys(h.remains)) {
-		h.eraseRemains(key)
+		h.t.Timers.Set(&h.remains[key].expiry, h.t.Now)
 	}
 	h.outboxes.Clear()
 }

@@ -43,6 +43,9 @@ const (
 	sweepSuspectsEvery = time.Minute
 	// maxSuspects bounds a shard's records. Quarantines may take as many again, so that mere suspects cannot crowd them out.
 	maxSuspects = 8 << 10
+	// maxSuspectBytes bounds the batch that records a host's death. An actor that is left out becomes a suspect when
+	// its call or alarm is repeated: see NoteUnanswered.
+	maxSuspectBytes = 4 << 20
 	// maxReported bounds the quarantines that one shard shows in the status.
 	maxReported = 8
 )
@@ -160,6 +163,9 @@ func (h *Home) findSuspects(s *session) {
 	}
 	slices.Sort(keys)
 	for _, key := range keys[:min(len(keys), maxSuspects)] {
+		if h.t.Unproposed() >= maxSuspectBytes {
+			break
+		}
 		h.addSuspect(key, h.awake[key].generation, maxSuspects)
 	}
 }
@@ -339,6 +345,7 @@ func (h *Home) sweepSuspects() {
 		switch {
 		case now >= time.Duration(record.Expires):
 			h.forgetSuspect(key)
+			h.t.FlushIfFull()
 		case h.lastQuarantine(key) != nil && len(reported) < maxReported:
 			reported = append(reported, record.CloneVT())
 			next = now + time.Second // a deploy may end it with no other event

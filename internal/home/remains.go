@@ -39,7 +39,7 @@ func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64) {
 	h.eraseRemains(b.Key)
 	stored := &wire.Remains{
 		Id: b.Id, Copy: b.Generation, Generation: generation, Tombstone: b.Version + 1,
-		VacatedAt: vacatedAt, Expires: int64(h.t.Age() + remainsLife),
+		VacatedAt: vacatedAt, Expires: int64(h.t.Age() + remainsLife), LastLoss: lastLoss(h.losses),
 	}
 	h.t.Put(lead.Remains, b.Key, stored)
 	h.watchRemains(b.Key, stored)
@@ -73,6 +73,9 @@ func (h *Home) eraseRemains(key string) {
 func (h *Home) Inquest(b *wire.Binding, idempotencyKey string) (receipt *wire.Reply, clearMs uint32) {
 	r := h.remains[b.GetKey()]
 	if r == nil || b.Version > r.Tombstone+1 { // a later actor may have ended elsewhere
+		return nil, 0
+	}
+	if r.LastLoss != lastLoss(h.losses) { // the call's receipt may have been lost, and it would seem to have done nothing
 		return nil, 0
 	}
 	size, whole := 0, true

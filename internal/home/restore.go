@@ -133,8 +133,6 @@ func (h *Home) startFilling(c *change) {
 }
 
 func (h *Home) fill(c *change) {
-	// One commit can release the first pages of many restores. Together they would be more than the store takes in a batch.
-	defer h.t.FlushIfFull()
 	b, in, r := c.Binding, c.restore, c.restore.waiting
 	switch {
 	case r.Page < in.pages:

@@ -63,6 +63,7 @@ func (h *Home) onSilence(s *session) {
 	for _, key := range slices.Sorted(maps.Keys(h.changes)) {
 		if c := h.changes[key]; c != nil && c.stage == stopping && c.ranOn == s {
 			h.stop(c)
+			h.t.FlushIfFull()
 		}
 	}
 }

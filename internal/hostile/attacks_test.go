@@ -33,6 +33,31 @@ func TestAttacks(t *testing.T) {
 		"a key as long as a value": func(w *tenants) {
 			w.evil.say(w.evil.save(&wire.Entry{Key: []byte(strings.Repeat("u", 4<<20))}))
 		},
+		"creates with the longest keys, in every datacenter at once": func(w *tenants) {
+			for i := range 9000 {
+				w.events, w.bytes = 0, 0
+				key := fmt.Sprintf("%s%04d", longestKey[:len(longestKey)-4], i)
+				s := w.sites[i%2]
+				s.leader.Receive(w.now, wire.Frame{From: s.self, Body: &wire.Ask{Op: wire.Op_GET_OR_CREATE, Key: key, Create: true, Home: s.self.DC()}})
+			}
+			for _, s := range w.sites {
+				w.elect(s)
+			}
+			w.settle()
+		},
+		"a page of tiny entries and the largest one, moved": func(w *tenants) {
+			w.evil.say(w.evil.save(&wire.Entry{Key: []byte("u"), Value: make([]byte, wire.PageBytes)})) // the first page is short
+			var tiny []*wire.Entry
+			for i := range 205_000 {
+				tiny = append(tiny, &wire.Entry{Key: []byte{'v' + byte(i>>16), byte(i >> 8), byte(i)}})
+			}
+			for _, entries := range [][]*wire.Entry{tiny, {{Key: []byte("z"), Value: make([]byte, wire.MaxSave-200)}}} {
+				w.pass(step)
+				w.evil.say(w.evil.save(entries...))
+			}
+			w.pass(step)
+			w.ask(w.home, &wire.Request{Op: wire.Op_MOVE, Key: evilKey, Home: "b"})
+		},
 		"riders that bring nothing": func(w *tenants) { riding(w, 1<<20) },
 		"acknowledgements that rewrite many large slots at once": func(w *tenants) {
 			w.evil.mute = true

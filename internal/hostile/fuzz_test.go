@@ -51,7 +51,7 @@ func FuzzTenant(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		a := &attack{tenants: newTenants(t)}
 		a.Dice = wiretest.New(input,
-			evilKey, "evil/a/other", "evil", "evil/", "evil/a/"+wire.MethodDestroy, goodKey, wire.NamespacePrefix+"good",
+			evilKey, longestKey, "evil", "evil/", "evil/a/"+wire.MethodDestroy, goodKey, wire.NamespacePrefix+"good",
 			a.good.state.Id, a.evil.state.Id, "", "a", "b", "c", "d", "l", "o", "r", "u", "\x00", "\xff", lead.Number(0), wire.SocketMethod,
 			wire.CodeStaleRoute, wire.CodeStaleActor, wire.CodeConfirmActor, wire.CodeUnknownMethod, wire.CodeStateLost, wire.CodeOverloaded)
 		for range maxMoves {

@@ -100,12 +100,20 @@ func (t *Term) Erase(table Table, from, to string) {
 // Clear empties a table that is read only by Scan.
 func (t *Term) Clear(table Table) { t.Write(kv.DeleteRange, table, "", nil, []byte{byte(table) + 1}) }
 
+// maxSwept is the bytes of the largest table that Sweep rewrites.
+const maxSwept = 4 << 20
+
 // Sweep clears a table and writes it again, given every key that it may hold. A Scan must step
 // over each key that was deleted alone, until a compaction gets to it, but passes a cleared range at once.
-func (t *Term) Sweep(table Table, keys []string) {
-	values := make([][]byte, len(keys))
+//
+// That must be one batch, so it does nothing, and reports false, while the table holds more than fits.
+func (t *Term) Sweep(table Table, keys []string) bool {
+	values, size := make([][]byte, len(keys)), 0
 	for i, key := range keys {
 		values[i], _ = t.Read(table, key)
+		if size += len(key) + len(values[i]); size > maxSwept {
+			return false
+		}
 	}
 	t.Clear(table)
 	for i, key := range keys {
@@ -113,6 +121,7 @@ func (t *Term) Sweep(table Table, keys []string) {
 			t.put(table, key, values[i])
 		}
 	}
+	return true
 }
 
 // Scan visits the durable keys that start with prefix, from prefix+from on, until visit returns false.

@@ -7,6 +7,10 @@
 // That is safe because of one rule, which this package makes easy to keep:
 // nothing leaves before what it depends on is durable. Then, Once and Confirm
 // are the three ways to wait for that.
+//
+// All that one event writes commits together. An event is a frame, a timer, or a function that waited for a commit, and
+// a full batch is proposed between any two. So an event must write a bounded number of bytes, or else call FlushIfFull
+// wherever the next leader could go on from what it has written so far.
 package lead
 
 import (
@@ -37,6 +41,8 @@ const (
 	maxInFlight   = 16
 	// maxWaiters bounds the answers that wait for a commit. Many write nothing, and so would never fill a batch.
 	maxWaiters = 1 << 16
+	// Timers wait while so many of the batches that they have filled are in flight. The store ends a term that runs far ahead.
+	maxFilledByTimers = 8
 
 	// A batch starts with room for about as many bytes as recent ones have had, within these bounds.
 	minBatchRoom, maxBatchRoom = 512, 64 << 10
@@ -127,6 +133,7 @@ type batch struct {
 	proposedAt time.Time
 	hurried    bool
 	hasSave    bool
+	byTimers   bool // they filled it
 }
 
 // waiter is a function to call or else a frame to send, which is too common to be worth a closure.
@@ -326,10 +333,7 @@ func (t *Term) Backlog() time.Duration {
 	if len(t.inFlight) == 0 {
 		return 0
 	}
-	bytes := 0
-	if t.open != nil {
-		bytes = len(t.open.writes)
-	}
+	bytes := t.Unproposed()
 	for _, b := range t.inFlight {
 		bytes += len(b.writes)
 	}
@@ -337,6 +341,29 @@ func (t *Term) Backlog() time.Duration {
 		return 0
 	}
 	return t.Now - t.inFlight[0].proposed
+}
+
+// RunTimers fires the timers that are due, and reports whether it has fired all. Any number may be due at once, as
+// after an election or a pause, so it leaves the rest for later once they have given the store enough to do.
+func (t *Term) RunTimers() (done bool) {
+	filled := 0
+	for _, b := range t.inFlight {
+		if b.byTimers {
+			filled++
+		}
+	}
+	for filled < maxFilledByTimers {
+		before := len(t.inFlight)
+		if !t.Timers.RunOne(t.Now) {
+			return true
+		}
+		t.FlushIfFull()
+		for _, b := range t.inFlight[before:] {
+			b.byTimers = true
+			filled++
+		}
+	}
+	return false
 }
 
 // Flush proposes what has been written, unless it is better to gather more.
@@ -363,9 +390,17 @@ func (t *Term) aheadOf(open *batch) (n int) {
 	return n
 }
 
-// FlushIfFull is Flush for when more events are known to follow.
+// Unproposed returns the bytes that have been written since the last batch was proposed.
+func (t *Term) Unproposed() int {
+	if t.open == nil {
+		return 0
+	}
+	return len(t.open.writes)
+}
+
+// FlushIfFull is Flush for when more events, or more steps of a loop, are known to follow.
 func (t *Term) FlushIfFull() {
-	if t.open != nil && len(t.open.writes) >= fullBatch {
+	if t.Unproposed() >= fullBatch {
 		t.propose()
 	}
 }
@@ -396,6 +431,7 @@ func (t *Term) Committed() {
 	t.waiters -= len(b.waiters)
 	for _, w := range b.waiters {
 		t.await(nil, w)
+		t.FlushIfFull()
 	}
 	clear(b.keys)
 	clear(b.waiters)

@@ -273,7 +273,9 @@ func (o *Outboxes) Erase(b *wire.Binding) {
 
 // Clear ends every actor's sockets, after a loss of data.
 func (o *Outboxes) Clear() {
+	o.t.Clear(lead.Audiences) // one write, however many actors have sockets
 	for _, key := range slices.Sorted(maps.Keys(o.boxes)) {
+		o.boxes[key].stored.Parties = nil
 		o.end(o.boxes[key], nil)
 	}
 }

@@ -125,9 +125,12 @@ func (l *Leader) Settle(now time.Duration) time.Duration {
 		l.t.Flush()
 		return now + lead.Linger // to propose whatever is left
 	}
-	l.t.Timers.Run(now)
+	done := l.t.RunTimers()
 	l.t.Flush()
 	next, _ := l.t.Timers.Next() // a term always has periodic work
+	if !done {
+		next = now + lead.Linger // the rest wait for a commit
+	}
 	return min(next, l.reportBacklog(now))
 }
 

@@ -11,6 +11,7 @@ import (
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -92,6 +93,9 @@ func (s *stage) leadOn(t *testing.T, dc wire.DC, disk memory, suspect bool) {
 	l = Lead(lead.Config{
 		Cluster: s.cluster, Self: wire.NodeAddr(dc, min(leaderNode, len(s.cluster.Datacenters[dc].Nodes)-1)), Elected: 1, Reader: disk, Suspect: suspect,
 		Propose: func(b kv.Batch) {
+			if len(b) > store.MaxBatch {
+				t.Fatalf("too large: a batch has %d bytes", len(b))
+			}
 			s.lastCommit[dc] = max(s.lastCommit[dc], s.now+tick+s.commitDelay)
 			s.after(s.lastCommit[dc]-s.now, func() {
 				if err := b.Each(disk.write); err != nil {
@@ -102,11 +106,16 @@ func (s *stage) leadOn(t *testing.T, dc wire.DC, disk memory, suspect bool) {
 				}
 			})
 		},
-		Transmit: s.send,
-		Wall:     func() time.Time { return time.UnixMilli(0).Add(s.now - prologue) },
-		Aside:    func(work func()) { s.after(tick, work) },
-		Random:   rand.NewPCG(uint64(dc), uint64(s.now)).Uint64,
-		Note:     func(event string) { s.transcript.note(s.now-prologue, dc, event) },
+		Transmit: func(f wire.Frame) {
+			if f.Length() > wire.LengthSize+wire.MaxFrame {
+				t.Fatalf("too large: a %T has %d bytes", f.Body, f.Length())
+			}
+			s.send(f)
+		},
+		Wall:   func() time.Time { return time.UnixMilli(0).Add(s.now - prologue) },
+		Aside:  func(work func()) { s.after(tick, work) },
+		Random: rand.NewPCG(uint64(dc), uint64(s.now)).Uint64,
+		Note:   func(event string) { s.transcript.note(s.now-prologue, dc, event) },
 	}, s.now)
 	s.leaders[dc] = l
 }
@@ -238,8 +247,15 @@ func (m memory) Get(key []byte) ([]byte, bool) {
 }
 
 func (m memory) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		if string(from) <= key && key < string(to) && !visit([]byte(key), m[key]) {
+	var keys []string
+	for key := range m {
+		if string(from) <= key && key < string(to) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !visit([]byte(key), m[key]) {
 			return
 		}
 	}

@@ -2,11 +2,11 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -30,9 +30,21 @@ func homeAskAll(s *stage, keys []string, question func(key string) wire.Frame) {
 	s.run(200 * time.Millisecond)
 }
 
+// homeWakeAll creates and wakes an actor for each key. As a client does, it asks again for those that are refused as overloaded.
+func homeWakeAll(t *testing.T, s *stage, keys []string) {
+	for keys = slices.Clone(keys); len(keys) > 0; {
+		homeAskAll(s, keys, func(key string) wire.Frame {
+			return wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key, Create: true}}
+		})
+		asked := len(keys)
+		if keys = slices.DeleteFunc(keys, func(key string) bool { return !s.leaders[0].home.Cold(key) }); len(keys) == asked {
+			t.Fatalf("%d actors do not wake", asked)
+		}
+	}
+}
+
 // The death of a host must never crash a node, however many calls it leaves unanswered.
 func TestAHostsDeathFitsInABatch(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	for _, keyBytes := range []int{64, wire.MaxKey} {
 		t.Run(fmt.Sprint("keys of ", keyBytes, " bytes"), func(t *testing.T) {
 			s := newPoisonStage(t)
@@ -44,7 +56,7 @@ func TestAHostsDeathFitsInABatch(t *testing.T) {
 					return wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: m}
 				}
 			}
-			homeAskAll(s.stage, keys, ask(0))
+			homeWakeAll(t, s.stage, keys)
 			s.host.frozen = true
 			s.run(wire.HostPatience)
 			homeAskAll(s.stage, keys, ask(1)) // the gateways repeat their calls
@@ -59,14 +71,11 @@ func TestAHostsDeathFitsInABatch(t *testing.T) {
 // A shard that finds that it has lost data must be able to save that, however many of its actors have sockets.
 // Each later leader would make the same batch, so the shard could never serve again.
 func TestALossOfDataFitsInABatch(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	for _, keyBytes := range []int{64, wire.MaxKey} {
 		t.Run(fmt.Sprint("keys of ", keyBytes, " bytes"), func(t *testing.T) {
 			s := newPoisonStage(t)
 			keys := homeKeys(14400, keyBytes)
-			homeAskAll(s.stage, keys, func(key string) wire.Frame {
-				return wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key, Create: true}}
-			})
+			homeWakeAll(t, s.stage, keys)
 			homeAskAll(s.stage, keys, func(key string) wire.Frame {
 				return wire.Frame{From: s.host.addr, Body: &wire.Save{
 					Term: s.host.term, Key: key, Id: s.leaders[0].dir.Binding(key).Id, Generation: 1, Seq: 1,
@@ -86,7 +95,6 @@ func TestALossOfDataFitsInABatch(t *testing.T) {
 
 // Creates that were proposed just as a cut began stay in flight until it heals. The leader rewrites all their votes at once.
 func TestTheVotesInFlightFitInABatch(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	for _, keyBytes := range []int{64, wire.MaxKey} {
 		t.Run(fmt.Sprint("keys of ", keyBytes, " bytes"), func(t *testing.T) {
 			s := newPoisonStage(t)

@@ -26,7 +26,6 @@ func (s *backupStage) directoryFlood(dc wire.DC, count int) {
 
 // The store panics at a batch of over MaxBatch. Each case is one event that writes a vote for every version in flight.
 func TestVersionsInFlightNeverOverfillABatch(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	for name, then := range map[string]func(*backupStage){
 		"the sweep of votes": func(*backupStage) {},
 		"a new leader":       func(s *backupStage) { s.electOn(dcA, s.diskOf(dcA)) },
@@ -48,7 +47,6 @@ func TestVersionsInFlightNeverOverfillABatch(t *testing.T) {
 
 // The first page of a survey has every vote, and a connection drops a frame of over MaxFrame. Batches are not bounded here.
 func TestAPowerCutEndsHoweverManyVersionsAreInFlight(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	s := newStageOfFive(t)
 	largest := 0
 	s.drops = func(f wire.Frame) bool {

@@ -122,6 +122,24 @@ func (r *rack) wantValue(leader rackEvent, key, want string) {
 	}
 }
 
+func TestABatchThatIsTooLargeEndsOnlyItsTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRack(t, vfs.NewMem(), "", 3, 1, inBubble)
+		time.Sleep(10 * time.Second)
+		first := r.commit(0, rackEvent{}, put("before", "kept"))
+		s := r.stores[first.machine].Load()
+		s.Propose(0, first.Term, put("big", strings.Repeat("x", MaxBatch)))
+		s.Propose(0, first.Term, put("after", "a gap"))
+		if e := <-r.events[0]; e.Kind != Deposed {
+			t.Fatalf("the term goes on: %+v", e)
+		}
+		second := r.commit(0, rackEvent{}, nil)
+		r.wantValue(second, "before", "kept")
+		r.wantValue(second, "big", "")
+		r.wantValue(second, "after", "")
+	})
+}
+
 func TestCleanStopHandsOverAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRack(t, vfs.NewMem(), "", 3, 1, inBubble)

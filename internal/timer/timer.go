@@ -45,11 +45,19 @@ func (q *Queue) Stop(t *Timer) {
 
 // Run fires every timer that is due, earliest first.
 func (q *Queue) Run(now time.Duration) {
-	for len(q.timers) > 0 && q.timers[0].due <= now {
-		t := q.timers[0].timer
-		q.Stop(t)
-		t.Fire()
+	for q.RunOne(now) {
 	}
+}
+
+// RunOne fires the earliest timer if that is due, and reports whether it was.
+func (q *Queue) RunOne(now time.Duration) bool {
+	if len(q.timers) == 0 || q.timers[0].due > now {
+		return false
+	}
+	t := q.timers[0].timer
+	q.Stop(t)
+	t.Fire()
+	return true
 }
 
 // Next returns when the earliest timer falls due, if any is set.

@@ -320,6 +320,8 @@ type Survey struct {
 	Since uint64 `protobuf:"varint,20,opt,name=since,proto3" json:"since,omitempty"`
 	// It is not the survey's first page.
 	Continued bool `protobuf:"varint,21,opt,name=continued,proto3" json:"continued,omitempty"`
+	// The last page's next_vote.
+	VotesFrom string `protobuf:"bytes,26,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
 	// As in Progress.
 	FirstLives    []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -405,6 +407,13 @@ func (x *Survey) GetContinued() bool {
 	return false
 }
 
+func (x *Survey) GetVotesFrom() string {
+	if x != nil {
+		return x.VotesFrom
+	}
+	return ""
+}
+
 func (x *Survey) GetFirstLives() []uint32 {
 	if x != nil {
 		return x.FirstLives
@@ -421,7 +430,7 @@ type Surveyed struct {
 	Bindings []*Binding `protobuf:"bytes,4,rep,name=bindings,proto3" json:"bindings,omitempty"`
 	// Where the next page starts. Empty on the last.
 	Next string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
-	// On the first page: every version in flight.
+	// The versions in flight. They begin on the first page, and no bindings come before the last of them.
 	Votes []*Vote `protobuf:"bytes,6,rep,name=votes,proto3" json:"votes,omitempty"`
 	// What the asker last said that its hosts run, as in Renew.
 	Methods []string `protobuf:"bytes,7,rep,name=methods,proto3" json:"methods,omitempty"`
@@ -431,12 +440,16 @@ type Surveyed struct {
 	Trimmed bool `protobuf:"varint,21,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// Where the next page of the change log starts. 0 on the last.
 	NextPosition uint64 `protobuf:"varint,22,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
-	// On the first page: the change log up to here has every decision whose vote is no longer among the votes.
+	// With the votes: the change log up to here has every decision whose vote was no longer among them.
 	LogEnd uint64 `protobuf:"varint,23,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
-	// On the first page: the bindings that the votes follow.
+	// The bindings that the votes follow.
 	Previous []*Binding `protobuf:"bytes,24,rep,name=previous,proto3" json:"previous,omitempty"`
 	// On the first page: the asker's marks, from its last Grant that had or cleared any.
-	Marked        *Grant `protobuf:"bytes,25,opt,name=marked,proto3" json:"marked,omitempty"`
+	Marked *Grant `protobuf:"bytes,25,opt,name=marked,proto3" json:"marked,omitempty"`
+	// As in the Survey.
+	VotesFrom string `protobuf:"bytes,26,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
+	// The key with which the next page of votes starts. Empty on the last.
+	NextVote      string `protobuf:"bytes,27,opt,name=next_vote,json=nextVote,proto3" json:"next_vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +573,20 @@ func (x *Surveyed) GetMarked() *Grant {
 		return x.Marked
 	}
 	return nil
+}
+
+func (x *Surveyed) GetVotesFrom() string {
+	if x != nil {
+		return x.VotesFrom
+	}
+	return ""
+}
+
+func (x *Surveyed) GetNextVote() string {
+	if x != nil {
+		return x.NextVote
+	}
+	return ""
 }
 
 // Renew asks a home for a freshness lease, and acknowledges its marks.
@@ -1220,7 +1247,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x02 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x16\n" +
 	"\x06pulled\x18\x03 \x01(\bR\x06pulled\"\"\n" +
 	"\x04Pull\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xd7\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xf6\x01\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x06R\x05round\x12\x12\n" +
@@ -1228,9 +1255,11 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x05seats\x18\x04 \x03(\v2\x0e.berth.v1.SeatR\x05seats\x12\x12\n" +
 	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x14\n" +
 	"\x05since\x18\x14 \x01(\x04R\x05since\x12\x1c\n" +
-	"\tcontinued\x18\x15 \x01(\bR\tcontinued\x12\x1f\n" +
+	"\tcontinued\x18\x15 \x01(\bR\tcontinued\x12\x1d\n" +
+	"\n" +
+	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
-	"firstLives\"\xad\x03\n" +
+	"firstLives\"\xe9\x03\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12.\n" +
@@ -1244,7 +1273,10 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\rnext_position\x18\x16 \x01(\x04R\fnextPosition\x12\x17\n" +
 	"\alog_end\x18\x17 \x01(\x04R\x06logEnd\x12-\n" +
 	"\bprevious\x18\x18 \x03(\v2\x11.berth.v1.BindingR\bprevious\x12'\n" +
-	"\x06marked\x18\x19 \x01(\v2\x0f.berth.v1.GrantR\x06marked\"\xa2\x03\n" +
+	"\x06marked\x18\x19 \x01(\v2\x0f.berth.v1.GrantR\x06marked\x12\x1d\n" +
+	"\n" +
+	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1b\n" +
+	"\tnext_vote\x18\x1b \x01(\tR\bnextVote\"\xa2\x03\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1a\n" +

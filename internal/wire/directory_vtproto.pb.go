@@ -129,6 +129,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.Beat = m.Beat
 	r.Since = m.Since
 	r.Continued = m.Continued
+	r.VotesFrom = m.VotesFrom
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -166,6 +167,8 @@ func (m *Surveyed) CloneVT() *Surveyed {
 	r.NextPosition = m.NextPosition
 	r.LogEnd = m.LogEnd
 	r.Marked = m.Marked.CloneVT()
+	r.VotesFrom = m.VotesFrom
+	r.NextVote = m.NextVote
 	if rhs := m.Bindings; rhs != nil {
 		tmpContainer := make([]*Binding, len(rhs))
 		for k, v := range rhs {
@@ -713,6 +716,15 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.VotesFrom) > 0 {
+		i -= len(m.VotesFrom)
+		copy(dAtA[i:], m.VotesFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VotesFrom)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Continued {
 		i--
 		if m.Continued {
@@ -800,6 +812,24 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NextVote) > 0 {
+		i -= len(m.NextVote)
+		copy(dAtA[i:], m.NextVote)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextVote)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	if len(m.VotesFrom) > 0 {
+		i -= len(m.VotesFrom)
+		copy(dAtA[i:], m.VotesFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VotesFrom)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Marked != nil {
 		size, err := m.Marked.MarshalToSizedBufferVT(dAtA[:i])
@@ -1628,6 +1658,10 @@ func (m *Survey) SizeVT() (n int) {
 	if m.Continued {
 		n += 3
 	}
+	l = len(m.VotesFrom)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.FirstLives) > 0 {
 		l = 0
 		for _, e := range m.FirstLives {
@@ -1698,6 +1732,14 @@ func (m *Surveyed) SizeVT() (n int) {
 	}
 	if m.Marked != nil {
 		l = m.Marked.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.VotesFrom)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NextVote)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2681,6 +2723,38 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Continued = bool(v != 0)
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotesFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VotesFrom = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 30:
 			if wireType == 0 {
 				var v uint32
@@ -3164,6 +3238,70 @@ func (m *Surveyed) UnmarshalVT(dAtA []byte) error {
 			if err := m.Marked.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VotesFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VotesFrom = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVote", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextVote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -691,7 +691,9 @@ type Remains struct {
 	// As in the key's Record while the actor lived.
 	VacatedAt uint64 `protobuf:"varint,5,opt,name=vacated_at,json=vacatedAt,proto3" json:"vacated_at,omitempty"`
 	// The shard's age, in nanoseconds, at which to erase it.
-	Expires       int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	// The number of the shard's last loss of data at the time. After a later one its receipts may be incomplete.
+	LastLoss      uint32 `protobuf:"varint,7,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *Remains) GetVacatedAt() uint64 {
 func (x *Remains) GetExpires() int64 {
 	if x != nil {
 		return x.Expires
+	}
+	return 0
+}
+
+func (x *Remains) GetLastLoss() uint32 {
+	if x != nil {
+		return x.LastLoss
 	}
 	return 0
 }
@@ -1374,7 +1383,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"datacenter\x12\x19\n" +
 	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
-	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xa4\x01\n" +
+	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xc1\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +
@@ -1384,7 +1393,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xdd\x06\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xdd\x06\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
