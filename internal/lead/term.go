@@ -11,6 +11,9 @@
 // All that one event writes commits together. An event is a frame, a timer, or a function that waited for a commit, and
 // a full batch is proposed between any two. So an event must write a bounded number of bytes, or else call FlushIfFull
 // wherever the next leader could go on from what it has written so far.
+//
+// That a host or a gateway speaks of something does not show that this leader's
+// record of it is durable. It may have heard of the same thing from a successor.
 package lead
 
 import (
@@ -65,7 +68,8 @@ type Config struct {
 	// LostEpochEnd is one more than the Epoch of those commits, or 0 if that is not known.
 	LostEpochEnd uint64
 	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
-	Epoch  uint64
+	Epoch uint64
+	// Reader must show nothing that a later term wrote: see kv.TermReader.
 	Reader kv.Reader
 	// Propose hands a batch to the store. Each is answered by a call of Committed, in order, until the term ends.
 	Propose func(kv.Batch)
