@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
@@ -56,7 +57,11 @@ func TestAttacks(t *testing.T) {
 				w.evil.say(w.evil.save(entries...))
 			}
 			w.pass(step)
-			w.ask(w.home, &wire.Request{Op: wire.Op_MOVE, Key: evilKey, Home: "b"})
+			var moved *wire.Reply
+			w.home.gateway.Submit(w.now, &wire.Request{Op: wire.Op_MOVE, Key: evilKey, Home: "b"}, func(m *wire.Reply) { moved = m })
+			if w.pass(4 * time.Second); moved.GetHome() != "b" || len(w.sites[1].disk) < len(tiny) {
+				w.Fatalf("the move gets {%v}, and b has %d keys", moved, len(w.sites[1].disk))
+			}
 		},
 		"riders that bring nothing": func(w *tenants) { riding(w, 1<<20) },
 		"acknowledgements that rewrite many large slots at once": func(w *tenants) {

@@ -25,12 +25,12 @@ func TestTimersThatAreDueTogetherWaitForTheStore(t *testing.T) {
 	for range manyEvents {
 		s.Timers.Set(&timer.Timer{Fire: func() { fired++; s.writeSome(fired) }}, s.Now)
 	}
-	for !s.RunTimers() {
-		s.RunTimers() // a leader may settle any number of times before the next commit
+	for done := false; !done; s.commit() {
+		s.RunTimers()
+		done = s.RunTimers() // a leader may settle any number of times before the next commit
 		if s.wantSmallBatches(); len(s.proposed) > maxFilledByTimers {
 			t.Fatalf("%d batches are in flight", len(s.proposed))
 		}
-		s.commit()
 	}
 	s.Flush()
 	if s.wantSmallBatches(); fired != manyEvents {

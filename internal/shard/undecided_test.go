@@ -117,7 +117,8 @@ func TestNoDiskShowsARejoinAsOverBeforeItHasEveryVote(t *testing.T) {
 func TestASurveyMissesNoVersionThatIsDecidedBetweenItsPages(t *testing.T) {
 	keys := homeKeys(1500, wire.MaxKey)
 	s := newBackupStage(t)
-	s.run(time.Second)
+	s.create(kind + "earlier") // so that b has a place in a's change log
+	s.run(2 * time.Second)
 	s.leadOn(t, dcA, s.diskWithVotes(keys), true)
 	s.cutPower(dcB)
 	s.cut[dcA] = false
