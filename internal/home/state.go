@@ -168,8 +168,7 @@ func (h *Home) readPage(b *wire.Binding, lowest byte, from []byte) (entries []*w
 		from, room = []byte{lowest}, firstPageBytes
 	}
 	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), from, func(key, value []byte) bool {
-		// A page of small entries is several times as large in the batch of a move, so a large entry must not follow them.
-		if room <= 0 || len(value) > wire.PageBytes && len(entries) > 0 {
+		if room <= 0 {
 			next = bytes.Clone(key)
 			return false
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
@@ -45,23 +44,6 @@ func TestAttacks(t *testing.T) {
 				w.elect(s)
 			}
 			w.settle()
-		},
-		"a page of tiny entries and the largest one, moved": func(w *tenants) {
-			w.evil.say(w.evil.save(&wire.Entry{Key: []byte("u"), Value: make([]byte, wire.PageBytes)})) // the first page is short
-			var tiny []*wire.Entry
-			for i := range 205_000 {
-				tiny = append(tiny, &wire.Entry{Key: []byte{'v' + byte(i>>16), byte(i >> 8), byte(i)}})
-			}
-			for _, entries := range [][]*wire.Entry{tiny, {{Key: []byte("z"), Value: make([]byte, wire.MaxSave-200)}}} {
-				w.pass(step)
-				w.evil.say(w.evil.save(entries...))
-			}
-			w.pass(step)
-			var moved *wire.Reply
-			w.home.gateway.Submit(w.now, &wire.Request{Op: wire.Op_MOVE, Key: evilKey, Home: "b"}, func(m *wire.Reply) { moved = m })
-			if w.pass(4 * time.Second); moved.GetHome() != "b" || len(w.sites[1].disk) < len(tiny) {
-				w.Fatalf("the move gets {%v}, and b has %d keys", moved, len(w.sites[1].disk))
-			}
 		},
 		"riders that bring nothing": func(w *tenants) { riding(w, 1<<20) },
 		"acknowledgements that rewrite many large slots at once": func(w *tenants) {

@@ -120,8 +120,9 @@ func TestASurveyMissesNoVersionThatIsDecidedBetweenItsPages(t *testing.T) {
 	s.create(kind + "earlier") // so that b has a place in a's change log
 	s.run(2 * time.Second)
 	s.leadOn(t, dcA, s.diskWithVotes(keys), true)
-	s.cutPower(dcB)
 	s.cut[dcA] = false
+	s.run(time.Second) // b meets a's new life, which would otherwise start its survey again
+	s.cutPower(dcB)
 	decided := false
 	s.drops = func(f wire.Frame) bool {
 		if m, ok := f.Body.(*wire.Surveyed); ok && m.NextVote != "" && f.To.DC() == dcB && !decided {
@@ -138,7 +139,7 @@ func TestASurveyMissesNoVersionThatIsDecidedBetweenItsPages(t *testing.T) {
 		}
 		return false
 	}
-	s.run(2500 * time.Millisecond)
+	s.run(1500 * time.Millisecond)
 	if b := s.leaders[dcB].dir; !decided || b.Serving() || !b.Binding(keys[len(keys)-1]).Live() {
 		t.Fatal("the survey has missed a decision")
 	}
