@@ -26,7 +26,7 @@ import (
 // A Save may list 4,096 parties of WebSockets. The leader keeps them in memory and in the table Audiences, and every later
 // leader loads them all. Nothing bounds their sum, and the namespace is charged 8 KiB for each actor's 350 KiB.
 func TestAHostsSavesCannotStopANodeForGood(t *testing.T) {
-	knownBug(t, "saved-parties-stop-node")
+	soak(t)
 	securitySaveParties(t, 4096)
 }
 
@@ -81,7 +81,7 @@ func securitySaveParties(t *testing.T, partiesEach int) {
 
 // The same promise. Load.from is as long as a frame if the host likes, and the leader keeps it for as long as the actor is awake.
 func TestAHostsLoadsCannotExhaustANodesMemory(t *testing.T) {
-	knownBug(t, "host-exhausts-memory")
+	soak(t)
 	const actors, junkBytes = 100, 12 << 20
 	p := securityStart(t, 512)
 	victim := p.tenant("victim", "")
@@ -114,7 +114,7 @@ func TestAHostsLoadsCannotExhaustANodesMemory(t *testing.T) {
 // Posts count against no quota because they are trimmed within 40 s. But a trim erases only up to Outbox.next, which the host
 // chooses, and which may go back. Posts with higher numbers stay for as long as the actor lives.
 func TestAHostCannotKeepMoreThanItsQuotaOnDisk(t *testing.T) {
-	knownBug(t, "posts-escape-quota")
+	soak(t)
 	securityKeepPosts(t, true)
 }
 
@@ -191,7 +191,7 @@ func securityFolderMiB(dir, node string) (size int64) {
 // A node's Report lists the kinds of every connected host, up to 256 KiB for each. With 70 such hosts it exceeds a frame, and is never sent.
 func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
 	knownBug(t, "tenant-fakes-outage")
-	p := securityStart(t, 1024)
+	p := securityStart(t, 2048) // a smaller node has no room for so many methods
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")
@@ -214,7 +214,6 @@ func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
 
 // A host's last frame may be a Welcome with an error as long as a frame. The node logs all of it, quoted.
 func TestAHostCannotFillANodesLog(t *testing.T) {
-	knownBug(t, "host-fills-log")
 	p := securityStart(t, 1024)
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")
@@ -285,7 +284,7 @@ func TestAHostCannotCrashANode(t *testing.T) {
 //
 // Hosts are admitted up to that very level, and each connection keeps its first heartbeat, which takes 1 MiB once it is decoded.
 func TestATenantsIdleHostsCannotStopANode(t *testing.T) {
-	knownBugInSoak(t, "host-exhausts-memory")
+	soak(t)
 	const hosts = 600 // of the 2,000 that one subject may have
 	p := securityStart(t, 512)
 	victim := p.tenant("victim", "")

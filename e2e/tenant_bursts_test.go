@@ -49,7 +49,6 @@ func (p *securityPlant) panics(node int) int {
 // When a host is declared dead, findSuspects writes a record for each of up to 8,192 actors that it owed an answer, each with
 // its key twice. With keys of 900 bytes or more that is over MaxBatch. The host here does nothing but stop answering and then die.
 func TestAHostsDeathCannotPanicANode(t *testing.T) {
-	soak(t)
 	securityDieOwing(t, wire.MaxKey)
 }
 

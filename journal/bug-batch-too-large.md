@@ -23,7 +23,7 @@ The option that lost was to cut any batch wherever it reached the limit. That ne
 
 **Tests.** In `internal/shard`: `batch_bound_test.go`, `suspects_batch_test.go` and `versions_in_flight_test.go` have the first cases. The bound now keeps some of those from getting near the limit,
 so `undecided_test.go` starts from a disk that already has 16,000 votes. In `internal/lead`, `bounds_test.go`. In `internal/store`, `TestABatchThatIsTooLargeEndsOnlyItsTerm`.
-Ten tests on clusters are in the soak. Every stage of `internal/shard`, the simulator and `internal/hostile` fail on a batch or a frame that is too large. One seed in seven has the longest keys, and so do both fuzzers.
+On a cluster, `TestAHostsDeathCannotPanicANode`, and nine more in the soak. Every stage of `internal/shard`, the simulator and `internal/hostile` fail on a batch or a frame that is too large. One seed in seven has the longest keys, and so do both fuzzers.
 
 `TestAHostsDeathFitsInABatch` and `TestALossOfDataFitsInABatch` made their actors with 64,000 creates a second, some of which are now refused. They ask again for those, and so still have as many actors.
 

@@ -30,6 +30,11 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 		h.t.SendNow(wire.LeaderAddr(from), &wire.Copied{Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Refusal: space.Refusal()})
 		return
 	}
+	if h.outboxes.Crowded(b.Key) && slices.ContainsFunc(m.Entries, hasParties) {
+		refusal := wire.Errorf(wire.CodeOverloaded, "the namespace has too many WebSockets there that are yet to be closed")
+		h.t.SendNow(wire.LeaderAddr(from), &wire.Copied{Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Refusal: refusal})
+		return
+	}
 	switch earlier := h.arrivals[b.Key]; {
 	case m.Generation < earlier.GetGeneration():
 		return
@@ -49,6 +54,12 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 	h.t.Send(wire.LeaderAddr(from), &wire.Copied{
 		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: beat,
 	})
+}
+
+// hasParties reports whether an entry is the head of an outbox that has connections.
+func hasParties(e *wire.Entry) bool {
+	var head wire.Outbox
+	return string(e.Key) == string(rune(wire.OutboxKey)) && head.UnmarshalVT(e.Value) == nil && len(head.Parties) > 0
 }
 
 // notePage records that a page has come. No more can be missing than the old home has unanswered.

@@ -63,6 +63,10 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	before := a.size
 	var tickets []uint64
 	if m.Seq > a.saved {
+		if !h.outboxes.HasRoomFor(m.Key, m.Outbox) {
+			h.t.Note("put off a Save that adds a party")
+			return
+		}
 		size, fits := h.sizeAfter(a, m)
 		if !fits {
 			return // its host repeats it, and it is taken once there is room

@@ -23,7 +23,7 @@ const (
 	PeerMarks  Table = 'k' // datacenter → Grant: that home's latest marks
 	Alarms     Table = 'l' // when an actor's earliest is due, its key → nothing
 	Rosters    Table = 'm' // one Roster, in the first shard
-	Audiences  Table = 'o' // key → Audience: the gateways that hold its WebSockets
+	Audiences  Table = 'o' // key → Audience: it has WebSockets, or posts that are yet to be trimmed
 	Placements Table = 'p' // key → Placement: its generation and its host
 	Remains    Table = 'r' // key → Remains: its destroyed actor, whose state is yet to be erased
 	Sessions   Table = 's' // number → Session: a live host

@@ -97,6 +97,8 @@ type Config struct {
 	Refused func(namespace string)
 	// CacheBytes bounds the cache of bindings. 0 picks a default.
 	CacheBytes int
+	// AbsentPartyBytes is the memory that one namespace may take with WebSockets that no gateway holds, or 0 for any.
+	AbsentPartyBytes int
 	// OutOfMemory is optional. While it reports true no actor is created or woken, since each takes some of the node's memory.
 	OutOfMemory func() bool
 }

@@ -37,7 +37,7 @@ type Caller struct {
 // Tenants applies each namespace's limits. It is safe for concurrent use.
 type Tenants struct {
 	// OutOfMemory is optional, and must be set before any other use. While it reports true, a party gets only fewConnections.
-	OutOfMemory func(Party) bool
+	OutOfMemory func(p Party, held int) bool
 
 	limits func(namespace string) *wire.Limits
 	// paid has, for each namespace with a rate, the time up to which its requests have used that.
@@ -94,7 +94,7 @@ func (t *Tenants) room(c Caller) *wire.Error {
 		return wire.Errorf(wire.CodeOverloaded, "the namespace has all its %d connections to this node", forNamespace)
 	case c.Namespace != "" && t.byCaller[c] >= forSubject:
 		return wire.Errorf(wire.CodeOverloaded, "the token's subject has reached subject_connections, which is %d at each node", forSubject)
-	case held >= fewConnections && t.OutOfMemory != nil && t.OutOfMemory(c.Party):
+	case held >= fewConnections && t.OutOfMemory != nil && t.OutOfMemory(c.Party, held):
 		return wire.Errorf(wire.CodeOverloaded, "the node is short of memory, and takes no more connections for now")
 	case !fair(int64(held+1), int64(t.free)):
 		return wire.Errorf(wire.CodeOverloaded, "the node is short of connections, and the namespace has its share of them")

@@ -12,6 +12,9 @@ type Plan struct {
 	Routes     int64 // the gateways'
 	Bindings   int64 // the leaders'
 
+	// Hosts is for the methods that connected hosts have announced.
+	Hosts int64
+
 	// Queues, in the order in which a write passes through them.
 	Reads       int64 // large frames and bodies that have partly arrived
 	Requests    int64 // that gateways have admitted, and parts of streams that their readers have yet to take
@@ -40,7 +43,7 @@ func NodePlan(budget Size) Plan {
 	hoarded := min(queue(2), maxHoarded)
 	return Plan{
 		Budget:     int64(budget),
-		BlockCache: 12 * part, Routes: 3 * part, Bindings: 3 * part,
+		BlockCache: 12 * part, Routes: 3 * part, Bindings: 3 * part, Hosts: part,
 		Requests: queue(3), Inboxes: queue(2), Commits: queue(4), Links: queue(2),
 		Reads: hoarded, Sends: hoarded, Sockets: hoarded,
 		WriteBuffer: min(queue(4), 256<<20),

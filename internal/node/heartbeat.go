@@ -13,6 +13,9 @@ import (
 // and one more for each new leader. Any beyond this rate are dropped.
 const heartbeatsPerSecond, spareHeartbeats = 8, 16
 
+// keptMethodOverhead is about what a decoded method takes beside its bytes.
+const keptMethodOverhead = 32
+
 // hostHeartbeats takes the heartbeats of one connection to a host, and passes them on to the node's leaders.
 type hostHeartbeats struct {
 	node    *node
@@ -24,6 +27,7 @@ type hostHeartbeats struct {
 	roundTrips health.Window
 	// These are set by the first heartbeat.
 	size       uint32
+	kept       int      // what it is charged for
 	namespaces []string // of its methods: only a host with no token can have several
 }
 
@@ -33,15 +37,15 @@ func (n *node) newHeartbeats(g *guest, from *sender) *hostHeartbeats {
 
 func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	n := h.node
-	if err := m.Check(); err != nil {
-		h.guest.Dismiss(err)
-		return
-	}
 	if !h.guest.hosts(m.Methods...) {
 		return
 	}
 	before := h.last.Load()
 	if before == nil {
+		if !h.keep(m) {
+			h.guest.Dismiss(wire.Errorf(wire.CodeOverloaded, "the methods of the namespace's hosts take all of its share of this node's memory"))
+			return
+		}
 		h.meet(f, m)
 	} else if !h.continues(before, m) {
 		n.gate.CountRefusal(h.guest.pass.Namespace())
@@ -62,6 +66,18 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 		}
 	}
 }
+
+// keep charges the namespace for a host's first heartbeat, which stays in memory until release. It reports whether there is room.
+func (h *hostHeartbeats) keep(m *wire.Heartbeat) bool {
+	bytes := m.SizeVT() + len(m.Methods)*keptMethodOverhead
+	if !h.from.methods.TakeAtLeastOnce(bytes) {
+		return false
+	}
+	h.kept += bytes
+	return true
+}
+
+func (h *hostHeartbeats) release() { h.from.methods.Return(h.kept) }
 
 func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 	h.node.log.Info("met a host", "host", m.Name)

@@ -24,22 +24,27 @@ type sender struct {
 	lines []line // by shard, each under that leader's lock
 	// Hosts have the first two. Nodes have only the last, so that no vote is dropped for lack of memory.
 	work, heartbeats, bulk *limit.Share
+	// methods is what its hosts have announced, for as long as they are connected.
+	methods *limit.Share
 }
 
 // senders has each namespace that has had a host here.
 type senders struct {
-	nodes sender
-	pool  *limit.Pool
-	hosts sync.Map // string → *sender
+	nodes   sender
+	pool    *limit.Pool
+	methods *limit.Pool // the node's budget gives it a size
+	hosts   sync.Map    // string → *sender
 }
 
 func newSenders(shards int) *senders {
 	pool := limit.NewPool(maxWaitingBytes)
-	return &senders{nodes: sender{lines: make([]line, shards), bulk: pool.NewShare()}, pool: pool}
+	return &senders{nodes: sender{lines: make([]line, shards), bulk: pool.NewShare()}, pool: pool, methods: new(limit.Pool)}
 }
 
 func (s *senders) hostsOf(namespace string) *sender {
-	from, _ := s.hosts.LoadOrStore(namespace, &sender{lines: make([]line, len(s.nodes.lines)), work: s.pool.NewShare(), heartbeats: s.pool.NewShare()})
+	from, _ := s.hosts.LoadOrStore(namespace, &sender{
+		lines: make([]line, len(s.nodes.lines)), work: s.pool.NewShare(), heartbeats: s.pool.NewShare(), methods: s.methods.NewShare(),
+	})
 	return from.(*sender)
 }
 

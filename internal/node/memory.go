@@ -48,9 +48,11 @@ func (b *budget) tight() bool { return b.reading().Pressure >= memory.Tight }
 func (b *budget) exhausted() bool { return b.reading().Pressure >= memory.Exhausted }
 
 // refuses reports whether memory is too short for another connection of a party. Hosts are let in for longer than clients,
-// since one that cannot connect loses its leases.
-func (b *budget) refuses(p limit.Party) bool {
-	if p.Hosts {
+// since one that cannot connect loses its leases. But not any number of them, or one namespace's idle hosts could take the
+// node to where it refuses every request.
+func (b *budget) refuses(p limit.Party, held int) bool {
+	const manyHosts = 256
+	if p.Hosts && held < manyHosts {
 		return b.exhausted()
 	}
 	return b.tight()
@@ -84,6 +86,7 @@ func (n *node) reportMemory() *wire.MemoryReport {
 	}
 	add("heap", now.Limit, now.Live)
 	add("block_cache", b.BlockCache, cached)
+	add("hosts", b.Hosts, n.senders.methods.Used())
 	add("reads", b.Reads, limit.Reads.Used())
 	add("requests", b.Requests, b.requests.Used())
 	add("inboxes", b.Inboxes, n.senders.pool.Used())

@@ -120,6 +120,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 		Namespaces: n.namespaces, Vouch: n.takeVouch,
 	})
 	n.senders = newSenders(n.cluster.Shards)
+	n.senders.methods.Resize(n.memory.Hosts)
 	n.senders.pool.Resize(n.memory.Inboxes)
 	for shard := range n.cluster.Shards {
 		n.lanes = append(n.lanes, newLane(n, wire.Shard(shard)))

@@ -14,10 +14,6 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// maxAnswer bounds a host's reply or part, which goes on over links that all namespaces share. An honest one is half as
-// large.
-const maxAnswer = 2 * wire.MaxBody
-
 // admit decides whether a dialler may come in.
 func (n *node) admit(hello *wire.Hello, state tls.ConnectionState) (*wire.Welcome, error) {
 	addr := wire.Addr(hello.Addr)
@@ -126,8 +122,13 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 	heartbeats := n.newHeartbeats(g, from)
 	n.heartbeats.Store(conn, &heartbeats.last)
 	defer n.heartbeats.Delete(conn)
+	defer heartbeats.release()
 	err := conn.Run(func(f wire.Frame) {
 		f.From = host
+		if err := wire.CheckFromHost(f.Body); err != nil {
+			g.Dismiss(err)
+			return
+		}
 		switch m := f.Body.(type) {
 		case *wire.Heartbeat:
 			heartbeats.receive(f, m)
@@ -138,9 +139,7 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 		case *wire.Refresh:
 			g.refresh(m)
 		case *wire.Reply, *wire.Part, *wire.Witness: // the gateway takes only answers to what it sent this host, and the leader only its own seal
-			if m.SizeVT() > maxAnswer {
-				g.Dismiss(wire.Errorf(wire.CodeTooLarge, "a reply or a part is at most %d bytes", wire.MaxBody))
-			} else if int(f.Shard) < len(n.lanes) {
+			if int(f.Shard) < len(n.lanes) {
 				n.deliverFor(from, f)
 			}
 		case *wire.Load, *wire.Save, *wire.Nudge, *wire.Recall, *wire.Stopped, *wire.Trial:

@@ -35,6 +35,11 @@ const (
 	maxSwept = 16
 	// An actor has about one party for each node of the cluster.
 	maxParties = 4 << 10
+	// maxNumber keeps the numbers of posts from wrapping around.
+	maxNumber = 1 << 63
+
+	// These are about the memory of an outbox, and of one party in it.
+	boxBytes, partyBytes = 768, 128
 )
 
 // Outboxes is those of one shard's actors.
@@ -43,6 +48,8 @@ type Outboxes struct {
 	dir      *directory.Directory
 	boxes    map[string]*box // by key
 	channels map[channelID]*channel
+	// abandoned is the memory of the outboxes that have absent parties, by namespace. See HasRoomFor.
+	abandoned map[string]int
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
 }
@@ -51,13 +58,19 @@ type Outboxes struct {
 type box struct {
 	key       string
 	stored    *wire.Audience
+	listed    bool        // the table Audiences has it, so that a later leader sweeps its parties and trims its posts
 	prefix    string      // of the actor's state
 	followers []*follower // in the order of their parties
 	// committing counts the posts that are yet to be published. Whoever follows meanwhile must find this box, or would miss them.
 	committing int
 
-	absent   map[string]time.Duration // the parties that have connections and no follower, and since when
-	sweeping timer.Timer
+	absent      map[string]time.Duration // the parties that have connections and no follower, and since when
+	sweeping    timer.Timer
+	absentCount int // which includes any that its host lists twice
+	charged     int // to Outboxes.abandoned
+
+	next      uint64 // as last saved, if knowsNext. No post is stored beyond it
+	knowsNext bool
 
 	mark     uint64 // the posts before this are trimmed next
 	bytes    int    // posted since the mark
@@ -68,11 +81,13 @@ type box struct {
 
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) bool) *Outboxes {
-	o := &Outboxes{t: t, dir: dir, outdated: outdated, boxes: map[string]*box{}, channels: map[channelID]*channel{}}
+	o := &Outboxes{t: t, dir: dir, outdated: outdated, boxes: map[string]*box{}, channels: map[channelID]*channel{}, abandoned: map[string]int{}}
 	t.Scan(lead.Audiences, "", nil, func(key, value []byte) bool {
 		stored := new(wire.Audience)
 		lead.Decode(value, stored)
-		o.review(o.add(string(key), stored))
+		x := o.add(string(key), stored)
+		x.listed = true
+		o.review(x)
 		return true
 	})
 	return o
@@ -117,6 +132,9 @@ func WellFormed(m *wire.Outbox) bool {
 	if parties := m.GetParties(); len(parties) > maxParties || slices.ContainsFunc(parties, func(p string) bool { return len(p) > wire.IDLength }) {
 		return false
 	}
+	if m.GetNext() >= maxNumber || m.GetNext() < uint64(len(m.GetPosts())) {
+		return false
+	}
 	for i, post := range m.GetPosts() {
 		if post.Number+uint64(len(m.Posts)-i) != m.Next {
 			return false
@@ -125,14 +143,72 @@ func WellFormed(m *wire.Outbox) bool {
 	return true
 }
 
+// HasRoomFor reports whether the home may take an actor's Save, whose outbox may be nil.
+//
+// A party that is followed has sockets, which gateways count. An absent one has only its host's word, and stays in every
+// leader's memory until that host closes it. So while a namespace's absent parties take too much, no Save adds to them.
+// The exception is an actor that has a few already: its sweeps would wait behind that Save, and never make room.
+func (o *Outboxes) HasRoomFor(key string, m *wire.Outbox) bool {
+	if len(m.GetParties()) == 0 || !o.Crowded(key) {
+		return true
+	}
+	x := o.boxes[key]
+	if x == nil {
+		return false
+	}
+	absent := 0
+	for _, party := range m.Parties {
+		if _, followed := x.find(party); !followed {
+			absent++
+		}
+	}
+	few := 0 // one that each gateway has left, and one that it is about to follow
+	for dc := range o.t.Cluster.Datacenters {
+		few += 2 * len(o.t.Roster.NodesOf(wire.DC(dc)))
+	}
+	return absent <= x.absentCount || x.absentCount > 0 && absent <= few
+}
+
+// Crowded reports whether the absent parties of a key's namespace take all the memory that they may.
+func (o *Outboxes) Crowded(key string) bool {
+	return o.t.AbsentPartyBytes > 0 && o.abandoned[wire.NamespaceOf(key)] >= o.t.AbsentPartyBytes
+}
+
+// charge counts the memory of an outbox that has so many absent parties.
+func (o *Outboxes) charge(x *box, absent int) {
+	bytes := 0
+	if absent > 0 {
+		bytes = boxBytes + len(x.key) + absent*partyBytes
+	}
+	if bytes != x.charged {
+		namespace := wire.NamespaceOf(x.key)
+		if o.abandoned[namespace] += bytes - x.charged; o.abandoned[namespace] == 0 {
+			delete(o.abandoned, namespace)
+		}
+	}
+	x.charged, x.absentCount = bytes, absent
+}
+
 // Save writes the outbox's share of a Save that the home has taken, and pushes its posts once they have committed.
 func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	x := o.box(b)
+	if !x.knowsNext {
+		x.next, x.knowsNext = o.head(x.prefix).Next, true
+	}
+	// A trim goes only as far as the numbers do, so posts beyond them would stay for ever. An honest host goes back only
+	// when it repeats a Save to a new leader, and then writes the same posts again.
+	if first := m.Next - uint64(len(m.Posts)); first < x.next {
+		o.t.Erase(lead.States, x.prefix+postsKey(first+1), x.prefix+postsKey(x.next+1))
+	}
+	x.next = m.Next
 	head := &wire.Outbox{Epoch: m.Epoch, Next: m.Next, Parties: m.Parties}
 	o.t.Write(kv.Put, lead.States, x.prefix, []byte{wire.OutboxKey}, wire.Marshal(head))
 	x.committing += len(m.Posts)
 	if o.setParties(x, m.Parties); len(m.Posts) == 0 {
 		return
+	}
+	if !x.listed {
+		o.list(x)
 	}
 	value := wire.Marshal(&wire.Outbox{Posts: m.Posts})
 	o.t.Write(kv.Put, lead.States, x.prefix, []byte(postsKey(m.Next)), value)
@@ -186,12 +262,14 @@ func (o *Outboxes) setParties(x *box, parties []string) {
 	if slices.Equal(parties, x.stored.Parties) {
 		return
 	}
-	if x.stored.Parties = parties; len(parties) > 0 {
-		o.t.Put(lead.Audiences, x.key, x.stored)
-	} else {
-		o.t.Delete(lead.Audiences, x.key)
-	}
+	x.stored.Parties = parties
+	o.list(x)
 	o.review(x)
+}
+
+func (o *Outboxes) list(x *box) {
+	x.listed = true
+	o.t.Put(lead.Audiences, x.key, x.stored)
 }
 
 // review follows any change of an outbox's parties or followers. It starts the wait to sweep a party that nobody follows
@@ -200,7 +278,7 @@ func (o *Outboxes) review(x *box) {
 	if o.boxes[x.key] != x {
 		return
 	}
-	was := x.absent
+	was, absent := x.absent, 0
 	x.absent = nil
 	for _, party := range x.stored.Parties {
 		if _, followed := x.find(party); followed {
@@ -214,7 +292,9 @@ func (o *Outboxes) review(x *box) {
 			since = o.t.Now
 		}
 		x.absent[party] = since
+		absent++
 	}
+	o.charge(x, absent)
 	switch {
 	case len(x.stored.Parties)+len(x.followers)+x.committing == 0 && !x.filled:
 		o.remove(x)
@@ -241,15 +321,22 @@ func (o *Outboxes) sweep(x *box) {
 }
 
 func (o *Outboxes) remove(x *box) {
+	if x.listed {
+		o.t.Delete(lead.Audiences, x.key)
+	}
+	o.charge(x, 0)
 	delete(o.boxes, x.key)
 	o.t.Timers.Stop(&x.sweeping)
 	o.t.Timers.Stop(&x.trimming)
 }
 
-// Arrive takes on the connections of an actor that has just moved here.
+// Arrive takes on the connections and the posts of an actor that has just moved here.
 func (o *Outboxes) Arrive(b *wire.Binding) {
-	if head := o.head(b.Id + lead.Number(b.Generation)); head.Epoch != 0 {
-		o.setParties(o.box(b), head.Parties)
+	if head := o.head(b.Id + lead.Number(b.Generation)); head.Epoch != 0 || head.Next != 0 {
+		x := o.box(b)
+		x.stored.Parties = head.Parties
+		o.list(x)
+		o.review(x)
 	}
 }
 
@@ -275,13 +362,12 @@ func (o *Outboxes) Erase(b *wire.Binding) {
 func (o *Outboxes) Clear() {
 	o.t.Clear(lead.Audiences) // one write, however many actors have sockets
 	for _, key := range slices.Sorted(maps.Keys(o.boxes)) {
-		o.boxes[key].stored.Parties = nil
+		o.boxes[key].listed = false
 		o.end(o.boxes[key], nil)
 	}
 }
 
 func (o *Outboxes) end(x *box, next *wire.Binding) {
-	o.setParties(x, nil)
 	o.remove(x)
 	o.t.Then(func() {
 		for _, f := range slices.Clone(x.followers) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -15,17 +16,28 @@ const (
 	linesAtOnce, linesPerSecond = 64, 1
 	// Berth's own messages are constants, but those of libraries are not. Any beyond this many share one limit.
 	maxMessages = 256
+	// maxValue bounds each text in a line, in bytes. A tenant may have written it, as in the error with which its host left.
+	maxValue = 2 << 10
 )
 
 // NewLog writes lines of JSON or text. It limits how often each message is written, but for those of the debug level,
-// and the next line that passes has the number that did not, as "dropped".
+// and the next line that passes has the number that did not, as "dropped". Long texts are cut short.
 func NewLog(w io.Writer, asJSON bool, level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: shorten}
 	var handler slog.Handler = slog.NewTextHandler(w, options)
 	if asJSON {
 		handler = slog.NewJSONHandler(w, options)
 	}
 	return slog.New(throttled{handler, &quotas{byMessage: map[string]*quota{}}})
+}
+
+func shorten(_ []string, a slog.Attr) slog.Attr {
+	if kind := a.Value.Kind(); kind == slog.KindString || kind == slog.KindAny {
+		if text := a.Value.String(); len(text) > maxValue {
+			return slog.String(a.Key, strings.ToValidUTF8(text[:maxValue], "")+"...")
+		}
+	}
+	return a
 }
 
 type throttled struct {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -20,15 +21,68 @@ const (
 	maxMethod    = 3*MaxName + 2
 	// A leader repeats the name in every rider.
 	maxHostName = 256
+	// maxAnswer bounds a reply or a part, which goes on over links that all namespaces share. An honest one is half as large.
+	maxAnswer = 2 * MaxBody
+	// maxJoinedKey is the longest "namespace/name/key".
+	maxJoinedKey = 2*MaxName + 2 + MaxKey
 )
 
-// Check says why a node does not take a heartbeat, if it does not.
-func (m *Heartbeat) Check() *Error {
-	switch {
-	case len(m.Name) > maxHostName:
-		return Errorf(CodeTooLarge, "a host's name is at most %d bytes", maxHostName)
-	case m.SizeVT() > maxHeartbeat, slices.ContainsFunc(m.Methods, func(method string) bool { return len(method) > maxMethod }):
-		return Errorf(CodeTooLarge, "a host's methods are at most %d bytes each, and %d together", maxMethod, maxHeartbeat)
+// CheckFromHost says why a node does not take a host's frame, if it does not. A leader may keep any field of one in memory,
+// or send it back, so none may be longer than an honest host's.
+//
+// The rest needs more than the frame. The node checks that keys are in the host's namespace, a gateway checks a request as it
+// does a client's, and a home checks what a Save writes.
+func CheckFromHost(body Message) *Error {
+	if _, ok := body.(*Request); ok {
+		return nil // it is refused by itself, since a handler chooses its key
+	}
+	if m, ok := body.(interface{ GetKey() string }); ok && len(m.GetKey()) > maxJoinedKey {
+		return tooLong("an actor's key, with its namespace and name,", maxJoinedKey)
+	}
+	if m, ok := body.(interface{ GetId() string }); ok && len(m.GetId()) > IDLength {
+		return tooLong("an actor's ID", IDLength)
+	}
+	switch m := body.(type) {
+	case *Heartbeat:
+		return m.check()
+	case *Load:
+		return atMost("the key at which a page starts", len(m.From), MaxEntryKey)
+	case *Recall:
+		return atMost("an entry's key", len(m.EntryKey), MaxEntryKey)
+	case *Trial:
+		if m.Dismissed {
+			return Errorf(CodeForbidden, "only a node says that a host was dismissed")
+		}
+		return atMost("a method", len(m.Method), maxMethod)
+	case *Reply:
+		return cmp.Or(atMost("a host's name", len(m.Host), maxHostName), checkAnswer(m, m.Error))
+	case *Part:
+		return checkAnswer(m, m.Error)
 	}
 	return nil
+}
+
+func (m *Heartbeat) check() *Error {
+	if m.SizeVT() > maxHeartbeat || slices.ContainsFunc(m.Methods, func(method string) bool { return len(method) > maxMethod }) {
+		return Errorf(CodeTooLarge, "a host's methods are at most %d bytes each, and %d together", maxMethod, maxHeartbeat)
+	}
+	return atMost("a host's name", len(m.Name), maxHostName)
+}
+
+func checkAnswer(m Message, err *Error) *Error {
+	if m.SizeVT() > maxAnswer {
+		return tooLong("a reply or a part", MaxBody)
+	}
+	return atMost("an error's code", len(err.GetCode()), MaxName)
+}
+
+func atMost(what string, length, limit int) *Error {
+	if length > limit {
+		return tooLong(what, limit)
+	}
+	return nil
+}
+
+func tooLong(what string, limit int) *Error {
+	return Errorf(CodeTooLarge, "%s is at most %d bytes", what, limit)
 }

@@ -434,7 +434,7 @@ func (x *Outbox) GetPosts() []*Post {
 	return nil
 }
 
-// Audience is a home's note that an actor has connections, which it must see closed even if the actor sleeps.
+// Audience is a home's note that an actor has connections, which it must see closed even if the actor sleeps, or posts to trim.
 type Audience struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
