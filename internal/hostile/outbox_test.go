@@ -71,16 +71,16 @@ func TestAbsentPartiesAreBounded(t *testing.T) {
 	if len(taken) == 0 || len(taken) > 3 {
 		t.Fatalf("%d parties are kept", len(taken)*len(many))
 	}
-	one, last := &wire.Outbox{Epoch: 1, Parties: many[:1]}, w.evil.state
+	one := &wire.Outbox{Epoch: 1, Parties: many[:1]}
 	w.elect(w.home)
 	w.pass(4 * time.Second)
 	switch {
-	case w.evil.saveOutbox(last, one):
+	case w.evil.saveOutbox(w.wake(evilKey+"new"), one):
 		t.Error("a new leader takes more")
-	case w.evil.saveOutbox(few, &wire.Outbox{Epoch: 1, Parties: many}):
-		t.Error("an actor that has one party can have any number")
-	case !w.evil.saveOutbox(few, &wire.Outbox{Epoch: 1, Parties: many[:2]}):
-		t.Error("an actor whose gateway has gone cannot save a socket from another, and so cannot be swept")
+	case !w.evil.saveOutbox(few, one):
+		t.Error("a Save that adds no party is refused")
+	case w.evil.saveOutbox(few, &wire.Outbox{Epoch: 1, Parties: many[:2]}):
+		t.Error("an actor that has a party can have more")
 	case !w.good.saveOutbox(w.good.state, one):
 		t.Error("the neighbour cannot save a party")
 	}
@@ -97,7 +97,7 @@ func TestAbsentPartiesAreBounded(t *testing.T) {
 	for _, state := range taken {
 		w.evil.saveOutbox(state, &wire.Outbox{Epoch: 1})
 	}
-	if !w.evil.saveOutbox(last, one) {
+	if !w.evil.saveOutbox(w.wake(evilKey+"new"), one) {
 		t.Error("closing the parties has made no room")
 	}
 }

@@ -147,7 +147,6 @@ func WellFormed(m *wire.Outbox) bool {
 //
 // A party that is followed has sockets, which gateways count. An absent one has only its host's word, and stays in every
 // leader's memory until that host closes it. So while a namespace's absent parties take too much, no Save adds to them.
-// The exception is an actor that has a few already: its sweeps would wait behind that Save, and never make room.
 func (o *Outboxes) HasRoomFor(key string, m *wire.Outbox) bool {
 	if len(m.GetParties()) == 0 || !o.Crowded(key) {
 		return true
@@ -162,11 +161,7 @@ func (o *Outboxes) HasRoomFor(key string, m *wire.Outbox) bool {
 			absent++
 		}
 	}
-	few := 0 // one that each gateway has left, and one that it is about to follow
-	for dc := range o.t.Cluster.Datacenters {
-		few += 2 * len(o.t.Roster.NodesOf(wire.DC(dc)))
-	}
-	return absent <= x.absentCount || x.absentCount > 0 && absent <= few
+	return absent <= x.absentCount
 }
 
 // Crowded reports whether the absent parties of a key's namespace take all the memory that they may.

@@ -14,7 +14,7 @@ type alarmStage struct {
 	*stage
 	due    time.Duration
 	rungAt map[string]time.Duration // first
-	saves  uint64
+	saves  map[string]uint64        // by key
 }
 
 func newAlarmStage(t *testing.T, actors int) *alarmStage {
@@ -44,8 +44,11 @@ func (s *alarmStage) hook(run func(*host, *wire.Ring)) {
 
 // setAlarm saves when an actor's earliest is due, or with 0 that it has none.
 func (s *alarmStage) setAlarm(h *host, of *wire.Ring, due time.Duration) {
-	s.saves++
-	s.say(h, &wire.Save{Term: h.term, Key: of.Key, Id: of.Id, Generation: of.Generation, Seq: s.saves, Entries: []*wire.Entry{
+	if s.saves == nil {
+		s.saves = map[string]uint64{}
+	}
+	s.saves[of.Key]++
+	s.say(h, &wire.Save{Term: h.term, Key: of.Key, Id: of.Id, Generation: of.Generation, Seq: s.saves[of.Key], Entries: []*wire.Entry{
 		{Key: []byte(wire.DueKey), Value: binary.BigEndian.AppendUint64(nil, uint64((due - prologue).Milliseconds())), Deleted: due == 0},
 	}})
 }

@@ -50,6 +50,8 @@ type host struct {
 	dc               wire.DC
 	frozen, draining bool
 	deaf             bool // it renews its lease, and ignores orders
+	hooked           bool // it has a hook for a destroy
+	askedForHook     bool
 	version          uint64
 	lease            time.Duration // that it asks for
 	leasedUntil      time.Duration
@@ -181,8 +183,12 @@ func (s *stage) say(h *host, m wire.Message) {
 
 func (s *stage) heartbeat(h *host) {
 	if !h.frozen {
+		methods := []string{kind + "add"}
+		if h.hooked {
+			methods = append(methods, kind+wire.MethodDestroy)
+		}
 		s.say(h, &wire.Heartbeat{
-			Methods: []string{kind + "add"}, HostVersion: h.version, Draining: h.draining, Full: h.full, Load: h.load,
+			Methods: methods, HostVersion: h.version, Draining: h.draining, Full: h.full, Load: h.load,
 			AskedAt: int64(s.now), Lease: int64(h.lease),
 			SustainedRoundTrip: int64(h.roundTrip), PeakRoundTrip: int64(h.roundTrip),
 		})
@@ -209,6 +215,9 @@ func (s *stage) obey(h *host, body wire.Message) {
 		h.term, h.session = m.Term, m.Session
 		h.leasedUntil = max(h.leasedUntil, time.Duration(m.AskedAt+m.Duration))
 	case *wire.State:
+		if h.woken.GetId() != m.Id || h.woken.GetGeneration() != m.Generation {
+			h.saves = 0
+		}
 		h.woken = m
 	case *wire.Saved:
 		h.beat, h.seal = m.Beat, m.Seal
@@ -217,6 +226,7 @@ func (s *stage) obey(h *host, body wire.Message) {
 	case *wire.Ring:
 		s.onRing(h, m)
 	case *wire.Order:
+		h.askedForHook = h.askedForHook || m.Destroying
 		if m.Kind == wire.Order_STOP && !h.deaf {
 			s.say(h, &wire.Stopped{Session: h.session, Key: m.Key, Id: m.Id, Generation: m.Generation})
 		}

@@ -35,10 +35,6 @@ const (
 // CodeQuotaExceeded refuses a request that would make a namespace or an actor grow past a quota. It saved nothing.
 const CodeQuotaExceeded = "quota_exceeded"
 
-// CodeQuarantined says that the actor keeps killing its hosts, and is not woken for hours. It is not retryable.
-// An actor's first quarantine may be a coincidence, so that one has the retryable CodeUnavailable.
-const CodeQuarantined = "quarantined"
-
 // Of streams, and of calls between actors.
 const (
 	CodeStreamBroken = "stream_broken" // retryable, but only by the caller, who then gets the parts of a new run
@@ -62,6 +58,7 @@ const (
 const (
 	CodeStaleRoute   = "stale_route"   // that generation does not run here, or that binding was replaced
 	CodeConfirmActor = "confirm_actor" // see Request.FailsOver
+	CodeSuperseded   = "superseded"    // another process answers at the address of the node that dials
 )
 
 // Errorf makes the error of a request that did not take effect and never will.
