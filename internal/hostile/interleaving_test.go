@@ -17,7 +17,7 @@ import (
 // FuzzInterleavings is FuzzTenant with several hosts, quotas and trials, and with frames still on their way when the next move
 // is made. Its input is only a seed.
 func FuzzInterleavings(f *testing.F) {
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -143,11 +143,6 @@ func (x *mix) dice() *wiretest.Dice {
 	return wiretest.New(rolls, x.words...)
 }
 
-func (x *mix) save(h *host, state *wire.State) *wire.Save {
-	h.seq++
-	return &wire.Save{Term: h.lease.GetTerm(), Key: state.Key, Id: state.Id, Generation: state.Generation, Seq: h.seq}
-}
-
 // once is expect, for a request that must not be answered twice.
 func (x *mix) once() func(*wire.Reply) {
 	done, called := x.expect(), false
@@ -214,7 +209,7 @@ func (x *mix) answer(h *host) {
 
 // write saves entries.
 func (x *mix) write(h *host, state *wire.State) {
-	m := x.save(h, state)
+	m := h.nextSave(state)
 	slot := make(kv.Batch, wire.ReceiptHeader)
 	slot.Add(kv.Put, []byte("once"), make([]byte, x.IntN(2)*600+1))
 	all := []*wire.Entry{
@@ -239,7 +234,7 @@ func (x *mix) write(h *host, state *wire.State) {
 
 // post saves an outbox.
 func (x *mix) post(h *host, state *wire.State) {
-	m := x.save(h, state)
+	m := h.nextSave(state)
 	m.Outbox, m.ReceiptBytes = &wire.Outbox{Epoch: 1}, 1000
 	for range x.IntN(3) {
 		p := &wire.Post{Number: x.posted, Data: make([]byte, x.IntN(8)/7*200+x.IntN(30)/29*(2<<20)), Code: uint32(x.IntN(6) / 5 * 1011)}

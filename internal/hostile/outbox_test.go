@@ -13,10 +13,11 @@ import (
 // saveOutbox reports whether the home has taken the Save.
 func (h *host) saveOutbox(state *wire.State, outbox *wire.Outbox) bool {
 	h.w.events, h.w.bytes = 0, 0
-	h.seq += 10
-	h.say(&wire.Save{Term: h.lease.Term, Key: state.Key, Id: state.Id, Generation: state.Generation, Seq: h.seq, Outbox: outbox})
+	m := h.nextSave(state)
+	m.Outbox, h.saved = outbox, nil
+	h.say(m)
 	h.w.settle()
-	return h.saved.GetSeq() == h.seq && h.saved.Id == state.Id
+	return h.saved != nil
 }
 
 func (w *tenants) wake(key string) *wire.State {
