@@ -93,63 +93,6 @@ func securityDieOwing(t *testing.T, keyLength int) {
 	}
 }
 
-// A new leader loads every outbox that has a party, and sets all their trims for the same instant. Each trim writes an erasure
-// of 79 bytes, so 186,000 of them are over MaxBatch. The batch never commits, and so every later leader does the same.
-//
-// This takes some minutes. The Saves are so arranged that the first leader leaves the posts alone, which only spares the test
-// from having to write them all within 40 s of a change of leader.
-func TestATenantsOutboxesCannotPanicEveryLeader(t *testing.T) {
-	soak(t)
-	const actors = 195_000 // of the 1,000,000 that a namespace may have by default
-	p := securityStart(t, 3072)
-	victim := p.tenant("victim", "")
-	p.sh("berth namespace create evil --dir cluster")
-	token := p.token("host", "evil")
-	h, err := p.rawHost(token, "evil/a/m")
-	p.must(err)
-	c, err := p.dial(token)
-	p.must(err)
-	keys := securityKeys(actors, 8, h.shards)
-	save := func(key string, outbox *wire.Outbox) {
-		outbox.Epoch, outbox.Parties = 1, []string{"p"}
-		for range 5 {
-			h.mu.Lock()
-			s := h.states["evil/a/"+key]
-			h.mu.Unlock()
-			if s != nil && h.save(s, &wire.Save{Outbox: outbox, ReceiptBytes: wire.EntryCharge}, 3*time.Second) {
-				return
-			}
-			p.callUntilAnswered(c, key)
-		}
-	}
-	began := time.Now()
-	securityEach(actors, 256, func(i int) {
-		p.callUntilAnswered(c, keys[i])
-		save(keys[i], &wire.Outbox{Next: 1, Posts: []*wire.Post{{Number: 0}}})
-		save(keys[i], &wire.Outbox{Next: 0})
-	})
-	time.Sleep(25 * time.Second)
-	securityEach(actors, 256, func(i int) { save(keys[i], &wire.Outbox{Next: 1}) })
-	h.Close()
-	p.sh("berth namespace suspend evil --dir cluster")
-	t.Logf("after %.0f s the tenant has gone, and is suspended", time.Since(began).Seconds())
-	p.wantServed("before the restart", victim)
-
-	for start := 1; start <= 3; start++ {
-		before := p.panics(0)
-		p.kill(0)
-		p.launch(0)
-		began = time.Now()
-		for time.Since(began) < 70*time.Second && p.panics(0) == before {
-			time.Sleep(200 * time.Millisecond)
-		}
-		if p.panics(0) == before {
-			return
-		}
-		t.Errorf("start %d: the node panicked after %.0f s", start, time.Since(began).Seconds())
-	}
-}
-
 // Nothing bounds a shard's claims in flight. Every 10 s sweepVotes writes them all again, and when they hang, or a new leader takes
 // them up, all are recovered at the same instant. Each vote has its key twice, so 7,000 with keys of 1 KiB are over MaxBatch.
 //

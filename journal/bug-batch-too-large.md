@@ -23,9 +23,12 @@ The option that lost was to cut any batch wherever it reached the limit. That ne
 
 **Tests.** In `internal/shard`: `batch_bound_test.go`, `suspects_batch_test.go` and `versions_in_flight_test.go` have the first cases. The bound now keeps some of those from getting near the limit,
 so `undecided_test.go` starts from a disk that already has 16,000 votes. In `internal/lead`, `bounds_test.go`. In `internal/store`, `TestABatchThatIsTooLargeEndsOnlyItsTerm`.
-On a cluster, `TestAHostsDeathCannotPanicANode`, and nine more in the soak. Every stage of `internal/shard`, the simulator and `internal/hostile` fail on a batch or a frame that is too large. One seed in seven has the longest keys, and so do both fuzzers.
+On a cluster, `TestAHostsDeathCannotPanicANode`, and eight more in the soak. Every stage of `internal/shard`, the simulator and `internal/hostile` fail on a batch or a frame that is too large. One seed in seven has the longest keys, and so do both fuzzers.
 
 `TestAHostsDeathFitsInABatch` and `TestALossOfDataFitsInABatch` made their actors with 64,000 creates a second, some of which are now refused. They ask again for those, and so still have as many actors.
+`TestATenantsOutboxesCannotPanicEveryLeader` passed on a cluster with this fix. It has since been deleted, because [a later one](bug-saved-parties-stop-node.md) refuses the 195,000 parties that it began with.
+`TestTimersThatAreDueTogetherWaitForTheStore` takes its place, with four times the bytes.
+A cluster that the old code had put in the crash loop, with 23 exits in 25 s, was given the new binary. No node ended after that, and creates succeeded.
 
 **Cost.** One namespace can have about 12,000 creates with short keys under way in a shard, or 1,000 with the longest. A survey takes one more round trip for each 512 KiB of votes.
 `Survey`, `Surveyed` and `Remains` have new fields.
