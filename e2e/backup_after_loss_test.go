@@ -3,9 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,7 +16,6 @@ import (
 
 // A backup that runs on a schedule goes on running after a loss. It must not put a file without the actors in place of the one with them.
 func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
-	knownBug(t, "empty-backup-replaces-good")
 	t.Parallel()
 	restores := func(s *opsSite, to string) {
 		s.Log(s.cli("restore a.backup --dir cluster --dc " + to))
@@ -25,13 +26,11 @@ func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
 		out, err := s.attempt(line)
 		s.Logf("berth %s: error %v\n%s\n%s", line, err, out, s.cli("backup verify a.backup"))
 	}
-	// The hold is on at all times, as docs/operations/backup-and-restore.md suggests for nodes that come back on empty disks by themselves.
 	for name, again := range map[string]bool{"control": false, "under the hold": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newOpsSite(t, 2, 1, 1, 1)
 			s.host("a")
 			s.expect(1, s.counts("a", "a", "add"))
-			s.cli("restore hold --dir cluster --dc a")
 			nightly(s, "backup a.backup --dir cluster --dc a")
 			s.wipe("a-node-1")
 			s.start("a-node-1")
@@ -50,7 +49,7 @@ func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
 		s.cli("backup a.backup --dir cluster --dc a")
 		s.wipe("a-node-1")
 		nightly(s, "backup a.backup --dir cluster")
-		s.insist("restore hold --dir cluster --dc b")
+		nightly(s, "backup a.backup --dir cluster --dc b")
 		s.insist("dc declare-lost a --yes --dir cluster")
 		restores(s, "b")
 	})
@@ -70,9 +69,8 @@ func opsKeepCalling(keys int, call func(key int)) (stop func()) {
 	return func() { done.Store(true); calling.Wait() }
 }
 
-// One datacenter of three is lost, and a second has restarted since. The runbook's first step is the hold.
+// One datacenter of three is lost, and a second has restarted since. No hold can be decided before the declaration.
 func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
-	knownBug(t, "hold-comes-too-late")
 	t.Parallel()
 	for name, restart := range map[string]bool{"control": false, "a survivor has restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -90,11 +88,8 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 			stop := opsKeepCalling(s.keys, func(key int) { s.ask(time.Millisecond, "a", fmt.Sprint("c-", key), "get") })
 			defer stop()
 
-			out, err := s.attempt("restore hold --dir cluster --dc a")
-			t.Logf("the hold: error %v\n%s", err, out)
 			t.Log(s.insist("dc declare-lost c --yes --dir cluster"))
-			time.Sleep(time.Second) // to type it again
-			s.insist("restore hold --dir cluster --dc a")
+			time.Sleep(time.Second) // to type the next command
 			t.Log(s.insist("restore c.backup --dir cluster --dc a"))
 			s.cli("restore release --dir cluster --dc a")
 			s.expect(1, s.counts("a", "c", "get"))
@@ -102,9 +97,9 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 	}
 }
 
-// A datacenter is cut off while another is declared lost. The operator has set the hold first, and has been told that it is done.
+// A datacenter is cut off while another is declared lost.
 func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
-	knownBugInSoak(t, "hold-comes-too-late")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1})
 	berth := func(args ...string) (out string) {
 		w.until(fmt.Sprint(args, " succeeds"), func() bool {
@@ -131,7 +126,6 @@ func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
 		})
 	}
 	creating.Wait()
-	t.Log(berth("restore", "hold", "--dc", usEast))
 	t.Log(berth("dc", "declare-lost", euWest, "--yes"))
 
 	var afresh atomic.Int32
@@ -155,4 +149,80 @@ func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
 	if strings.Contains(fmt.Sprint(counts), "0") {
 		t.Errorf("after the restore the counters are at %v, and each is at 1 in the backup", counts)
 	}
+}
+
+// runbook returns the commands of "A lost datacenter" in docs/operations.md, for a site that has lost e and restores in a.
+func runbook(s *opsSite) (lines []string) {
+	page, err := os.ReadFile("../docs/operations.md")
+	s.must(err)
+	_, section, _ := strings.Cut(string(page), "### A lost datacenter\n")
+	_, block, _ := strings.Cut(section, "```sh\n")
+	block, _, _ = strings.Cut(block, "```")
+	for line := range strings.Lines(strings.NewReplacer("eu-west", "e", "us-east", "a").Replace(block)) {
+		line, _, _ = strings.Cut(strings.TrimPrefix(line, "berth "), "#")
+		if strings.Contains(line, "declare-lost") {
+			line += " --yes"
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// The cluster is secured, backups run on a schedule throughout, callers keep writing, and d is frozen, which cuts it off.
+func TestTheRunbookForALostDatacenter(t *testing.T) {
+	s := newOpsSite(t, 2, 1, 1, 1, 1, 1)
+	homes := []string{"a", "d", "e"}
+	for _, dc := range homes {
+		s.host(dc)
+		s.expect(1, s.counts(dc, dc, "add"))
+	}
+	s.cli("backup e.backup --dir cluster --dc e")
+	stopBackups := opsKeepCalling(len(homes), func(i int) {
+		_, _ = s.attempt(fmt.Sprintf("backup %[1]s.backup --dir cluster --dc %[1]s", homes[i])) // nobody reads a schedule's errors
+		time.Sleep(time.Second)
+	})
+	defer stopBackups()
+
+	s.wipe("e-node-1")
+	s.killHost("e")
+	s.signal(syscall.SIGSTOP, "d-node-1")
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	for key := range s.keys {
+		for _, home := range []string{"a", "e"} {
+			writing.Go(func() {
+				if a := s.ask(4*patience, "b", fmt.Sprint(home, "-", key), "add"); a.Status != http.StatusOK || a.Count != 2 {
+					t.Errorf("%s-%d had counted 1, and answers %d %s", home, key, a.Status, a.Body)
+				}
+			})
+		}
+	}
+	s.until("both are seen to be gone", func() bool {
+		text, _ := s.attempt("status --dir cluster --dc a")
+		return strings.Contains(text, "No node of d answers") && strings.Contains(text, "No node of e answers")
+	})
+
+	steps := runbook(s)
+	t.Log(s.insist(steps[0])) // it is refused until every shard has missed e
+	if text, _ := s.attempt("status --dir cluster --dc a"); !strings.Contains(text, "berth restore release") {
+		t.Errorf("the status does not say what to do next:\n%s", text)
+	}
+	s.signal(syscall.SIGCONT, "d-node-1")
+	stopReading := opsKeepCalling(s.keys, func(key int) { s.ask(time.Millisecond, "d", fmt.Sprint("e-", key), "get") })
+	defer stopReading()
+	s.start("e-node-1")
+	s.awaitReady("e-node-1")
+	if out, err := s.attempt("backup e.backup --dir cluster --dc e"); err == nil {
+		t.Errorf("the replacement's backup passes for whole: %s", out)
+	}
+	for _, step := range steps[1:] {
+		t.Log(s.cli(step))
+	}
+
+	writing.Wait()
+	s.expect(2, s.counts("c", "e", "get"))
+	s.expect(1, s.counts("c", "e", "told"))
+	s.expect(2, s.counts("c", "a", "get"))
+	s.expect(1, s.counts("c", "d", "get"))
+	s.insist("backup e.backup --dir cluster --dc e")
 }

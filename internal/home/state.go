@@ -83,6 +83,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 			return
 		}
 		a.saved = m.Seq
+		h.noteSave(a, m.Entries)
 		h.t.PutValue(lead.LastSaves, m.Id, this.encode())
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
