@@ -119,10 +119,7 @@ func postsKey(next uint64) string { return string(rune(wire.PostsPrefix)) + lead
 // that was lost. With no outbox both are 0.
 func (o *Outboxes) head(prefix string) *wire.Outbox {
 	head := new(wire.Outbox)
-	o.t.Scan(lead.States, prefix+string(wire.OutboxKey), nil, func(_, value []byte) bool {
-		lead.Decode(value, head)
-		return false
-	})
+	o.t.Stored(lead.States, prefix+string(wire.OutboxKey), head)
 	return head
 }
 
