@@ -23,6 +23,8 @@ const (
 	maxHostName = 256
 	// maxAnswer bounds a reply or a part, which goes on over links that all namespaces share. An honest one is half as large.
 	maxAnswer = 2 * MaxBody
+	// maxSaveName is more than any name that a home gives.
+	maxSaveName = 128
 	// maxJoinedKey is the longest "namespace/name/key".
 	maxJoinedKey = 2*MaxName + 2 + MaxKey
 )
@@ -41,6 +43,9 @@ func CheckFromHost(body Message) *Error {
 	}
 	if m, ok := body.(interface{ GetId() string }); ok && len(m.GetId()) > IDLength {
 		return tooLong("an actor's ID", IDLength)
+	}
+	if m, ok := body.(interface{ GetLastSave() []byte }); ok && len(m.GetLastSave()) > maxSaveName {
+		return tooLong("the name of a Save", maxSaveName)
 	}
 	switch m := body.(type) {
 	case *Heartbeat:
