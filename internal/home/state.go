@@ -72,6 +72,11 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	before := a.size
 	var tickets []uint64
 	if m.Seq > a.saved && (last.generation != m.Generation || m.Seq >= last.seq) {
+		if !h.outboxes.HasRoomFor(m.Key, m.Outbox) {
+			h.t.Note("refused a Save that adds a party")
+			h.refuseSaves(a)
+			return
+		}
 		size, fits := h.sizeAfter(a, m)
 		if !fits {
 			h.refuseSaves(a) // if it waited for room, the actor could not be read, moved or destroyed
