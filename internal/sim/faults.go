@@ -93,6 +93,9 @@ func (w *world) strike(kind faultKind, victim *process) {
 	if w.plan.storm && (victim.dc.index != 0 || victim.addr.IsHost()) {
 		victim = pick(w, w.datacenters[0].nodes...).process
 	}
+	if w.plan.oneHome && victim.dc.index != 0 {
+		victim = pick(w, w.datacenters[0].processes()...)
+	}
 	if w.striking() && victim.dc.loss == nil {
 		w.logf("FAULT %s, at %s", kind.name, victim.name)
 		kind.strike(w, victim)

@@ -119,3 +119,8 @@ func TestRareBranches(t *testing.T) {
 		})
 	}
 }
+
+// Two bugs hid where a leader is replaced or held up during a wake. These seeds find them at a third of the cost of TestSingleLinks's.
+func TestLeadersChangeAtWakes(t *testing.T) {
+	cover(t, seedsToRun(3), inTurn(linkSeeds+wakeSeeds+handoverSeeds), nil)
+}
