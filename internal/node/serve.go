@@ -47,8 +47,9 @@ func (n *node) admit(hello *wire.Hello, state tls.ConnectionState) (*wire.Welcom
 func (n *node) serve(conn *transport.Conn, hello *wire.Hello) {
 	switch addr := wire.Addr(hello.Addr); hello.Role {
 	case wire.Hello_NODE:
-		if hello.Roster == nil {
-			n.serveNode(conn, addr, hello.Bulk)
+		// One that only greets is checked too, since the last node dials no link, and would never be told that it was superseded.
+		if n.confirm(addr, hello.Process) && hello.Roster == nil {
+			n.serveNode(conn, addr, hello.Process, hello.Bulk)
 		}
 	case wire.Hello_WEB:
 		n.web.add(webConn{conn.Stream(), conn.GreetedAt()})
@@ -143,7 +144,7 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 			} else if int(f.Shard) < len(n.lanes) {
 				n.deliverFor(from, f)
 			}
-		case *wire.Load, *wire.Save, *wire.Nudge, *wire.Recall, *wire.Stopped, *wire.Trial:
+		case *wire.Load, *wire.Save, *wire.Recall, *wire.Stopped, *wire.Trial:
 			if g.hosts(m.(interface{ GetKey() string }).GetKey()) && int(f.Shard) < len(n.lanes) {
 				n.deliverFor(from, f)
 			}
