@@ -33,6 +33,7 @@ func (w *world) wipe(victim *process) {
 		w.wipeAllDisks(victim.dc)
 	} else if dc := victim.dc; w.mayDamage(dc) {
 		w.note("sim: wiped a datacenter")
+		w.expectHold()
 		w.replaceDisks(check.Wipe, dc, slices.Repeat([]durable{{data: new(disk)}}, len(dc.groups)))
 	}
 }
