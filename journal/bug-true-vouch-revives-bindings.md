@@ -6,6 +6,6 @@
 
 **Fix.** A takeover from disks that may lack commits needs the other datacenters, whatever an operator says. Its epoch is marked, and so are its successors, until a life begins. So a cut just after such a takeover cannot be vouched through either (`store/lives.go`).
 
-**Tests.** `TestVouchRecordsALossOnlyIfCommitsMayBeMissing` and `TestNoVouchServesAnEpochThatMayLackCommits` in `internal/store`; `TestATrueVouchBringsBackNoBinding` in `e2e`.
+**Tests.** `TestVouchRecordsALossOnlyIfCommitsMayBeMissing` and `TestNoVouchServesAnEpochThatMayLackCommits` in `internal/store`; `TestAnOperatorsWordDoesNotServeDisksThatMayLackCommits` in `internal/shard`; `TestATrueVouchBringsBackNoBinding` in `e2e`.
 
 **Cost.** Such a shard waits for the heal.

@@ -30,6 +30,7 @@ func TestLostDataIsSafe(t *testing.T) {
 		"3_rollback":              among(3, dcA, dcC).recovering(1).with(faults{dcA: {rollback}}),
 		"3_wipe_two_recoveries":   among(3, dcB, dcC).recovering(2, dcB, dcC).with(faults{dcA: {wipe}}),
 		"3_unnoticed_power_cut":   among(3, dcA, dcC).with(faults{dcA: {unnoticed}}).withPowerCut(),
+		"4_two_wiped":             among(4, dcA, dcD).with(faults{dcC: {wipe}, dcD: {wipe}}),
 		"5_rollback_and_lost":     among(5, dcA, dcE).with(faults{dcA: {rollback}, dcC: {lost}}),
 		"5_two_lost_and_suspect":  among(5, dcA, dcE).with(faults{dcA: {suspect}, dcD: {lost}, dcE: {lost}}),
 		"5_lost_wipe_recovery":    among(5, dcA).recovering(1, dcC).with(faults{dcA: {lost}, dcB: {wipe}}),
@@ -45,17 +46,19 @@ func TestLostDataIsSafeSoak(t *testing.T) {
 		t.Skip("set BERTH_SOAK=1")
 	}
 	for name, s := range map[string]scope{
-		"3_two_recoveries":        among(3, dcA, dcC).recovering(2).with(faults{dcA: {rollback}}),
-		"3_twice_and_suspect":     among(3, dcA, dcC).recovering(1).with(faults{dcA: {rollback, rollback}, dcB: {suspect}}),
-		"3_unnoticed_power_cut":   among(3, dcA, dcB, dcC).recovering(1, dcA).with(faults{dcB: {unnoticed}}).withPowerCut(),
-		"5_power_cut":             among(5, dcA, dcE).withPowerCut(),
-		"5_two_lost_power_cut":    among(5, dcA, dcE).with(faults{dcD: {lost}, dcE: {lost}}).withPowerCut(),
-		"5_lost_wipe_power_cut":   among(5, dcA).with(faults{dcA: {lost}, dcB: {wipe}}).withPowerCut(),
-		"5_two_back_and_suspect":  among(5, dcA, dcE).with(faults{dcA: {suspect}, dcD: {rollback}, dcE: {rollback}}),
-		"5_two_replaced":          among(5, dcA, dcE).with(faults{dcA: {suspect}, dcD: {replaced}, dcE: {replaced}}),
-		"5_two_back_twice":        among(5, dcA).recovering(1, dcC).with(faults{dcA: {rollback, rollback}, dcB: {rollback, rollback}}),
-		"5_two_recoveries":        among(5, dcA).recovering(2, dcB, dcC).with(faults{dcA: {lost}, dcB: {wipe}}),
-		"5_conflict_and_recovery": among(5, dcA, dcE).recovering(1, dcC).with(faults{dcA: {lost}, dcB: {wipe}}),
+		"3_two_recoveries":         among(3, dcA, dcC).recovering(2).with(faults{dcA: {rollback}}),
+		"3_twice_and_suspect":      among(3, dcA, dcC).recovering(1).with(faults{dcA: {rollback, rollback}, dcB: {suspect}}),
+		"3_unnoticed_power_cut":    among(3, dcA, dcB, dcC).recovering(1, dcA).with(faults{dcB: {unnoticed}}).withPowerCut(),
+		"4_two_wiped_and_recovery": among(4, dcA, dcD).recovering(1, dcB).with(faults{dcC: {wipe}, dcD: {wipe}}),
+		"4_two_back_and_suspect":   among(4, dcA, dcD).with(faults{dcA: {suspect}, dcC: {rollback}, dcD: {rollback}}),
+		"5_power_cut":              among(5, dcA, dcE).withPowerCut(),
+		"5_two_lost_power_cut":     among(5, dcA, dcE).with(faults{dcD: {lost}, dcE: {lost}}).withPowerCut(),
+		"5_lost_wipe_power_cut":    among(5, dcA).with(faults{dcA: {lost}, dcB: {wipe}}).withPowerCut(),
+		"5_two_back_and_suspect":   among(5, dcA, dcE).with(faults{dcA: {suspect}, dcD: {rollback}, dcE: {rollback}}),
+		"5_two_replaced":           among(5, dcA, dcE).with(faults{dcA: {suspect}, dcD: {replaced}, dcE: {replaced}}),
+		"5_two_back_twice":         among(5, dcA).recovering(1, dcC).with(faults{dcA: {rollback, rollback}, dcB: {rollback, rollback}}),
+		"5_two_recoveries":         among(5, dcA).recovering(2, dcB, dcC).with(faults{dcA: {lost}, dcB: {wipe}}),
+		"5_conflict_and_recovery":  among(5, dcA, dcE).recovering(1, dcC).with(faults{dcA: {lost}, dcB: {wipe}}),
 
 		// Each lacks one of the three things that break agreement in TestEachAssumptionIsNeeded.
 		"5_unnoticed_none_suspect":   among(5, dcA, dcE).with(faults{dcD: {unnoticed}, dcE: {unnoticed}}),

@@ -113,6 +113,8 @@ func (d *Directory) Waiting() error {
 		return errors.New("is about to finish rejoining")
 	case d.t.Progress.LossWitnessed:
 		return fmt.Errorf("has lost data, and %w", err)
+	case d.t.Incomplete && !errors.Is(err, errNoWitnesses):
+		return fmt.Errorf("went on from disks that may lack commits, and %w", err)
 	}
 	return fmt.Errorf("may have lost data, and %w", err)
 }
@@ -145,7 +147,8 @@ func (d *Directory) obstacle() error {
 	switch {
 	case !d.surveyedEnough():
 		return fmt.Errorf("waits to hear from %s", strings.Join(d.unanswered(), ", "))
-	case witnesses < d.t.Cluster.Majority()-len(d.consensus.Lost):
+	// Every decision is with a majority. With an even number of datacenters, half of them share a member with each.
+	case witnesses < min(d.consensus.SurveyQuorum(), d.t.Cluster.Majority()-len(d.consensus.Lost)):
 		return errNoWitnesses
 	case d.leasesMayHold():
 		return errors.New("waits for the leases of its last life to lapse")

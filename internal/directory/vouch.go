@@ -24,8 +24,9 @@ const (
 
 // Vouch records an operator's word that the disks have lost nothing. It holds until the rejoin ends or the shard is suspect
 // again. It does nothing unless the shard is rejoining, nor if the shard is empty or is known to have lost data.
+// Nor does it if the disks may lack commits for another reason than their age, since those may have ended bindings.
 func (d *Directory) Vouch() {
-	if d.Serving() || d.t.Progress.Vouched {
+	if d.Serving() || d.t.Progress.Vouched || d.t.Incomplete {
 		return
 	}
 	d.t.Progress.Vouched = true

@@ -413,6 +413,9 @@ func (h *Home) OnRejoined(lostData bool) {
 		h.recordLoss()
 	} else {
 		h.recordGap()
+		if h.t.Incomplete {
+			h.changeLosses(func(all *wire.Losses) { all.DoubtedAt = wire.Millis(h.t.Wall()) })
+		}
 	}
 	h.t.SaveProgress()
 }

@@ -61,6 +61,8 @@ type Config struct {
 	Lost bool
 	// LostEpochEnd is one more than the Epoch of those commits, or 0 if that is not known.
 	LostEpochEnd uint64
+	// Incomplete says that the store went on from disks that may lack commits, though none need be an old copy.
+	Incomplete bool
 	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
 	Epoch uint64
 	// Reader must show nothing that a later term wrote: see kv.TermReader.

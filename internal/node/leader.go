@@ -64,8 +64,6 @@ type leader struct {
 	node  *node
 	shard wire.Shard
 	core  *shard.Leader // nil unless this node leads
-	// incomplete is that of the present term's store.Event. No operator's word makes such a shard serve.
-	incomplete bool
 	// waiting says why a shard that this node leads does not serve yet.
 	waiting atomic.Pointer[error]
 	term    atomic.Uint64 // 0 unless this node leads
@@ -180,7 +178,7 @@ func (l *leader) duringTerm(work func()) {
 // handle gives the core a turn's frames, and settles it.
 func (l *leader) handle(now time.Duration, letters []letter, more bool) {
 	l.core.Regroup(l.node.nodes())
-	if l.node.vouched(now) && !l.incomplete {
+	if l.node.vouched(now) {
 		l.core.Vouch()
 	}
 	if more || len(letters) >= backlog {
@@ -259,10 +257,10 @@ func (l *leader) onEvent(now time.Duration, e store.Event) {
 	case store.Elected:
 		n.log.Info("leading", "shard", l.shard, "term", e.Term)
 		n.metrics.elections.Inc()
-		l.incomplete = e.Incomplete
 		l.core = shard.Lead(lead.Config{
 			Cluster: n.cluster, Self: n.self, Shard: l.shard, Elected: e.Term, Suspect: e.Suspect, Lost: e.Lost, LostEpochEnd: e.LostEpochEnd, Epoch: e.Epoch,
-			Reader: e.Reader,
+			Incomplete: e.Incomplete,
+			Reader:     e.Reader,
 			Propose: func(b kv.Batch) {
 				l.proposed = append(l.proposed, proposal{clock.Now(), commitCopies * len(b)})
 				l.uncommitted.Add(commitCopies * len(b))

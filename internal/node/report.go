@@ -48,6 +48,7 @@ func (n *node) report() *wire.Report {
 		if term := l.term.Load(); term != 0 {
 			led := &wire.LeaderReport{Shard: uint32(l.shard), Term: term, Lost: l.lost.Load(), Holding: l.holding.Load()}
 			led.Losses, led.Vouched = l.losses.Load().GetLosses(), l.vouched.Load()
+			led.DoubtedAt = l.losses.Load().GetDoubtedAt()
 			if quarantined := l.quarantined.Load(); quarantined != nil {
 				led.Quarantined = *quarantined
 			}

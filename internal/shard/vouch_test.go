@@ -47,6 +47,25 @@ func TestAnOperatorsWordLetsACutOffShardServeItsOwn(t *testing.T) {
 	}
 }
 
+// Two disks were empty, and the cut began between the takeover and the end of the rejoin.
+func TestAnOperatorsWordDoesNotServeDisksThatMayLackCommits(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(s.diskOf(dcA))
+	cfg := s.leaders[dcA].t.Config
+	cfg.Incomplete = true
+	*s.leaders[dcA] = *Lead(cfg, s.now)
+	s.leaders[dcA].Vouch()
+	if s.run(2 * prologue); s.leaders[dcA].Waiting() == nil {
+		t.Fatal("served from disks that may lack commits")
+	}
+	s.cut[dcA] = false
+	s.run(time.Second)
+	s.wantRejoined(dcA, false)
+	if s.leaders[dcA].Losses().DoubtedAt == 0 {
+		t.Fatal("the status is not told that a loss cannot be ruled out")
+	}
+}
+
 func TestAnOperatorsWordWaitsForTheOldLeases(t *testing.T) {
 	s := newBackupStage(t)
 	s.restartCutOff(s.diskOf(dcA))

@@ -47,6 +47,20 @@ func (a *assembly) diagnoseLosses(dc wire.DC) {
 		"Each actor is told before it next runs. If you have a newer backup, restore it now: an actor that has been told is not restored. This is shown for 24 hours.")
 }
 
+// diagnoseDoubts is for shards that may have lost writes of which no witness is left.
+func (a *assembly) diagnoseDoubts(dc wire.DC) {
+	var latest uint64
+	for _, node := range a.cluster.NodesOf(dc) {
+		for _, leader := range a.reports[node].GetLeaders() {
+			latest = max(latest, leader.DoubtedAt)
+		}
+	}
+	if name := a.dcName(dc); latest != 0 && a.Time.Sub(time.UnixMilli(int64(latest))) < lossShownFor {
+		a.report(Warning, name, fmt.Sprintf("On %s, shards of %s went on with most of their disks empty. Nothing shows that writes are missing, but that cannot be ruled out.", formatMillis(latest), name),
+			"No actor has been told. Only writes that the disk which was left had yet to receive can be missing. This is shown for 24 hours.")
+	}
+}
+
 func formatMillis(unixMs uint64) string {
 	return time.UnixMilli(int64(unixMs)).UTC().Format("2 January at 15:04:05 MST")
 }

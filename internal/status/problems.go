@@ -30,6 +30,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseHosts(dc)
 			a.diagnoseOmens(dc)
 			a.diagnoseLosses(dc)
+			a.diagnoseDoubts(dc)
 			a.diagnoseQuarantines(dc)
 		}
 	}
@@ -163,7 +164,7 @@ func (a *assembly) waitingAdvice(dc wire.DC, why string) string {
 	}
 	advice := fmt.Sprintf("Bring %s back. Only a datacenter that is off for good may be declared lost instead.", list(awaited))
 	if strings.HasPrefix(why, "may have lost data") { // nobody can vouch for disks that are known to have
-		advice += " " + a.vouchAdvice(dc, nil, true)
+		advice += " If that must wait, " + a.vouchAdvice(dc, nil, true)
 	}
 	return advice
 }
@@ -180,7 +181,7 @@ func (a *assembly) whyLeaderless(dc wire.DC, replicas []wire.Addr) (why, advice 
 		advice = fmt.Sprintf("Start %s, each on its own disk if it has one, or mend the network in between. Wipe no disk.", list(missing))
 		if off := a.names(a.missing(nodes)); len(nodes)-len(off) >= 2 { // one node cannot go on alone, whoever vouches for it
 			// With most of its voters missing, a shard needs the other datacenters whatever the operator says.
-			advice += " " + a.vouchAdvice(dc, off, false) + " Writes that only they have are lost, and the actors are told so."
+			advice += " If that must wait, " + a.vouchAdvice(dc, off, false) + " Writes that only they have are lost, and the actors are told so."
 		}
 		return fmt.Sprintf("waits for %s, which %s down, frozen or cut off, since a leader needs most of the %d replicas", list(missing), are(missing), len(replicas)), advice
 	}
@@ -227,12 +228,16 @@ func (a *assembly) unvouchedAdvice(dc wire.DC, why string) string {
 	if cutOff {
 		remedies = append(remedies, "Restore the links to the other datacenters, which can vouch for the disks.")
 	}
-	if len(remedies) == 0 {
+	if len(remedies) == 0 && a.anyLinkDown(dc) {
+		return "Mend the link between the nodes that do not hear each other. Or else stop one of them, and run this again."
+	} else if len(remedies) == 0 {
 		return passes
 	}
-	// No operator's word can make up for commits that the disks may lack.
-	if cutOff = cutOff && !strings.Contains(why, "may lack commits"); cutOff || len(missing) > 0 {
-		remedies = append(remedies, a.vouchAdvice(dc, missing, cutOff))
+	switch {
+	case !cutOff || !strings.Contains(why, "may lack commits"):
+		remedies = append(remedies, "If that must wait, "+a.vouchAdvice(dc, missing, cutOff))
+	case len(missing) > 0: // no operator's word can stand in for the other datacenters
+		remedies = append(remedies, "Once those are in reach, "+a.vouchAdvice(dc, missing, false))
 	}
 	return strings.Join(remedies, " ")
 }
@@ -249,7 +254,7 @@ func (a *assembly) vouchAdvice(dc wire.DC, off []string, cutOff bool) string {
 		command, outcome = command+" --cut-off", "serve its own actors from the disks that are there"
 		promises = append(promises, "no disk is an old copy")
 	}
-	return fmt.Sprintf("If that must wait, `%s` lets %s %s. It is safe only if %s.", command, a.dcName(dc), outcome, strings.Join(promises, ", and "))
+	return fmt.Sprintf("`%s` lets %s %s. It is safe only if %s.", command, a.dcName(dc), outcome, strings.Join(promises, ", and "))
 }
 
 func (a *assembly) blame(nodes ...string) {
@@ -285,6 +290,14 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 			}
 		}
 	}
+}
+
+// anyLinkDown is for a datacenter whose nodes have all answered.
+func (a *assembly) anyLinkDown(dc wire.DC) bool {
+	nodes := a.cluster.NodesOf(dc)
+	return slices.ContainsFunc(nodes, func(node wire.Addr) bool {
+		return slices.ContainsFunc(nodes, func(other wire.Addr) bool { return other != node && !a.linked(node, other) && !a.linked(other, node) })
+	})
 }
 
 func (a *assembly) anyLeaderless(dc wire.DC) bool {

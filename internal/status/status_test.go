@@ -65,6 +65,8 @@ func (s *scene) apply(t *testing.T, line string) {
 				t.Fatal(err)
 			}
 			r.Leaders[0].Losses = append(r.Leaders[0].Losses, loss)
+		case "doubts":
+			r.Leaders[0].DoubtedAt = 700_000
 		case "leads":
 			r.Leaders = append(r.Leaders, &wire.LeaderReport{Shard: uint32(rest[0] - '0'), Term: 2})
 		case "deposed":

@@ -1046,6 +1046,8 @@ type LeaderReport struct {
 	// Actors that have lost their state wait for a restore.
 	Holding bool    `protobuf:"varint,110,opt,name=holding,proto3" json:"holding,omitempty"`
 	Losses  []*Loss `protobuf:"bytes,40,rep,name=losses,proto3" json:"losses,omitempty"`
+	// See Losses.
+	DoubtedAt uint64 `protobuf:"varint,123,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	// It serves its own actors on an operator's word, and has yet to rejoin.
 	Vouched bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// The first few, by key.
@@ -1124,6 +1126,13 @@ func (x *LeaderReport) GetLosses() []*Loss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *LeaderReport) GetDoubtedAt() uint64 {
+	if x != nil {
+		return x.DoubtedAt
+	}
+	return 0
 }
 
 func (x *LeaderReport) GetVouched() bool {
@@ -1517,14 +1526,16 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xf8\x01\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x97\x02\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\rR\x04lost\x12\x18\n" +
 	"\aholding\x18n \x01(\bR\aholding\x12&\n" +
-	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x18\n" +
+	"\x06losses\x18( \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\x1d\n" +
+	"\n" +
+	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12\x18\n" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
 	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xdf\x01\n" +
 	"\n" +

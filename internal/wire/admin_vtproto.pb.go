@@ -383,6 +383,7 @@ func (m *LeaderReport) CloneVT() *LeaderReport {
 	r.Waiting = m.Waiting
 	r.Lost = m.Lost
 	r.Holding = m.Holding
+	r.DoubtedAt = m.DoubtedAt
 	r.Vouched = m.Vouched
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
@@ -1480,6 +1481,13 @@ func (m *LeaderReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.DoubtedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Holding {
 		i--
 		if m.Holding {
@@ -2219,6 +2227,9 @@ func (m *LeaderReport) SizeVT() (n int) {
 	}
 	if m.Holding {
 		n += 3
+	}
+	if m.DoubtedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedAt))
 	}
 	if len(m.Quarantined) > 0 {
 		for _, e := range m.Quarantined {
@@ -4922,6 +4933,25 @@ func (m *LeaderReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Holding = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedAt", wireType)
+			}
+			m.DoubtedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quarantined", wireType)

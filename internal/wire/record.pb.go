@@ -516,7 +516,9 @@ type Losses struct {
 	// The late losses of this shard in every datacenter, in the order in which they were learned here. See internal/home/late.go.
 	Late []*Loss `protobuf:"bytes,45,rep,name=late,proto3" json:"late,omitempty"`
 	// No actor is still running that should have been told of one of the first so many of those.
-	LateStopped   uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
+	LateStopped uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
+	// When the shard last rejoined from disks that may lack commits, with no witness of a loss. As in Loss, or 0.
+	DoubtedAt     uint64 `protobuf:"varint,123,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *Losses) GetLate() []*Loss {
 func (x *Losses) GetLateStopped() uint32 {
 	if x != nil {
 		return x.LateStopped
+	}
+	return 0
+}
+
+func (x *Losses) GetDoubtedAt() uint64 {
+	if x != nil {
+		return x.DoubtedAt
 	}
 	return 0
 }
@@ -1368,11 +1377,13 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"w\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x96\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
-	"\flate_stopped\x18. \x01(\rR\vlateStopped\"\xf9\x01\n" +
+	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12\x1d\n" +
+	"\n" +
+	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +

@@ -149,6 +149,7 @@ func (m *Losses) CloneVT() *Losses {
 	}
 	r := new(Losses)
 	r.LateStopped = m.LateStopped
+	r.DoubtedAt = m.DoubtedAt
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
 		for k, v := range rhs {
@@ -810,6 +811,13 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LateStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateStopped))
@@ -1668,6 +1676,9 @@ func (m *Losses) SizeVT() (n int) {
 	}
 	if m.LateStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateStopped))
+	}
+	if m.DoubtedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3089,6 +3100,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LateStopped |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedAt", wireType)
+			}
+			m.DoubtedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
