@@ -228,9 +228,7 @@ func (a *assembly) unvouchedAdvice(dc wire.DC, why string) string {
 	if cutOff {
 		remedies = append(remedies, "Restore the links to the other datacenters, which can vouch for the disks.")
 	}
-	if len(remedies) == 0 && a.anyLinkDown(dc) {
-		return "Mend the link between the nodes that do not hear each other. Or else stop one of them, and run this again."
-	} else if len(remedies) == 0 {
+	if len(remedies) == 0 {
 		return passes
 	}
 	switch {
@@ -290,14 +288,6 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 			}
 		}
 	}
-}
-
-// anyLinkDown is for a datacenter whose nodes have all answered.
-func (a *assembly) anyLinkDown(dc wire.DC) bool {
-	nodes := a.cluster.NodesOf(dc)
-	return slices.ContainsFunc(nodes, func(node wire.Addr) bool {
-		return slices.ContainsFunc(nodes, func(other wire.Addr) bool { return other != node && !a.linked(node, other) && !a.linked(other, node) })
-	})
 }
 
 func (a *assembly) anyLeaderless(dc wire.DC) bool {

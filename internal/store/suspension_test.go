@@ -3,8 +3,6 @@ package store
 import (
 	"math"
 	"testing"
-
-	"berth.dev/berth/internal/knownbug"
 )
 
 // storeWantCommit requires a line to commit within 30 s, three times the longest recovery that P7 names.
@@ -109,9 +107,8 @@ func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) 
 	}
 }
 
-// P7: after a power cut a shard serves within 10 s, even if one machine never returns. Here all return, but two cannot hear each other.
+// P7: after a power cut a shard serves within 10 s. Here all the nodes return, but two cannot hear each other.
 func TestAPowerCutHealsWithOneLinkDown(t *testing.T) {
-	knownbug.Expect(t, "dead-link-blocks-takeover")
 	for name, link := range map[string][2]int{"a and b": {a, b}, "a and c": {a, c}, "b and c": {b, c}} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -123,5 +120,15 @@ func TestAPowerCutHealsWithOneLinkDown(t *testing.T) {
 			s.startAll(a, b, c)
 			storeWantCommit(s, l)
 		})
+	}
+}
+
+// The link between the only two voters dies as the third node returns. It hears both, so a takeover can make it a voter.
+func TestTwoVotersThatLoseTheirLinkGoOnWithTheThird(t *testing.T) {
+	s, l := twoVoters(t)
+	s.cut[[2]int{a, b}], s.cut[[2]int{b, a}] = true, true
+	s.start(c)
+	if storeWantCommit(s, l); l.losses > 0 {
+		t.Fatal("a loss was reported")
 	}
 }
