@@ -7,7 +7,7 @@
 **Fix.** A takeover needs every voter, unless an operator names the missing one with `berth dc vouch --off`. [The rule](missing-voters.md).
 
 **Tests.** `TestOneLostDiskAndASlowBootLoseNothing`, `TestATakeoverWaitsWhenItKnowsThatItLacksCommits` and the families in `olddisk_test.go`, in `internal/store`; `TestAnOldDiskCannotOutvoteTheTruth` and, in the soak, `TestOneOldDiskAndOneAbsentNodeLoseNoWrite` in `e2e`.
-The store's simulator no longer hides the other datacenters while a node is away, and two families end with a fault left in place. The cluster's simulator no longer excuses a loss with one damaged disk.
+The store's simulator no longer hides the other datacenters while a node is away, and four families end with a fault left in place. The cluster's simulator no longer excuses a loss with one damaged disk.
 
 **Tests that were replaced.** These demanded service without a voter. Each now demands a refusal until the vouch, and then service with nothing lost: `TestPowerCutAfterWhichOneMachineStaysOff`, `TestNodeReturnsJustAsAnotherDies`, `TestVoterWhoseDiskHangsIsLeftOut`,
 `TestAPowerCutAfterWhichOneMachineIsMissing`, `TestANodeReturnsJustAsAnotherGoes`, `TestAnOldDiskCannotOutvoteTheTruth`, and three drills of `TestRealStore`. Tests that only begin with such a takeover now vouch first.
