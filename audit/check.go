@@ -74,25 +74,26 @@ const (
 	saysFarewell = "destroy-hook-runs"
 	listedOnce   = "listed-once"
 
-	servesAgain      = "serves-within-10s"
-	waitsForVoucher  = "waits-for-a-voucher"
-	refusesAtOnce    = "refuses-at-once"
-	saysWhy          = "status-says-why"
-	lossIsReported   = "loss-is-reported"
-	noFalseReport    = "no-false-loss-report"
-	olderIsKept      = "older-state-is-kept"
-	toldTimeIsTrue   = "told-time-is-true"
-	toldLate         = "told-once-witnessed"
-	operatorVouches  = "operator-can-vouch"
-	lossIsDeclared   = "declare-lost-succeeds"
-	movedAlarmRings  = "moved-alarm-rings"
-	startsInTime     = "starts-before-deadline"
-	nothingAfter1011 = "nothing-saved-after-1011"
-	keysAreOwn       = "keys-are-the-subjects-own"
-	reuseRefused     = "reused-key-is-refused"
+	servesAgain       = "serves-within-10s"
+	waitsForVoucher   = "waits-for-a-voucher"
+	refusesAtOnce     = "refuses-at-once"
+	saysWhy           = "status-says-why"
+	lossIsReported    = "loss-is-reported"
+	noFalseReport     = "no-false-loss-report"
+	olderIsKept       = "older-state-is-kept"
+	toldTimeIsTrue    = "told-time-is-true"
+	toldLate          = "told-once-witnessed"
+	operatorVouches   = "operator-can-vouch"
+	lossIsDeclared    = "declare-lost-succeeds"
+	heldUntilReleased = "held-until-released"
+	movedAlarmRings   = "moved-alarm-rings"
+	startsInTime      = "starts-before-deadline"
+	nothingAfter1011  = "nothing-saved-after-1011"
+	keysAreOwn        = "keys-are-the-subjects-own"
+	reuseRefused      = "reused-key-is-refused"
 )
 
-// rules are all of those that judge a record. The driver sees to heals, stillHeard, operatorVouches and lossIsDeclared, and underLoad judges the driver.
+// rules are all of those that judge a record. The driver sees to heals, stillHeard, operatorVouches, lossIsDeclared and heldUntilReleased, and underLoad judges the driver.
 var rules = []string{
 	oneActor, oneCreator, unasked, saved, destroyFinal, homeFollows, pinHolds, oneCopy, onlyCurrent, rises, trueReply, noLostEdits, atomicSaves,
 	atMostOnce, movesOnce, restartsOnce, noMeansNo, lossHasCause, properError, tenSeconds, servesOwn, minorityWaits, othersGoOn, brieflyStale,

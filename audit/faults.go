@@ -251,8 +251,27 @@ func (s *saboteur) loseTwo(ctx context.Context) (settled bool) {
 	return sleep(ctx, 6*time.Second) && s.settle(ctx)
 }
 
-// release lets the actors of datacenters that were declared lost start afresh.
+// expectHold requires that the residents of a datacenter which has lost all its state come to be refused as held, and none is served.
+func (s *saboteur) expectHold(ctx context.Context, home, from string) {
+	inParallel(upTo(residents), func(i int) {
+		var o *op
+		_ = eventually(ctx, func() error {
+			if o = s.send(op{Kind: add, Key: residentKey(home, i), DC: from}); o.Retryable && o.Code != held {
+				return errors.New(o.Code)
+			}
+			return nil
+		})
+		if o.Code != held {
+			s.complain(heldUntilReleased, errors.New(o.String()))
+		}
+	})
+}
+
+// release requires that the actors of datacenters that were declared lost are held, and then lets them start afresh.
 func (s *saboteur) release(ctx context.Context, gone ...string) {
+	for _, dc := range gone {
+		s.expectHold(ctx, dc, s.alive[0])
+	}
 	log.Printf("%.1f berth restore release", s.now().Seconds())
 	if err := eventually(ctx, func() error { return s.command("restore", "release", "--dc", s.alive[0]) }); err != nil {
 		s.complain(heals, err)

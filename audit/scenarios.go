@@ -256,6 +256,9 @@ func (s *stage) badDisks(bad, missing int) {
 	if back := s.up(victims[:len(victims)-missing]...); missing > 0 {
 		s.waitsFor(s.members[len(s.members)-1], stopped)
 	} else {
+		if empties == len(s.members) {
+			s.expectHold(s.ctx, s.dc, s.dc)
+		}
 		s.expectService(rowBadDisks, back, stopped)
 	}
 	s.wait(6 * time.Second)
@@ -398,7 +401,9 @@ func (s *stage) restartsAfterAVouch(disks string) {
 		s.up(s.members...)
 		s.expectRefusal(10*time.Second, "")
 		heal()
-		s.expectService(rowBadDisks, s.now(), stopped)
+		healed := s.now()
+		s.expectHold(s.ctx, s.dc, s.dc)
+		s.expectService(rowBadDisks, healed, stopped)
 	}
 	s.wait(6 * time.Second)
 }
