@@ -120,8 +120,8 @@ func ExampleActor_Restore() {
 		}
 	}
 	// Output:
-	// 0 true
-	// 0 true
+	// 11 false
+	// 12 false
 	// back to Jan  1 01:00:00 true
 	// 11 false
 	// 12 false
@@ -175,4 +175,22 @@ func ExampleActor_Stream() {
 	// good
 	// morning
 	// done <nil>
+}
+
+// With no hook for lost state, an actor does not go on from disks that went back in time until an operator accepts that.
+func ExampleActor_RollBack() {
+	h := actortest.NewHost(accounts)
+	defer h.Close()
+	alice := h.Actor("account", "alice")
+
+	_, _ = actortest.Call[int](alice, "deposit", 10)
+	alice.RollBack(alice.Backup())
+	for range 2 {
+		_, err := actortest.Call[int](alice, "deposit", 1)
+		fmt.Println(errors.Is(err, client.ErrStateLost))
+		alice.Crash()
+	}
+	// Output:
+	// true
+	// true
 }

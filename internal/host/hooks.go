@@ -54,8 +54,7 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	case err == nil && hook == HookRestore && w.unsaved: // if the destroy fails, the next generation must be told again
 		a.lost = false
 	case err == nil && hook == HookRestore:
-		a.lost, w.backlog.age = false, true // with that one entry it never looks lost again
-		w.backlog.told, a.stateAsOf = a.stateAsOf != 0, 0
+		a.settleLoss()
 	case err == nil && hook == HookWake:
 		a.woken = true
 	case w.farewell == destroyOwed && w.parting:

@@ -185,7 +185,8 @@ func (w *world) unsettled() string {
 			continue // its deeds are those of a backup, and its connections were lost with its state
 		}
 		closed := map[string]bool{}
-		for d := w.lastDeed(k.name, w.latest[k.name].GetId()); d != nil; d = d.before {
+		// Connections are lost with the state. A hook for lost state forgets their deeds, and an actor with none cannot.
+		for d := w.lastDeed(k.name, w.latest[k.name].GetId()); d != nil && d.generation >= w.admin.wentOnIn[d.id]; d = d.before {
 			closed[d.connection] = closed[d.connection] || d.kind == buried
 			if d.kind == accepted && !closed[d.connection] && !held[d.connection] && !w.closedByOverrun(k, d.connection) {
 				return "the close hook has not run for " + d.connection
