@@ -123,6 +123,10 @@ func (s *stage) secondRestartBy(cut bool, dies, stops string) {
 		}
 		s.damage(disk, n)
 		s.wait(absence)
+		if cut && absence < lease && s.now()-stopped.Start > lease/2 { // it might or might not be back in time, so make sure that it is not
+			absence = lease
+			s.wait(lease)
+		}
 		switch back := s.up(n); {
 		case !cut || absence < lease:
 			s.expectService(rowSecondRestart, back, stopped)
