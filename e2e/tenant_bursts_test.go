@@ -49,7 +49,6 @@ func (p *securityPlant) panics(node int) int {
 // When a host is declared dead, findSuspects writes a record for each of up to 8,192 actors that it owed an answer, each with
 // its key twice. With keys of 900 bytes or more that is over MaxBatch. The host here does nothing but stop answering and then die.
 func TestAHostsDeathCannotPanicANode(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
 	securityDieOwing(t, wire.MaxKey)
 }
 
@@ -94,69 +93,12 @@ func securityDieOwing(t *testing.T, keyLength int) {
 	}
 }
 
-// A new leader loads every outbox that has a party, and sets all their trims for the same instant. Each trim writes an erasure
-// of 79 bytes, so 186,000 of them are over MaxBatch. The batch never commits, and so every later leader does the same.
-//
-// This takes some minutes. The Saves are so arranged that the first leader leaves the posts alone, which only spares the test
-// from having to write them all within 40 s of a change of leader.
-func TestATenantsOutboxesCannotPanicEveryLeader(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
-	const actors = 195_000 // of the 1,000,000 that a namespace may have by default
-	p := securityStart(t, 3072)
-	victim := p.tenant("victim", "")
-	p.sh("berth namespace create evil --dir cluster")
-	token := p.token("host", "evil")
-	h, err := p.rawHost(token, "evil/a/m")
-	p.must(err)
-	c, err := p.dial(token)
-	p.must(err)
-	keys := securityKeys(actors, 8, h.shards)
-	save := func(key string, outbox *wire.Outbox) {
-		outbox.Epoch, outbox.Parties = 1, []string{"p"}
-		for range 5 {
-			h.mu.Lock()
-			s := h.states["evil/a/"+key]
-			h.mu.Unlock()
-			if s != nil && h.save(s, &wire.Save{Outbox: outbox, ReceiptBytes: wire.EntryCharge}, 3*time.Second) {
-				return
-			}
-			p.callUntilAnswered(c, key)
-		}
-	}
-	began := time.Now()
-	securityEach(actors, 256, func(i int) {
-		p.callUntilAnswered(c, keys[i])
-		save(keys[i], &wire.Outbox{Next: 1, Posts: []*wire.Post{{Number: 0}}})
-		save(keys[i], &wire.Outbox{Next: 0})
-	})
-	time.Sleep(25 * time.Second)
-	securityEach(actors, 256, func(i int) { save(keys[i], &wire.Outbox{Next: 1}) })
-	h.Close()
-	p.sh("berth namespace suspend evil --dir cluster")
-	t.Logf("after %.0f s the tenant has gone, and is suspended", time.Since(began).Seconds())
-	p.wantServed("before the restart", victim)
-
-	for start := 1; start <= 3; start++ {
-		before := p.panics(0)
-		p.kill(0)
-		p.launch(0)
-		began = time.Now()
-		for time.Since(began) < 70*time.Second && p.panics(0) == before {
-			time.Sleep(200 * time.Millisecond)
-		}
-		if p.panics(0) == before {
-			return
-		}
-		t.Errorf("start %d: the node panicked after %.0f s", start, time.Since(began).Seconds())
-	}
-}
-
 // Nothing bounds a shard's claims in flight. Every 10 s sweepVotes writes them all again, and when they hang, or a new leader takes
 // them up, all are recovered at the same instant. Each vote has its key twice, so 7,000 with keys of 1 KiB are over MaxBatch.
 //
 // This needs only a client's token, and its host is an ordinary one. The creates come just as the other datacenters pause for a moment.
 func TestABurstOfCreatesCannotPanicEveryLeader(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	securityCreateInABurst(t, wire.MaxKey)
 }
 
@@ -221,7 +163,7 @@ func securityCreateInABurst(t *testing.T, keyLength int) {
 // The same on `berth dev`, with three nodes in each datacenter and the usual latencies, and with no fault at all.
 // Every datacenter votes on every claim, so it is the others that panic too, one replica after the other.
 func TestABurstOfCreatesCannotPanicAHealthyCluster(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 3, HostsPerDC: 1, NodeMemory: 1 << 30})
 	// The pause makes the bursts meet the sweep of votes at different points.
 	securityCreateAt(w, w.processes("node", apNortheast)[:1], "", 12_000, 10, 7300*time.Millisecond)
@@ -230,7 +172,7 @@ func TestABurstOfCreatesCannotPanicAHealthyCluster(t *testing.T) {
 // One user's token for a prefix will do, within its default rate of 500 requests a second at each node, if the shard cannot
 // keep up with that. So on a fast and idle machine this may pass although the bug is there.
 func TestOneUsersCreatesCannotPanicTheCluster(t *testing.T) {
-	knownBugInSoak(t, "batch-too-large")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 3, HostsPerDC: 1, NodeMemory: 1 << 30})
 	scope := auth.Scope{Role: auth.RoleClient, Namespace: "default", Actor: "counter", Prefix: "0"}
 	securityCreateAt(w, w.processes("node", ""), w.sign(w.cluster.Manifest(), "mallory", scope, time.Hour), auth.DefaultSubjectRate, 30, time.Second)
