@@ -16,8 +16,10 @@ import (
 // A call that would wait for this actor, directly or through others, fails at once with [client.ErrCallCycle].
 //
 // The two calls are not one transaction: what the other actor saves stays saved if this handler then fails.
-// But if this handler runs again for the same call, its nth call to that actor and method gets the
-// reply of the first run's, if that one wrote, and does not take effect twice.
+// But if this handler runs again for the same call, a call with the same actor, method and body gets the
+// reply of the first run's, if that one wrote, and does not take effect twice. One with another body is another
+// call, and takes effect as well: so keep times and random numbers out of a body, or let the other actor
+// recognize what it already has.
 //
 // This actor takes no other call meanwhile. To call several at once, use goroutines, and wait for them.
 func (c *Context) Call(name, key, method string, body []byte) ([]byte, error) {

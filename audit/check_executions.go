@@ -99,6 +99,7 @@ func (c *checker) checkState(l *life, homes stays) {
 		restart *execution
 		first   int
 		cause   string
+		from    string // it is part of the body, and another body is another call
 	}
 	places, next, done := map[string]place{}, map[string]*execution{}, map[request]*execution{}
 	restarts := 0
@@ -138,7 +139,7 @@ func (c *checker) checkState(l *life, homes stays) {
 			}
 			continue
 		}
-		r, rule := request{p.restart, c.op(e.Op).first(), e.Cause}, atMostOnce
+		r, rule := request{p.restart, c.op(e.Op).first(), e.Cause, e.From}, atMostOnce
 		if e.From != "" {
 			rule = innerOnce
 		}
@@ -216,7 +217,7 @@ func (c *checker) checkEffects() {
 			}
 		}
 		// A handler's second run may reach its target's next actor.
-		if other := savedOn[o.N]; other != nil && other.ID != e.ID && other.From == e.From {
+		if other := savedOn[o.N]; other != nil && other.ID != e.ID && other.From == e.From && e.From != anyRun {
 			c.violate(atMostOnce, "one request took effect on two actors", o, other, e)
 		}
 		savedOn[o.N] = e

@@ -109,7 +109,7 @@ func (c *checker) checkInner(outer *execution) {
 	for _, a := range outer.Inner {
 		o := c.op(a.Op)
 		c.judge(innerReply)
-		if e := c.byRun[a.Run]; a.Code == "" && (e == nil || e.Op != a.Op || e.Cause != outer.Cause) {
+		if e := c.byRun[a.Run]; a.Code == "" && (e == nil || e.Op != a.Op || e.Cause != outer.Cause || e.From != outer.Run && e.From != anyRun) {
 			c.violate(innerReply, "the reply is another call's", outer, e)
 		}
 		for _, e := range c.runsOf[a.Op] {

@@ -124,9 +124,15 @@ const aLedger = hooked + "/ledger"
 var innerDoctorings = []doctoring{
 	{"a second run gets the first's reply", "", func(t *tale) {
 		o, first := t.inner(aLedger), t.unanswered()
-		t.reach(first, o, "")
+		t.reach(first, o, "").From = anyRun
 		t.state = first.Prev
 		t.execute(add, first.Op).Inner = first.Inner
+	}},
+	{"a second run writes another body", "", func(t *tale) {
+		o, first := t.inner(aLedger), t.unanswered()
+		once := t.reach(first, o, "")
+		t.state = first.Prev
+		t.reach(t.execute(add, first.Op), o, once.Run)
 	}},
 	{"a cycle is refused", "", func(t *tale) { t.callBack(answer{Code: "call_cycle"}) }},
 
@@ -134,7 +140,13 @@ var innerDoctorings = []doctoring{
 		o, first := t.inner(aLedger), t.unanswered()
 		once := t.reach(first, o, "")
 		t.state = first.Prev
-		t.reach(t.execute(add, first.Op), o, once.Run)
+		once.From, t.reach(t.execute(add, first.Op), o, once.Run).From = anyRun, anyRun
+	}},
+	{"another body gets the first's reply", innerReply, func(t *tale) {
+		o, first := t.inner(aLedger), t.unanswered()
+		t.reach(first, o, "")
+		t.state = first.Prev
+		t.execute(add, first.Op).Inner = first.Inner
 	}},
 	{"the second call gets the first's reply", innerReply, func(t *tale) {
 		o, next := t.inner(aLedger), t.inner(aLedger)

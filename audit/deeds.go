@@ -42,6 +42,9 @@ type alarmOrder struct {
 	Then   deeds
 }
 
+// anyRun stands for the calling run in a body that is the same in all of them.
+const anyRun = "any run"
+
 type callOrder struct {
 	Op   int
 	Key  string
@@ -177,7 +180,12 @@ func (h *handler) reachOut(d deeds) error {
 
 func (h *handler) call(order callOrder) innerAnswer {
 	name, key, _ := strings.Cut(order.Key, "/")
-	run, err := actor.Call[string](h.ctx, name, key, add, input{Op: order.Op, From: h.Run, Cause: h.Cause, Deeds: order.Then})
+	// Half of the calls that cannot be part of a cycle have the same body in every run. The others have another in each.
+	from := h.Run
+	if order.Op%2 == 0 && h.From == "" && len(order.Then.Calls) == 0 {
+		from = anyRun
+	}
+	run, err := actor.Call[string](h.ctx, name, key, add, input{Op: order.Op, From: from, Cause: h.Cause, Deeds: order.Then})
 	if problem, ok := errors.AsType[*client.Error](err); ok {
 		return innerAnswer{order.Op, answerOf(problem)}
 	} else if err != nil {

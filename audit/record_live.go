@@ -25,7 +25,7 @@ type acts struct {
 
 	Rang *ringing `json:",omitempty"`
 
-	From  string `json:",omitempty"` // the run that called it, if an actor did
+	From  string `json:",omitempty"` // the run that called it, or anyRun, if an actor did
 	Cause string `json:",omitempty"` // the run that set the alarm which led to it, if one did
 
 	// Logged when it has emitted its parts, or called other actors.

@@ -235,3 +235,28 @@ func (v probeSocket) closes(code websocket.StatusCode) {
 		v.Fatalf("heard %q, %v; want a close with %d", got, err, code)
 	}
 }
+
+// A second run, in another language, sends the same bodies in another order, and one more. Each takes effect once, and gets its own reply.
+func tellResend(s *story) {
+	second := s.second()
+	held := s.begin("k", "tell", fmt.Sprintf(`{"holdOn": %q, "first": ["x", "y", "x"], "second": ["y", "z", "x", "x", "x"]}`, s.first.name))
+	s.first.await("holding")
+	s.first.kill()
+	s.expectFrom(second, s.expect(<-held, `["xy","xyxz","x","xyx","xyxzx"]`))
+}
+
+// An alarm sends its items and is cut short, more come, and its host dies. None is lost, and the alarm soon succeeds.
+func tellFlush(s *story) {
+	s.second()
+	s.call("k", "note", `"a"`, `"a"`)
+	s.call("k", "remind", `{"name": "flush", "ms": 0}`, "")
+	s.first.await("sent")
+	pending := s.call("k", "note", `"b"`, "").Body
+	s.first.kill()
+	s.until("the alarm has succeeded", func() bool { return s.call("k", "alarms", "", "").Body == `""` })
+	if pending == `"ab"` {
+		s.call("batches", "note", `""`, `"aab"`)
+	} else { // this test was held up until the alarm's second try
+		s.call("batches", "note", `""`, `"a"`)
+	}
+}

@@ -27,7 +27,7 @@ var stories = map[string]func(*story){
 	"kill": tellKill, "freeze": tellFreeze, "block": tellBlock, "pause": tellPause, "drain": tellDrain, "deploy": tellDeploy, "reschedule": tellReschedule, "move": tellMove,
 	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries,
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
-	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
+	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate,
 }
 

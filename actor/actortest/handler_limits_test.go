@@ -129,7 +129,6 @@ func TestALateChangeToAValueOfAMapIsReported(t *testing.T) {
 // An alarm's hook pays a balance out to another actor, and then fails. The balance grows before the hook is tried again.
 // The second payment has another body. It must take effect or fail, and not succeed on the strength of the first.
 func TestACallByAnActorIsNotAnsweredWithTheReplyToAnother(t *testing.T) {
-	knownbug.Expect(t, "inner-call-wrong-receipt")
 	type money struct{ Amount int }
 	deposit := actor.JSON(func(_ *actor.Context, m *money, amount int) (int, error) {
 		m.Amount += amount

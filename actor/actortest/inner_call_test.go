@@ -8,7 +8,6 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
-	"berth.dev/berth/internal/knownbug"
 )
 
 type sdkItems struct{ Items []string }
@@ -66,7 +65,6 @@ var errSdkCutShort = errors.New("the run ends before its save, as when its host 
 
 // The state changes between two runs of an alarm, so the second sends another body.
 func TestAnInnerCallThatSucceedsHasTakenEffect(t *testing.T) {
-	knownbug.Expect(t, "inner-call-wrong-receipt")
 	for name, between := range map[string][]string{"control: the same body": nil, "another body": {"b", "c"}} {
 		t.Run(name, func(t *testing.T) {
 			runs := 0
@@ -89,7 +87,6 @@ func TestAnInnerCallThatSucceedsHasTakenEffect(t *testing.T) {
 
 // The state is the same in both runs, but the calls come in another order, as they do from goroutines or a range over a map.
 func TestInnerCallsInAnotherOrderAreNotTakenForEachOther(t *testing.T) {
-	knownbug.Expect(t, "inner-call-wrong-receipt")
 	runs := 0
 	h := actortest.NewHost(sdkSinkKind(), sdkBatchKind(func(ctx *actor.Context, items []string) error {
 		if runs++; runs > 1 {

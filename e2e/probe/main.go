@@ -41,6 +41,7 @@ func main() {
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
 			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
+			"note": actor.JSON(note), "tell": actor.JSON(tell),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
 		},
 		OnWake:  func(c *actor.Context, s *state) error { s.noteHook(c, "wake"); return nil },
@@ -208,6 +209,45 @@ func relay(c *actor.Context, s *state, r route) (int, error) {
 	return count, err
 }
 
+// note adds to the log, and answers with all of it.
+func note(_ *actor.Context, s *state, text string) (string, error) {
+	s.Log += text
+	return s.Log, nil
+}
+
+// tell has the actor "sink" note each text, and then holds. The named host sends the first list, and any other the second.
+func tell(c *actor.Context, _ *state, in struct {
+	HoldOn        string
+	First, Second []string
+}) (replies []string, _ error) {
+	texts := in.Second
+	if in.HoldOn == c.Host() {
+		texts = in.First
+	}
+	for _, text := range texts {
+		reply, err := actor.Call[string](c, os.Args[1], "sink", "note", text)
+		if err != nil {
+			return nil, err
+		}
+		replies = append(replies, reply)
+	}
+	hold(c, in.HoldOn)
+	return replies, nil
+}
+
+// flush passes the log on to the actor "batches", and clears it. Its first try fails after the call.
+func flush(c *actor.Context, s *state, alarm actor.Alarm) error {
+	if _, err := actor.Call[string](c, os.Args[1], "batches", "note", s.Log); err != nil {
+		return err
+	}
+	if alarm.Failures == 0 {
+		fmt.Println("sent")
+		return errors.New("not yet")
+	}
+	s.Log = ""
+	return nil
+}
+
 type reminder struct {
 	Name string
 	MS   int
@@ -232,6 +272,9 @@ func alarms(c *actor.Context, _ *state, _ none) (string, error) {
 }
 
 func onAlarm(c *actor.Context, s *state, alarm actor.Alarm) error {
+	if alarm.Name == "flush" {
+		return flush(c, s, alarm)
+	}
 	if alarm.Name == "grow" {
 		c.Put("grown", make([]byte, 1000))
 	}

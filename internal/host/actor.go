@@ -34,6 +34,7 @@ type actor struct {
 	size       wire.Size // with every finished call's writes
 	watch      Watch     // on what its last handler may still change
 	saved      uint64    // the last Save acknowledged
+	changedIn  uint64    // see wire.ChangedKey
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration

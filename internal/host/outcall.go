@@ -23,10 +23,14 @@ const (
 // outcalls is what a running handler has asked of other actors.
 type outcalls struct {
 	waiting []*outcall
-	made    map[target]int
+	made    map[callIdentity]int
 }
 
-type target struct{ key, method string }
+// callIdentity is what two runs of a handler must agree on for their calls to count as one.
+type callIdentity struct {
+	key, method string
+	body        [sha256.Size]byte // its hash
+}
 
 // outcall is one call by a handler. The host is its client, and the leader of the handler's shard its gateway.
 type outcall struct {
@@ -48,9 +52,9 @@ func (s *Shard) Call(now time.Duration, c *Call, key, method string, body []byte
 		done(&wire.Reply{Error: err})
 		return
 	}
-	w, to := c.actor.work, target{key, method}
+	w, to := c.actor.work, callIdentity{key, method, sha256.Sum256(body)}
 	if w.outcalls == nil {
-		w.outcalls = &outcalls{made: map[target]int{}}
+		w.outcalls = &outcalls{made: map[callIdentity]int{}}
 	}
 	intent := planning.Intent{
 		Op: wire.Op_CALL, Key: key, Method: method, Body: body, Trace: trace,
@@ -80,8 +84,9 @@ func (c *Call) mayCall(key string, body []byte) *wire.Error {
 }
 
 // innerKey is the same in every run of a handler for one call. It names the actor's key and not its ID,
-// since a call may run on two actors of a key; and not the body, which may hold a time or a random number.
-func (c *Call) innerKey(to target, earlier int) string {
+// since a call may run on two actors of a key. It names the body, or a run that sent more than
+// the last, or sent the same in another order, would be told of a success that was another body's.
+func (c *Call) innerKey(to callIdentity, earlier int) string {
 	outer := c.Request.IdempotencyKey
 	switch {
 	case outer != "":
@@ -90,11 +95,12 @@ func (c *Call) innerKey(to target, earlier int) string {
 	case c.Event() != nil: // a close has no number
 		outer = fmt.Sprintf("%s/%s/%s/%d", c.actor.id, wire.SocketMethod, c.Event().Connection, c.Event().Number)
 	case c.Request.Method == HookDestroy:
-		outer = c.actor.id + "/" + HookDestroy
+		// If a destroy fails and the actor lives on and changes, the next one's calls are new, even with the same bodies.
+		outer = fmt.Sprintf("%s/%s/%d", c.actor.id, HookDestroy, c.actor.changedIn)
 	default:
 		outer = fmt.Sprintf("%s/%s/%d", c.actor.id, c.Request.Method, c.actor.generation)
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s\x00%s\x00%s\x00%s\x00%d\x00", c.actor.key, outer, to.key, to.method, earlier))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s\x00%s\x00%s\x00%s\x00%x\x00%d\x00", c.actor.key, outer, to.key, to.method, to.body, earlier))
 	return hex.EncodeToString(sum[:])
 }
 

@@ -91,3 +91,24 @@ func TestASlowInnerCallsReplyCountsThoughItWasGivenUpOn(t *testing.T) {
 		}
 	}
 }
+
+// The hook's own writes, and a host's death, leave it the same call. A write by the actor that has lived on makes it a new one.
+func TestADestroysHookIsANewCallOnceItsActorHasChanged(t *testing.T) {
+	s := leasedStory(t)
+	s.kind.Destroys = true
+	s.wake()
+	destroy := func() string {
+		s.doom()
+		s.callOut("ledger")
+		s.finish("", "balance=0")
+		s.ack()
+		s.restart()
+		return s.inner.IdempotencyKey
+	}
+	s.edit(s.request("a"), "ok", "balance=10")
+	first, again := destroy(), destroy()
+	s.edit(s.request("b"), "ok", "balance=10")
+	if next := destroy(); first != again || first == next {
+		t.Errorf("its call has the key %.8s, then %.8s, and after a change %.8s", first, again, next)
+	}
+}

@@ -133,7 +133,6 @@ func TestAMessageThatOverrunsIsNotHandledAgainWhateverTheCallTimeout(t *testing.
 // A destroy fails after its hook has run, and the actor lives on and changes. The next destroy's hook calls another actor with
 // what it has now. Under the first one's idempotency key that call is answered with success, and never runs.
 func TestTheCallsOfASecondDestroysHookTakeEffect(t *testing.T) {
-	knownbug.Expect(t, "inner-call-wrong-receipt")
 	s := leasedStory(t)
 	s.kind.Destroys = true
 	s.wake()

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"berth.dev/berth/internal/kv"
@@ -31,6 +32,7 @@ type backlog struct {
 	receiptBytes int
 	alarmBytes   int
 	age          bool // the age must be saved
+	changed      bool // the actor's changedIn must be saved
 	told         bool // the hook for lost state has heard that the state is older
 }
 
@@ -76,10 +78,19 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 			a.loadLoss(m, w.load.own)
 			s.loadReceipts(a, w.load.own)
 			a.loadSockets(w.load.own)
+			a.loadChanged(w.load.own)
 			s.loadAlarms(a, w.load.own)
 		}
 		w.load = nil
 		s.suspect(a, m.Crashes)
+	}
+}
+
+func (a *actor) loadChanged(own []*wire.Entry) {
+	for _, e := range own {
+		if string(e.Key) == wire.ChangedKey && len(e.Value) == 8 {
+			a.changedIn = binary.BigEndian.Uint64(e.Value)
+		}
 	}
 }
 
@@ -118,6 +129,9 @@ func (s *Shard) commit(c *Call, reply []byte) {
 		a.commitSockets(&c.socket.socketWrites)
 		a.sockets.lateCloses = nil // it may have added a connection, which those closes do not reach
 	}
+	if a.kind.Destroys && !c.Hook && a.changedIn != a.generation {
+		a.changedIn, backlog.changed = a.generation, true
+	}
 	a.state.apply(&c.writes)
 	backlog.writes.absorb(&c.writes)
 	if key := c.Request.IdempotencyKey; key != "" {
@@ -143,6 +157,9 @@ func (s *Shard) flush(a *actor) {
 	}
 	if w.backlog.told {
 		w.saving.Entries = append(w.saving.Entries, &wire.Entry{Key: []byte(wire.OlderKey), Deleted: true})
+	}
+	if w.backlog.changed {
+		w.saving.Entries = append(w.saving.Entries, &wire.Entry{Key: []byte(wire.ChangedKey), Value: binary.BigEndian.AppendUint64(nil, a.changedIn)})
 	}
 	a.saveSockets(w.saving)
 	s.saveAlarms(a, w.saving)

@@ -134,7 +134,7 @@ func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 	}
 	if g.host {
 		// The caller is an actor, and the token only its host's. Its idempotency key stays as it is, because a repeat
-		// may come from another host, and with another body: see innerKey in package host.
+		// may come from another host. It names the body already: see innerKey in package host.
 		m.Subject = ""
 	} else {
 		g.pass.Confine(m)

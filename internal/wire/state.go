@@ -17,6 +17,7 @@ const (
 	OlderKey         = "b" // the time up to which older state is complete, until the hook for lost state has been told
 	ConnectionPrefix = 'c' // then a WebSocket's ID: its Connection
 	DueKey           = "d" // when the earliest alarm is due, which is all that a home reads of alarms
+	ChangedKey       = "g" // the last generation in which a call wrote, if the kind has a hook for a destroy
 	AlarmPrefix      = 'l' // then a name: its Alarm
 	OutboxKey        = 'o' // an Outbox without its posts
 	ReceiptPrefix    = 'r' // then a number: a slot, which holds some receipts; a home reads them once the actor is destroyed

@@ -14,7 +14,7 @@ interface Relay {
   keys?: string[];
   holdOn?: string;
 }
-type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number }>;
+type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number; note(c: C, text: string): string }>;
 
 const name = process.argv[2] as string;
 let overran = false;
@@ -37,6 +37,15 @@ async function hold(c: C, host: string | undefined): Promise<void> {
     console.log("holding");
   });
   if (c.signal.aborted) console.log("aborted");
+}
+
+async function flush(c: C, failures: number): Promise<void> {
+  await c.actor<Self>(name, "batches").call.note(c.state.log);
+  if (failures === 0) {
+    console.log("sent");
+    throw new Error("not yet");
+  }
+  c.state.log = "";
 }
 
 function exitIf(poison: boolean): void {
@@ -118,6 +127,17 @@ const probe = actor({
         throw error;
       }
     },
+    note(c, text: string) {
+      c.state.log += text;
+      return c.state.log;
+    },
+    async tell(c, { holdOn, first, second }: { holdOn: string; first: string[]; second: string[] }) {
+      const replies: string[] = [];
+      for (const text of holdOn === c.host ? first : second)
+        replies.push(await c.actor<Self>(name, "sink").call.note(text));
+      await hold(c, holdOn);
+      return replies;
+    },
     remind: (c, { name, ms }: { name: string; ms: number }) => c.alarms.set(name, c.now() + ms, name.toUpperCase()),
     forget: (c, name: string) => c.alarms.cancel(name),
     alarms: (c) =>
@@ -143,7 +163,8 @@ const probe = actor({
     c.state.count += 1000;
     if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
   },
-  onAlarm(c, { name, payload, failures }) {
+  async onAlarm(c, { name, payload, failures }) {
+    if (name === "flush") return flush(c, failures);
     exitIf(name === "crash");
     note(c, `${name} ${payload} ${failures}`);
     if (name === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));

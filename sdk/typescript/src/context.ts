@@ -54,7 +54,9 @@ export interface Context<S = undefined, A = undefined> {
    * Another actor of this namespace, wherever it is. A call that would wait for this actor fails with `call_cycle`.
    *
    * What the other saves stays saved if this handler then fails. But if this handler runs again for the
-   * same call, its nth call to that actor and method does not take effect twice.
+   * same call, a call with the same actor, method and body does not take effect twice. One with another body is
+   * another call, and takes effect as well: so keep times and random numbers out of a body, or let the other actor
+   * recognize what it already has.
    */
   actor<D extends ActorDefinition>(name: D["name"], key: string): { readonly call: Calls<D, never> };
 

@@ -2,9 +2,11 @@
 
 import { deepEqual } from "node:assert/strict";
 import { test } from "node:test";
-import { actor } from "../src/index.js";
+import { create } from "@bufbuild/protobuf";
+import { type ActorDefinition, actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
+import * as wire from "../src/wire/messages.js";
+import { Story } from "./story.js";
 
 const quiet = { info() {}, warn() {}, error() {} };
 
@@ -49,6 +51,35 @@ test("control: an inner call that is repeated with the same body loses nothing",
   deepEqual(await itemsThatAreNowhere([]), []);
 });
 
-knownBug("inner-call-wrong-receipt", "an inner call that succeeds has taken effect", async () => {
+test("an inner call that succeeds has taken effect", async () => {
   deepEqual(await itemsThatAreNowhere(["b", "c"]), []);
+});
+
+test("a destroy's hook is a new call once its actor has changed, and not before", async () => {
+  const account = actor({
+    name: "account",
+    state: { balance: 0 },
+    methods: { deposit: (c) => (c.state.balance += 10) },
+    async onDestroy(c) {
+      await c.actor<ActorDefinition<"ledger", object, { credit(): void }>>("ledger", "k").call.credit();
+    },
+  });
+  const disk: wire.Entry[] = [];
+  const destroy = async (generation: bigint, deposits: boolean) => {
+    const story = new Story(account);
+    story.generation = generation;
+    await story.lease();
+    await story.state(disk);
+    if (deposits) {
+      await story.call("deposit", { idempotencyKey: `deposit-${generation}` });
+      await story.saved(1);
+      disk.push(...(story.saves[0]?.entries ?? []));
+    }
+    const named = { term: 1n, key: "default/account/k", id: "id", generation };
+    await story.hear(create(wire.OrderSchema, { ...named, kind: wire.Order_Kind.STOP, destroying: true }));
+    await story.hear(create(wire.ReplySchema, { seq: story.requests[0]?.seq, id: "ledger" }));
+    return story.requests[1]?.idempotencyKey;
+  };
+  const first = await destroy(1n, true);
+  deepEqual([(await destroy(2n, false)) === first, (await destroy(3n, true)) === first], [true, false]);
 });

@@ -25,6 +25,8 @@ import { postBytes, type Turn } from "./turn.js";
 export const USER = "u";
 /** Holds the time up to which older state is complete, until the hook for lost state has been told. */
 export const OLDER = "b" as Bytes;
+/** Holds the last generation in which a call wrote, if the kind has a hook for a destroy. */
+const CHANGED = "g" as Bytes;
 /** No call starts while this much is unsent, which bounds a Save at about 4 MB. */
 const MAX_BACKLOG = 1 << 20;
 
@@ -60,6 +62,8 @@ export class Storage {
   restored = false;
   /** While it loads: the page that it lacks, and the entries so far that only the host reads. */
   loading: { from: Bytes; own: Entry[] } | undefined = { from: NO_BYTES, own: [] };
+  /** See CHANGED. */
+  changedIn = 0n;
   /** The number of the last Save acknowledged. */
   saved = 0;
   inFlight: { save: Save; bytes: number } | undefined;
@@ -96,6 +100,7 @@ export class Storage {
       else if (key[0] === USER || key[0] === CONNECTION || key[0] === ALARM) this.#write(key, fromArray(entry.value));
       else if (key === OLDER) this.stateAsOf = Number(view(entry.value).readBigUInt64BE());
       else own.push(entry);
+      if (key === CHANGED && entry.value.length === 8) this.changedIn = view(entry.value).readBigUInt64BE();
     }
     this.loading = page.next.length > 0 ? { from: fromArray(page.next), own } : undefined;
     if (this.loading) return true;
@@ -108,7 +113,7 @@ export class Storage {
   }
 
   /** Makes a turn's writes the actor's own, and queues them to be saved with its call's receipt. */
-  commit({ draft, posts, call }: Turn, reply: Uint8Array): void {
+  commit({ actor, draft, posts, call }: Turn, reply: Uint8Array): void {
     this.#backlog ??= new Backlog();
     const backlog = this.#backlog;
     for (const [key, value] of draft.writes ?? []) {
@@ -118,6 +123,12 @@ export class Storage {
     for (const post of posts.list) backlog.posts.push(this.numbering.stamp(post));
     backlog.otherBytes += posts.bytes;
     this.#lateCloses = undefined; // the turn may have added a connection, which those closes do not reach
+    if (call && actor.kind?.hooks.has("$destroy") && this.changedIn !== actor.generation) {
+      const value = Buffer.alloc(8);
+      this.changedIn = actor.generation;
+      value.writeBigUInt64BE(actor.generation);
+      backlog.writes.set(CHANGED, fromArray(value));
+    }
     if (call?.idempotencyKey) {
       backlog.writers[call.request.keepReceipt ? 1 : 0].push(call);
       backlog.otherBytes += receiptSize({ idempotencyKey: call.idempotencyKey, reply });

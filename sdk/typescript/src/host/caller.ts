@@ -11,7 +11,7 @@ import type { Program } from "./context.js";
 export class Caller {
   readonly #turn: Turn;
   readonly #program: Program;
-  /** How many it has made, by target and method. */
+  /** How many it has made, by target, method and body. */
   readonly #made = new Map<string, number>();
 
   constructor(turn: Turn, program: Program) {
@@ -31,7 +31,7 @@ export class Caller {
       method,
       body: Buffer.from(body),
       trace,
-      idempotencyKey: this.#nextKey(key, method),
+      idempotencyKey: this.#nextKey(key, method, body),
       failsOver: true, // so that its gateway takes no stray attempt past a fence
       keepReceipt: call?.request.keepReceipt || task.job.type === "alarm",
       chain: [...((call ?? task.before)?.request.chain ?? []), actor.id],
@@ -60,9 +60,12 @@ export class Caller {
     return this.#turn.actor.shard.outgoing.ask(this.#turn, create(RequestSchema, request), left);
   }
 
-  /** The same in every run of the handler for one call, on a host of any language. */
-  #nextKey(key: string, method: string): string {
-    const target = `${key}\0${method}`;
+  /**
+   * The same in every run of the handler for one call, on a host of any language. It names the body, or a run that
+   * sent more than the last, or sent the same in another order, would be told of a success that was another body's.
+   */
+  #nextKey(key: string, method: string, body: Uint8Array): string {
+    const target = `${key}\0${method}\0${createHash("sha256").update(body).digest("hex")}`;
     const earlier = this.#made.get(target) ?? 0;
     this.#made.set(target, earlier + 1);
     return createHash("sha256")
@@ -76,7 +79,8 @@ export class Caller {
     if (call?.request.idempotencyKey) return call.request.idempotencyKey;
     if (job.type === "alarm") return `${actor.id}/$alarm/${job.alarm.saved.token}`;
     if (job.type === "socket") return `${actor.id}/$socket/${job.event.connection}/${job.event.number}`;
-    return `${actor.id}/${job.name}${job.name === "$destroy" ? "" : `/${actor.generation}`}`;
+    // If a destroy fails and the actor lives on and changes, the next one's calls are new, even with the same bodies.
+    return `${actor.id}/${job.name}/${job.name === "$destroy" ? actor.storage.changedIn : actor.generation}`;
   }
 }
 
