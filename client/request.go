@@ -61,6 +61,7 @@ func NoCreate() Option { return func(r *Request) { r.NoCreate = true } }
 
 // IdempotencyKey lets the caller repeat a request later, even from another
 // process, and get the first answer. The client's own retries do not need it.
+// A repeated destroy spares the key's later actors, but any other request is new to them unless it is pinned.
 // The key belongs to the token's subject, and a different request under it fails with [ErrKeyReused].
 func IdempotencyKey(key string) Option { return func(r *Request) { r.IdempotencyKey = key } }
 

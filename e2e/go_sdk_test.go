@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"testing"
 
 	"berth.dev/berth/actor"
@@ -68,7 +69,6 @@ func TestACallThatOnlyReadsWritesNothing(t *testing.T) {
 
 // IdempotencyKey "lets the caller repeat a request later, even from another process, and get the first answer".
 func TestARepeatedDestroySparesTheKeysNextActor(t *testing.T) {
-	knownBug(t, "repeated-destroy")
 	w := startWith(t, dev.Options{NodesPerDC: 1, HostsPerDC: 1})
 	ref := w.client(usEast).Actor("default", "counter", "board")
 	w.add(usEast, "board", 1)
@@ -80,4 +80,21 @@ func TestARepeatedDestroySparesTheKeysNextActor(t *testing.T) {
 	if _, gone := ref.LookupAuthoritative(w.ctx); errors.Is(gone, client.ErrNotFound) {
 		t.Errorf("the destroy of %s was repeated, and destroyed the key's next actor %s: it answered %q, %v", first.ID, next.ID, repeat.ID, err)
 	}
+
+	// It is remembered through a move, another destroy and a third actor.
+	w.do(http.StatusOK, usEast, "POST", "board/move", `{"home": "eu-west"}`)
+	_, err = ref.Destroy(w.ctx)
+	w.must(err)
+	third := w.add(usEast, "board", 1)
+	if repeat, err = ref.Destroy(w.ctx, client.IdempotencyKey("job-17")); err != nil || repeat.ID != first.ID {
+		t.Errorf("a repeat got %q, %v; want %s", repeat.ID, err, first.ID)
+	}
+	url := w.processes("node", usEast)[0].URL + "/v1/namespaces/default/actors/counter/board"
+	if a := fetch("DELETE", url, "", "Idempotency-Key", "job-17"); a.Status != http.StatusOK || a.ID != first.ID {
+		t.Errorf("a repeat over HTTP got %+v", a)
+	}
+	if a := fetch("DELETE", url, "", "Idempotency-Key", "job-17", "Berth-Actor-Id", third.ID); a.Code != "idempotency_key_reused" {
+		t.Errorf("a destroy of the third actor under that key got %+v", a)
+	}
+	w.add(usEast, "board", 2)
 }

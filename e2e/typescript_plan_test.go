@@ -126,7 +126,7 @@ func drawReply(random *rand.Rand) *wire.Reply {
 	}
 	code := drawOne(random, "", "", "", "", "", wire.CodeConfirmActor, wire.CodeConfirmActor, wire.CodeConfirmActor, wire.CodeStaleActor,
 		wire.CodeStaleActor, wire.CodeNotFound, wire.CodeUnavailable, wire.CodeUnavailable, wire.CodeTimeout, wire.CodeOverloaded, wire.CodeOverloaded,
-		wire.CodeNoMajority, wire.CodeNoHost, wire.CodeHeld, wire.CodeStaleRoute, wire.CodeStreamBroken, wire.CodeActorError, wire.CodeDiskFull)
+		wire.CodeNoMajority, wire.CodeNoHost, wire.CodeHeld, wire.CodeStaleRoute, wire.CodeStreamBroken, wire.CodeActorError, wire.CodeKeyReused, wire.CodeDiskFull)
 	if code != "" {
 		reply.Error = &wire.Error{Code: code, Maybe: random.IntN(4) == 0 && code != wire.CodeConfirmActor, CutOff: random.IntN(10) == 0}
 		if code == wire.CodeUnavailable {

@@ -17,6 +17,9 @@ func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 	if err == nil {
 		return Step{Result: reply}
 	}
+	if p.op == wire.Op_DESTROY && p.intent.Pin == "" && err.Code == wire.CodeKeyReused && reply.Id != "" && reply.Id != p.pin {
+		return Step{Result: &wire.Reply{Id: reply.Id}} // it has been done, to an earlier actor than the one that we found
+	}
 	p.maybe, p.doubted = p.maybe || err.Maybe, p.doubted || err.Maybe
 	p.fence = cmp.Or(err.Fence, p.fence)
 	wasPinned := p.pin != ""

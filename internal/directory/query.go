@@ -134,7 +134,7 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 	q.claimed = wire.NewID(d.t.Random)
 	claim := &wire.Binding{
 		Key: q.Key, Version: record.Binding.GetVersion() + 1, Id: q.claimed, Home: q.Home, HomeLife: d.t.Life(q.Home),
-		Token: record.Binding.GetToken(),
+		Token: record.Binding.GetToken(), Destroys: record.Binding.GetDestroys(),
 	}
 	d.propose(record, claim, []*Query{q})
 }

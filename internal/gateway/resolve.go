@@ -80,6 +80,8 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 		g.inquire(r, b)
 	case r.forwarded() && (!b.Live() || b.Id != r.pin || m.Host == 0):
 		g.finish(r, &wire.Reply{Binding: b, Error: wire.Errorf(wire.CodeStaleRoute, "not homed here")})
+	case r.repeatsOlderDestroy(b):
+		g.recallDestroy(r, b.DestroyedBy(r.token()))
 	case r.pin != "" && (!b.Live() || b.Id != r.pin):
 		g.onDead(r, m)
 	case !b.Live() && r.creates() && r.FailsOver:
@@ -156,6 +158,27 @@ func (g *Gateway) onDead(r *request, m *wire.Answer) {
 		r.maybe = r.maybe && !harmless
 		g.fail(r, wire.Errorf(wire.CodeStaleActor, "%s is not the key's actor", r.pin))
 	}
+}
+
+// repeatsOlderDestroy reports whether a request has the token of a destroy that ended an actor before b's.
+func (r *request) repeatsOlderDestroy(b *wire.Binding) bool {
+	if r.Op != wire.Op_DESTROY {
+		return false
+	}
+	id := b.DestroyedBy(r.token())
+	return id != "" && id != b.Id
+}
+
+// recallDestroy gives a repeat the first answer. One that is pinned to another actor is refused, since a success would say
+// that that actor has ended. A client that chose the pin by itself takes the ID in the refusal as its answer.
+func (g *Gateway) recallDestroy(r *request, destroyed string) {
+	g.Note("recognised a repeated destroy")
+	reply := &wire.Reply{Id: destroyed}
+	if r.Id != "" && r.Id != destroyed {
+		reply.Error = wire.Errorf(wire.CodeKeyReused, "this idempotency key was already used to destroy %s, an earlier actor of the key", destroyed)
+	}
+	r.maybe = false
+	g.finish(r, reply)
 }
 
 // endedBefore reports whether an answer shows that the key's earlier actors had all ended when the request began.

@@ -15,6 +15,8 @@ const (
 	stagePatience = 7 * time.Second
 	maxHeld       = 1 << 14
 	maxChanges    = 1 << 10
+	// maxDestroys is how many of its destroys a key remembers. Each takes 35 bytes of its binding, in every datacenter.
+	maxDestroys = 16
 )
 
 // A destroy is marked, stopped and proposed. A move is also copied. A reschedule is only stopped.
@@ -36,7 +38,7 @@ type Change struct {
 	Binding *wire.Binding
 	Target  wire.DC // of a move
 	Token   uint64  // the same in every attempt
-	// KeepToken puts a move's token in the binding, which takes a new version even if the actor is in Target already.
+	// KeepToken puts the token in the binding. For a move that takes a new version even if the actor is in Target already.
 	KeepToken bool
 	// Failed or Done ends the request, and what Done says may leave only once all writes are durable.
 	// Otherwise Retry is called, when it is worth
@@ -186,6 +188,10 @@ func (h *Home) stop(c *change) {
 	case c.Op == wire.Op_DESTROY:
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
+		if c.KeepToken {
+			kept := tombstone.Destroys[max(0, len(tombstone.Destroys)+1-maxDestroys):]
+			tombstone.Destroys = append(kept, &wire.Destroy{Token: c.Token, Id: c.Binding.Id})
+		}
 		h.propose(c, tombstone)
 	default:
 		h.endQuarantine(c.Binding.Key)

@@ -48,6 +48,8 @@ type Binding struct {
 	// The tokens of the actor's last moves whose callers chose the idempotency key, oldest first.
 	// Those may be repeated at any time, so they must outlast a loss of the actor's state.
 	Moves []uint64 `protobuf:"fixed64,10,rep,packed,name=moves,proto3" json:"moves,omitempty"`
+	// The key's last destroys whose callers chose the idempotency key, oldest first. A repeat of one must spare the key's later actors.
+	Destroys []*Destroy `protobuf:"bytes,147,rep,name=destroys,proto3" json:"destroys,omitempty"`
 	// Only under the key that says so for a whole shard: actors that have lost their state wait for a restore. See Hold.
 	Holds bool `protobuf:"varint,110,opt,name=holds,proto3" json:"holds,omitempty"`
 	// Only under a namespace's key, which no actor can have.
@@ -163,6 +165,13 @@ func (x *Binding) GetMoves() []uint64 {
 	return nil
 }
 
+func (x *Binding) GetDestroys() []*Destroy {
+	if x != nil {
+		return x.Destroys
+	}
+	return nil
+}
+
 func (x *Binding) GetHolds() bool {
 	if x != nil {
 		return x.Holds
@@ -198,6 +207,59 @@ func (x *Binding) GetStays() []*Stay {
 	return nil
 }
 
+// Destroy says which actor a destroy ended.
+type Destroy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Destroy) Reset() {
+	*x = Destroy{}
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Destroy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Destroy) ProtoMessage() {}
+
+func (x *Destroy) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Destroy.ProtoReflect.Descriptor instead.
+func (*Destroy) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Destroy) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Destroy) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Stay covers all the time that an actor has spent in one earlier home. Its numbers are lives of that home.
 type Stay struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +274,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	mi := &file_berth_v1_binding_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +286,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	mi := &file_berth_v1_binding_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +299,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Stay) GetDatacenter() uint32 {
@@ -272,7 +334,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xaa\x03\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xda\x03\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -287,12 +349,16 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"state_lost\x18\b \x01(\bR\tstateLost\x12\x1b\n" +
 	"\thome_life\x18\t \x01(\rR\bhomeLife\x12\x14\n" +
 	"\x05moves\x18\n" +
-	" \x03(\x06R\x05moves\x12\x14\n" +
+	" \x03(\x06R\x05moves\x12.\n" +
+	"\bdestroys\x18\x93\x01 \x03(\v2\x11.berth.v1.DestroyR\bdestroys\x12\x14\n" +
 	"\x05holds\x18n \x01(\bR\x05holds\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
-	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"{\n" +
+	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"/\n" +
+	"\aDestroy\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"{\n" +
 	"\x04Stay\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\x01 \x01(\rR\n" +
@@ -313,20 +379,22 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_berth_v1_binding_proto_goTypes = []any{
 	(*Binding)(nil),   // 0: berth.v1.Binding
-	(*Stay)(nil),      // 1: berth.v1.Stay
-	(*Namespace)(nil), // 2: berth.v1.Namespace
+	(*Destroy)(nil),   // 1: berth.v1.Destroy
+	(*Stay)(nil),      // 2: berth.v1.Stay
+	(*Namespace)(nil), // 3: berth.v1.Namespace
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	2, // 0: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	1, // 1: berth.v1.Binding.stays:type_name -> berth.v1.Stay
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
+	3, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	2, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -341,7 +409,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

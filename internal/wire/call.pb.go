@@ -443,6 +443,7 @@ type Reply struct {
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Set beside an error too, once the request may have reached that actor. Retries must be pinned to it.
+	// Beside "idempotency_key_reused" for a destroy, the earlier actor that was destroyed under that key.
 	Id         string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Home       string `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -776,7 +777,7 @@ type Ask struct {
 	Learned *Binding `protobuf:"bytes,9,opt,name=learned,proto3" json:"learned,omitempty"`
 	// The same in every attempt at one destroy, move or reschedule.
 	Token uint64 `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
-	// Of a move: see Request.keep_receipt and Binding.moves.
+	// Of a move or destroy: see Request.keep_receipt, Binding.moves and Binding.destroys.
 	KeepToken bool `protobuf:"varint,11,opt,name=keep_token,json=keepToken,proto3" json:"keep_token,omitempty"`
 	// Of the call that an inquest is about.
 	IdempotencyKey string `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`

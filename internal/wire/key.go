@@ -88,3 +88,13 @@ func ValidID(s string) bool { return len(s) == IDLength && strings.Trim(s, idAlp
 
 // Live reports whether b binds its key to an actor. A nil Binding does not.
 func (b *Binding) Live() bool { return b != nil && !b.Destroyed }
+
+// DestroyedBy returns the ID of the key's actor that the destroy with this token ended, or "" if b remembers no such destroy.
+func (b *Binding) DestroyedBy(token uint64) string {
+	for _, destroy := range b.GetDestroys() {
+		if destroy.Token == token {
+			return destroy.Id
+		}
+	}
+	return ""
+}

@@ -1,6 +1,6 @@
 import { BerthError } from "../errors.js";
 import { isWellFormed } from "../input.js";
-import type { Pursuer } from "../retry/pursue.js";
+import type { Errand, Pursuer } from "../retry/pursue.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import { readParts } from "./events.js";
 import type { Answer } from "./http.js";
@@ -28,6 +28,7 @@ export interface RequestOptions {
 export interface ChangeOptions extends RequestOptions {
   /**
    * Only for repeating a request yourself, as after a restart. The client's own retries need none.
+   * A repeated destroy spares the key's later actors, but any other request is new to them unless the handle has an `id`.
    * It belongs to the token's subject, and a different request under it fails with `idempotency_key_reused`.
    */
   readonly idempotencyKey?: string;
@@ -120,8 +121,13 @@ export class ActorHandle<D> {
 
   /** Ends the actor and erases its state. The key may be used again, by an actor with another ID. */
   async destroy(options: ChangeOptions = {}): Promise<{ readonly id: string }> {
+    // A repeat may find a later actor than the one that it destroyed. The node then refuses, and names the earlier one.
+    const doneBefore = ({ code, actorId }: BerthError, found: string) =>
+      code === "idempotency_key_reused" && !this.#options.id && actorId && actorId !== found
+        ? { id: actorId }
+        : undefined;
     const { id } = await this.#do("destroy", {}, options, (rest) =>
-      this.#change({ method: "DELETE", path: "" }, false, rest, readInfo),
+      this.#change<{ id: string }>({ method: "DELETE", path: "" }, false, rest, readInfo, doneBefore),
     );
     this.#shared.pursuer.forget(this.#path);
     return { id };
@@ -198,7 +204,13 @@ export class ActorHandle<D> {
     return yield* readParts(response, from.id, options.signal);
   }
 
-  #change<T>(request: Request, create: boolean, options: ChangeOptions = {}, read: (response: Answer) => Promise<T>) {
+  #change<T>(
+    request: Request,
+    create: boolean,
+    options: ChangeOptions = {},
+    read: (response: Answer) => Promise<T>,
+    doneBefore?: Errand<T>["doneBefore"],
+  ) {
     const { signal, idempotencyKey = this.#shared.nextKey() } = options;
     checkIdempotencyKey(idempotencyKey);
     const path = this.#path + request.path;
@@ -217,6 +229,7 @@ export class ActorHandle<D> {
         if (fence) headers["Berth-Fence"] = String(fence);
         return this.#shared.nodes.send({ ...request, path, headers, left, signal }, read);
       },
+      doneBefore,
       isFinal: (error) => error.streamOpened,
     });
   }

@@ -183,7 +183,14 @@ export class Nodes {
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await read(response);
       }
-      throw problem(await response.text(), `HTTP status ${response.status}`, response.status, attempt.streams);
+      const refusal = problem(
+        await response.text(),
+        `HTTP status ${response.status}`,
+        response.status,
+        attempt.streams,
+      );
+      if (refusal.code !== "idempotency_key_reused") throw refusal;
+      throw Object.assign(refusal, { actorId: response.headers.get("Berth-Actor-Id") ?? undefined });
     } catch (error) {
       if (flight.ended === "overtaken") throw error;
       const failure = error instanceof BerthError ? error : unanswered(url, attempt, error, flight.ended !== undefined);

@@ -197,6 +197,15 @@ export class Plan {
   /** Takes an error in answer to the request itself. */
   #refused(reply: Reply, error: Failure, now: number): Step {
     const [op, wasPinned, callersPin] = [this.#op, this.#pin !== "", this.#intent.pin];
+    if (
+      op === Op.DESTROY &&
+      !callersPin &&
+      error.code === "idempotency_key_reused" &&
+      reply.id &&
+      reply.id !== this.#pin
+    ) {
+      return create(ReplySchema, { id: reply.id }); // it has been done, to an earlier actor than the one that we found
+    }
     this.#maybe ||= error.maybe;
     this.#doubted ||= error.maybe;
     this.#fence = error.fence || this.#fence;

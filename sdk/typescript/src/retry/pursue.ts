@@ -32,6 +32,8 @@ export interface Errand<T> {
   /** Finds the ID of the key's actor. */
   resolve(left: number): Promise<string>;
   attempt(id: string, left: number, past: Past): Promise<T>;
+  /** Returns the result, if an attempt's error shows that the errand was done before. */
+  doneBefore?(error: BerthError, id: string): T | undefined;
   /** Says that no attempt may follow one that failed so, though the error is retryable for whoever asked. */
   isFinal?(error: BerthError): boolean;
 }
@@ -59,6 +61,8 @@ export class Pursuer {
         return await errand.attempt(id, left(), { repeat: doubt, fence });
       } catch (error) {
         if (!(error instanceof BerthError)) throw error;
+        const done = errand.doneBefore?.(error, id);
+        if (done) return done;
         doubt ||= error.executed === "maybe";
         fence = error.fence ?? fence;
         if (errand.isFinal?.(error)) throw new Final(amend(error, { actorId: id }));
