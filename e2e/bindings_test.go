@@ -133,7 +133,7 @@ func directoryCall(url string, limit time.Duration) (a answer) {
 
 // The actor is alive in eu-west, which ap-northeast reaches.
 func TestACallFindsAnActorThatLeftADatacenterWhichIsNowDown(t *testing.T) {
-	knownBugInSoak(t, "stale-binding-never-corrected")
+	soak(t)
 	w := start(t, 3)
 	w.add(usEast, "k", 1)
 	w.add(apNortheast, "k", 2)
@@ -149,7 +149,7 @@ func TestACallFindsAnActorThatLeftADatacenterWhichIsNowDown(t *testing.T) {
 
 // Both actors are alive in eu-west. ap-northeast has missed their creates, and could not have made them itself.
 func TestAnActorThatExistsIsNotRefusedAsACreate(t *testing.T) {
-	knownBugInSoak(t, "existing-actor-refused")
+	soak(t)
 	w := start(t, 3)
 	w.host(euWest, actor.Spec[actor.NoState]{Name: "board", Methods: actor.Methods[actor.NoState]{
 		"ping": func(*actor.Context, *actor.NoState, []byte) ([]byte, error) { return nil, nil },

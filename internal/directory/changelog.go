@@ -1,13 +1,15 @@
 package directory
 
 import (
+	"slices"
+
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
 // The change log lists every decision that this shard has learned, whoever made it. Only surveys read it, so that a rejoin
-// takes time in proportion to what the asker missed, and not to the number of keys.
+// takes time in proportion to what the asker missed, and not to the number of keys. So does making up for a silent feed.
 //
 // The asker starts from a position that is on its own disk. Whatever was learned before that position was decided before the
 // disk was written, so the disk has the asker's part in it, however old the disk is.
@@ -45,6 +47,33 @@ func (d *Directory) fillChanges(page *wire.Surveyed) {
 		size += len(value)
 		return true
 	})
+}
+
+// noteLogHead takes the head of a peer's change log, unless an earlier one is still to be accounted for.
+func (d *Directory) noteLogHead(p *peer, head uint64) {
+	if f := &p.feed; f.logHead <= p.seat.SurveySince {
+		f.logHead, f.logHeadAt = head, d.t.Now
+	}
+}
+
+// followLogs sees that this shard comes to know all that its peers have learned.
+//
+// Each decision is in the feed of whoever made it. So once every feed is complete up to the time when a peer's log had some
+// head, nothing before that head is missing here. If a feed stays behind, as when its datacenter is down, the peer's log
+// is read instead. A decision that this shard had missed would otherwise stay missing until its maker came back.
+func (d *Directory) followLogs() {
+	for _, p := range d.peers {
+		f := &p.feed
+		behind := func(maker *peer) bool { return !d.lost(maker) && maker.feed.completeAt < f.logHeadAt }
+		switch {
+		case f.logHead <= p.seat.SurveySince:
+		case !slices.ContainsFunc(d.peers, behind):
+			p.seat.SurveySince = f.logHead
+		case d.t.Now-f.logHeadAt >= silence && d.Hears(p.dc) && !d.t.DiskSpace().RefusesWrites(): // see lacksSpaceFor
+			d.t.Note("surveyed a log in place of a silent feed")
+			d.askSurvey(p)
+		}
+	}
 }
 
 // trimChangeLog drops the entries that no other datacenter's next survey would ask for.

@@ -113,6 +113,7 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	d.t.Every(renewEvery, d.renewAll)
 	d.t.Every(rejoinEvery, d.surveyLatecomers)
 	d.t.Every(trimEvery, d.trimChangeLog)
+	d.t.Every(renewEvery, d.followLogs)
 	d.t.Every(renewEvery, d.surveyAfterLosses)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)

@@ -24,6 +24,11 @@ type peerFeed struct {
 	pullingUntil       time.Duration
 	// The first position of our feed that the peer may lack.
 	confirmed uint64
+	// We have all that its feed had at this time.
+	completeAt time.Duration
+	// A position that its change log had reached by logHeadAt. See followLogs.
+	logHead   uint64
+	logHeadAt time.Duration
 }
 
 func (d *Directory) loadFeed() {

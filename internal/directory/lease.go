@@ -127,10 +127,11 @@ func (d *Directory) onGrant(from *peer, m *wire.Grant) {
 	d.saveMarks(from, m)
 	switch {
 	case from.seat.Applied >= m.Position:
-		from.seat.SurveySince = max(from.seat.SurveySince, m.LogHead)
+		d.noteLogHead(from, m.LogHead)
 		l.marks = m.Marks
 		if m.HolderTerm == d.t.NumberInLife() {
 			l.until = max(l.until, time.Duration(m.AskedAt+m.Duration))
+			from.feed.completeAt = max(from.feed.completeAt, time.Duration(m.AskedAt))
 		}
 	case d.t.Now < l.until:
 		// A mark that has gone may have become a decision that has yet to arrive.

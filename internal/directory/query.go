@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -119,12 +120,13 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // claim proposes a new actor for a key that has none. The query waits for the decision, and is answered with whichever claim
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
-	if err := d.mayClaim(q.Key, q.Home, q.Method); err != nil {
-		q.fail(err)
-		return
-	}
-	if err := d.needRoom(q.Key, record.Binding); err != nil {
-		q.fail(err)
+	if err := cmp.Or(d.mayClaim(q.Key, q.Home, q.Method), d.needRoom(q.Key, record.Binding)); err != nil {
+		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
+		if q.verified {
+			q.fail(err)
+		} else {
+			d.read(q)
+		}
 		return
 	}
 	if d.t.OutOfMemory != nil && d.t.OutOfMemory() { // a claim stays in memory until it is decided, however long that takes

@@ -144,7 +144,6 @@ func TestTheNewerOfTwoBackupsPrevails(t *testing.T) {
 // P4: a routine lookup may return a destroyed ID, but only briefly. Here c misses the decision, and a is then out of reach.
 // c is not cut off: it has a majority in reach, of which b knows of the destroy.
 func TestALookupForgetsADestroyedActorWhileItsHomeIsAway(t *testing.T) {
-	knownbug.Expect(t, "stale-binding-never-corrected")
 	for name, homeIsAway := range map[string]bool{"the home is in reach": false, "the home is away": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newStageOfFive(t)
@@ -164,6 +163,20 @@ func TestALookupForgetsADestroyedActorWhileItsHomeIsAway(t *testing.T) {
 				t.Fatal("the sixth lookup, a minute after the destroy, still returns the destroyed ID")
 			}
 		})
+	}
+}
+
+// Nobody asks c about the key, so only catching up can correct its listings. c has been away for a second, or for many.
+func TestAMissedCreateIsLearnedWithinSecondsWhileItsMakerIsAway(t *testing.T) {
+	for _, away := range []time.Duration{time.Second, 30 * time.Second} {
+		s, key := newStageOfFive(t), savedKey+"-new"
+		s.drops = func(f wire.Frame) bool { return f.From.DC() == dcC || f.To.DC() == dcC }
+		created := s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: key, Create: true, Home: dcA}).(*wire.Answer)
+		s.run(away)
+		s.drops, s.cut[dcA] = nil, true
+		if s.run(5 * time.Second); !created.Created || s.leaders[dcC].dir.Binding(key).GetId() != created.Binding.Id {
+			t.Errorf("5 s after an absence of %v, c has %v in place of %v", away, s.leaders[dcC].dir.Binding(key), created)
+		}
 	}
 }
 

@@ -71,7 +71,6 @@ func TestAPowerCutEndsHoweverManyVersionsAreInFlight(t *testing.T) {
 
 // b creates an actor in c while a is cut off, and then goes out of reach. a and c are a majority.
 func TestOnlyAKeyWithNoActorIsRefusedACreate(t *testing.T) {
-	knownbug.Expect(t, "existing-actor-refused")
 	for name, c := range map[string]struct {
 		method  string
 		prepare func(*quotaStage)
@@ -88,7 +87,7 @@ func TestOnlyAKeyWithNoActorIsRefusedACreate(t *testing.T) {
 			s.run(time.Second)
 			s.cut[dcA], s.cut[dcB] = false, true
 			c.prepare(s)
-			s.run(5 * time.Second)
+			s.run(time.Second) // too short for a to have read c's log
 
 			answer := s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Method: c.method, Create: true, Home: dcA}).(*wire.Answer)
 			if answer.Binding.GetId() != created.Binding.Id {

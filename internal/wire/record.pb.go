@@ -1104,7 +1104,7 @@ type Seat struct {
 	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
 	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
 	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
-	// A position in its change log, as of which we had all of its feed. Our next survey of it starts there.
+	// A position in its change log, before which we lack nothing. Our next survey of it starts there.
 	SurveySince uint64 `protobuf:"varint,21,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
 	// Set from when we begin to rejoin until it has answered our survey, which may be long after we have begun to serve.
 	Unsurveyed    *Unsurveyed `protobuf:"bytes,22,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
