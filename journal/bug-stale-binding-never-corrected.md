@@ -13,4 +13,4 @@ Asking a majority for each request whose home is silent lost. It costs every suc
 and `TestACallFindsAnActorThatLeftADatacenterWhichIsNowDown` in the soak.
 
 **The cost.** While a datacenter is silent, each shard reads its other peers' new decisions every 3 s or so, and so gets each decision once from every peer. With no decisions it sends nothing more.
-A rejoin reads about a second more of each log. A shard whose disks take no new keys does not catch up in this way.
+Each seat has one more number on disk. A shard whose disks take no new keys does not catch up in this way.

@@ -51,7 +51,7 @@ func (d *Directory) fillChanges(page *wire.Surveyed) {
 
 // noteLogHead takes the head of a peer's change log, unless an earlier one is still to be accounted for.
 func (d *Directory) noteLogHead(p *peer, head uint64) {
-	if f := &p.feed; f.logHead <= p.seat.SurveySince {
+	if f := &p.feed; f.logHead <= p.seat.Followed {
 		f.logHead, f.logHeadAt = head, d.t.Now
 	}
 }
@@ -66,11 +66,13 @@ func (d *Directory) followLogs() {
 		f := &p.feed
 		behind := func(maker *peer) bool { return !d.lost(maker) && maker.feed.completeAt < f.logHeadAt }
 		switch {
-		case f.logHead <= p.seat.SurveySince:
+		case f.logHead <= p.seat.Followed:
 		case !slices.ContainsFunc(d.peers, behind):
-			p.seat.SurveySince = f.logHead
+			p.seat.Followed = f.logHead
 		case d.t.Now-f.logHeadAt >= silence && d.Hears(p.dc) && !d.t.DiskSpace().RefusesWrites(): // see lacksSpaceFor
-			d.t.Note("surveyed a log in place of a silent feed")
+			if p.survey == nil {
+				p.survey = d.newSurvey(p.seat.Followed)
+			}
 			d.askSurvey(p)
 		}
 	}

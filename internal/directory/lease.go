@@ -61,7 +61,7 @@ func (d *Directory) renew(p *peer) {
 	d.t.Send(p.addr(), &wire.Renew{
 		Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), Position: p.seat.Applied,
 		GrantTerm: p.held.term, GrantSeq: p.held.seq, Methods: d.newsFor(p), HasMethods: p.methodsSum, Newest: d.Newest(),
-		Beat: p.seat.Told, Seats: d.lives(), FirstLives: d.declarations(), SurveySince: p.seat.SurveySince,
+		Beat: p.seat.Told, Seats: d.lives(), FirstLives: d.declarations(), SurveySince: min(p.seat.SurveySince, p.seat.Followed),
 		LateLosses: d.LateLosses(),
 	})
 }
@@ -127,6 +127,7 @@ func (d *Directory) onGrant(from *peer, m *wire.Grant) {
 	d.saveMarks(from, m)
 	switch {
 	case from.seat.Applied >= m.Position:
+		from.seat.SurveySince = max(from.seat.SurveySince, m.LogHead)
 		d.noteLogHead(from, m.LogHead)
 		l.marks = m.Marks
 		if m.HolderTerm == d.t.NumberInLife() {

@@ -189,6 +189,9 @@ func (d *Directory) onSurveyed(from *peer, m *wire.Surveyed) {
 		from.seat.SurveyedLosses = sumOf(s.firstLife)
 	}
 	from.seat.SurveySince = max(from.seat.SurveySince, s.first.Progress.LogHead)
+	if s.first.Since <= from.seat.Followed {
+		from.seat.Followed = max(from.seat.Followed, s.first.Progress.LogHead)
+	}
 	if !d.Serving() {
 		d.t.Timers.Set(&d.finishing, d.t.Now)
 		return

@@ -1104,8 +1104,10 @@ type Seat struct {
 	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
 	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
 	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
-	// A position in its change log, before which we lack nothing. Our next survey of it starts there.
+	// A position in its change log, as of which we had all of its feed. Our next survey of it starts there.
 	SurveySince uint64 `protobuf:"varint,21,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
+	// A position in its change log before which we lack nothing, whoever decided it.
+	Followed uint64 `protobuf:"varint,147,opt,name=followed,proto3" json:"followed,omitempty"`
 	// Set from when we begin to rejoin until it has answered our survey, which may be long after we have begun to serve.
 	Unsurveyed    *Unsurveyed `protobuf:"bytes,22,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1187,6 +1189,13 @@ func (x *Seat) GetTold() uint64 {
 func (x *Seat) GetSurveySince() uint64 {
 	if x != nil {
 		return x.SurveySince
+	}
+	return 0
+}
+
+func (x *Seat) GetFollowed() uint64 {
+	if x != nil {
+		return x.Followed
 	}
 	return 0
 }
@@ -1415,7 +1424,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12%\n" +
-	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\"\xf4\x01\n" +
+	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\"\x91\x02\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1423,7 +1432,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12'\n" +
 	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\x12\x12\n" +
 	"\x04told\x18\x14 \x01(\x04R\x04told\x12!\n" +
-	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x124\n" +
+	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x12\x1b\n" +
+	"\bfollowed\x18\x93\x01 \x01(\x04R\bfollowed\x124\n" +
 	"\n" +
 	"unsurveyed\x18\x16 \x01(\v2\x14.berth.v1.UnsurveyedR\n" +
 	"unsurveyed\"b\n" +

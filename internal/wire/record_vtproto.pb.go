@@ -312,6 +312,7 @@ func (m *Seat) CloneVT() *Seat {
 	r.SurveyedLosses = m.SurveyedLosses
 	r.Told = m.Told
 	r.SurveySince = m.SurveySince
+	r.Followed = m.Followed
 	r.Unsurveyed = m.Unsurveyed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1323,6 +1324,13 @@ func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Followed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Followed))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.SurveyedLosses != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyedLosses))
 		i--
@@ -1873,6 +1881,9 @@ func (m *Seat) SizeVT() (n int) {
 	}
 	if m.SurveyedLosses != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurveyedLosses))
+	}
+	if m.Followed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Followed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4412,6 +4423,25 @@ func (m *Seat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SurveyedLosses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 147:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
+			}
+			m.Followed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Followed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
