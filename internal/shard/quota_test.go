@@ -87,6 +87,9 @@ func TestAHostThatUnderstatesSizesCannotFillTheDisk(t *testing.T) {
 			s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 8 << 20, ActorBytes: 8 << 20})
 			h := s.call(0)
 			for i := range 300 {
+				if i%50 == 0 { // a refusal ends the generation
+					h = s.call(0)
+				}
 				// Each Save is plausible by itself: it might replace the last.
 				h.saves++
 				s.say(h, &wire.Save{
