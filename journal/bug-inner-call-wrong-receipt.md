@@ -26,6 +26,8 @@ and the stories `resend` and `flush` of `TestConformance`. There is one mutant.
 The audit put the calling run's name in every inner body, and demanded the bug: that a second run gets the first's reply. Now half of its plain inner calls have one body in every run, and must take
 effect once. The others must never get another run's reply. Its doctored records "a second run gets the first's reply" and "a second run writes again" use the same body now, and there is one more of each for another body.
 
+The story `relay` has a second run in the other language. The TypeScript probe sent `{"keys":[]}` where the Go one sent `{}`, and now sends the same bytes.
+
 ## The cost
 
 **What two runs send in different bodies takes effect twice.** The target of that alarm gets `a` twice, and a body with a time in it takes effect in each run, where it used to once.

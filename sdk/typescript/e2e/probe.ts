@@ -119,7 +119,8 @@ const probe = actor({
     async relay(c, { keys: [next, ...keys] = [], holdOn }: Relay) {
       if (next === undefined) return add(c);
       try {
-        const count: number = await c.actor<Self>(name, next).call.relay({ keys });
+        // These are the bytes that the Go probe sends. Any others would be another call.
+        const count: number = await c.actor<Self>(name, next).call.relay(keys.length > 0 ? { keys } : {});
         await hold(c, holdOn);
         return count;
       } catch (error) {
