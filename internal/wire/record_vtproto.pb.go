@@ -152,6 +152,7 @@ func (m *Losses) CloneVT() *Losses {
 	}
 	r := new(Losses)
 	r.LateStopped = m.LateStopped
+	r.ReleaseStopped = m.ReleaseStopped
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
 		for k, v := range rhs {
@@ -812,6 +813,13 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleaseStopped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseStopped))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LateStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateStopped))
@@ -1674,6 +1682,9 @@ func (m *Losses) SizeVT() (n int) {
 	}
 	if m.LateStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateStopped))
+	}
+	if m.ReleaseStopped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseStopped))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3121,6 +3132,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LateStopped |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseStopped", wireType)
+			}
+			m.ReleaseStopped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseStopped |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
