@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -86,5 +87,27 @@ func TestCallsThatANodeIsHoldingShutNoWindow(t *testing.T) {
 	_, _, byClient := offerTo(&w, &now, time.Second, 90)
 	if byClient > 0 {
 		t.Errorf("refused %d, a second after the only warning", byClient)
+	}
+}
+
+// The guarantees say that a client may go on refusing "for a second or two after the overload has ended".
+func TestAWindowOpensSoonAfterAnOverloadForACallerThatSendsInBursts(t *testing.T) {
+	knownbug.Expect(t, "overload-not-refused")
+	var w Window
+	var now time.Duration
+	offerTo(&w, &now, time.Second, 1000)
+	refused := 0
+	for end := now + 3*time.Second; now < end; now += 500 * time.Millisecond {
+		sent := 0
+		for ; sent < 1000 && w.Admits(now); sent++ {
+			w.Sent(0)
+		}
+		for range sent {
+			w.Ended(now, 0, &wire.Reply{})
+		}
+		refused = 1000 - sent
+	}
+	if refused > 0 {
+		t.Errorf("2.5 s after the last warning, the client refuses %d of 1000 requests", refused)
 	}
 }

@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+)
+
+// Two of four nodes die. The runbook says that the shards which they shared stop. The others must stay in reach behind the shipped Service.
+func TestANodeThatServesSomeShardsStaysInTheService(t *testing.T) {
+	knownBug(t, "one-shard-unreadies-all")
+	manifest, err := os.ReadFile("../deploy/kubernetes/nodes.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	probe := string(regexp.MustCompile(`readinessProbe: \{httpGet: \{path: ([^,]+),`).FindSubmatch(manifest)[1])
+	w := start(t, 4)
+	nodes := w.processes("node", usEast)
+	w.each(w.Kill, nodes[2:]...)
+	time.Sleep(5 * time.Second) // for the leaders of the stopped shards to step down
+
+	n := 0
+	w.until("a shard that had only one of them serves", func() bool {
+		n++
+		path := fmt.Sprintf("/v1/namespaces/default/actors/counter/k%d/call/add", n)
+		return fetch("POST", nodes[0].URL+path, "", "Berth-Timeout-Ms", "2000").Status == http.StatusOK
+	})
+	if a := fetch("GET", nodes[0].URL+probe, ""); a.Status != http.StatusOK {
+		t.Errorf("%s serves calls, and %s takes it out of the Service: %s", nodes[0].Name, probe, a.Body)
+	}
+}
