@@ -152,6 +152,7 @@ func (m *Losses) CloneVT() *Losses {
 	}
 	r := new(Losses)
 	r.LateStopped = m.LateStopped
+	r.DoubtedAt = m.DoubtedAt
 	r.ReleaseStopped = m.ReleaseStopped
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
@@ -323,6 +324,7 @@ func (m *Seat) CloneVT() *Seat {
 	r.SurveyedLosses = m.SurveyedLosses
 	r.Told = m.Told
 	r.SurveySince = m.SurveySince
+	r.Followed = m.Followed
 	r.Unsurveyed = m.Unsurveyed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -818,6 +820,13 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.Overwritten) > 0 {
 		for iNdEx := len(m.Overwritten) - 1; iNdEx >= 0; iNdEx-- {
@@ -1362,6 +1371,13 @@ func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Followed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Followed))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.SurveyedLosses != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyedLosses))
 		i--
@@ -1706,6 +1722,9 @@ func (m *Losses) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DoubtedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1924,6 +1943,9 @@ func (m *Seat) SizeVT() (n int) {
 	}
 	if m.SurveyedLosses != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurveyedLosses))
+	}
+	if m.Followed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Followed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3207,6 +3229,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Overwritten = append(m.Overwritten, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedAt", wireType)
+			}
+			m.DoubtedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4575,6 +4616,25 @@ func (m *Seat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SurveyedLosses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 147:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
+			}
+			m.Followed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Followed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
