@@ -509,6 +509,8 @@ type Losses struct {
 	Late []*Loss `protobuf:"bytes,45,rep,name=late,proto3" json:"late,omitempty"`
 	// No actor is still running that should have been told of one of the first so many of those.
 	LateStopped uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
+	// When the shard last rejoined from disks that may lack commits, with no witness of a loss. As in Loss, or 0.
+	DoubtedAt uint64 `protobuf:"varint,123,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	// Nor is one that should have been told that its older state is accepted, by this version of the decision on holds.
 	ReleaseStopped uint64 `protobuf:"varint,110,opt,name=release_stopped,json=releaseStopped,proto3" json:"release_stopped,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -562,6 +564,13 @@ func (x *Losses) GetLate() []*Loss {
 func (x *Losses) GetLateStopped() uint32 {
 	if x != nil {
 		return x.LateStopped
+	}
+	return 0
+}
+
+func (x *Losses) GetDoubtedAt() uint64 {
+	if x != nil {
+		return x.DoubtedAt
 	}
 	return 0
 }
@@ -692,7 +701,9 @@ type Remains struct {
 	// As in the key's Record while the actor lived.
 	VacatedAt uint64 `protobuf:"varint,5,opt,name=vacated_at,json=vacatedAt,proto3" json:"vacated_at,omitempty"`
 	// The shard's age, in nanoseconds, at which to erase it.
-	Expires       int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	// The number of the shard's last loss of data at the time. After a later one its receipts may be incomplete.
+	LastLoss      uint32 `protobuf:"varint,7,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +776,13 @@ func (x *Remains) GetVacatedAt() uint64 {
 func (x *Remains) GetExpires() int64 {
 	if x != nil {
 		return x.Expires
+	}
+	return 0
+}
+
+func (x *Remains) GetLastLoss() uint32 {
+	if x != nil {
+		return x.LastLoss
 	}
 	return 0
 }
@@ -1369,11 +1387,13 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xa0\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xbf\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
-	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12'\n" +
+	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12\x1d\n" +
+	"\n" +
+	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12'\n" +
 	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
@@ -1385,7 +1405,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"datacenter\x12\x19\n" +
 	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
-	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xa4\x01\n" +
+	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xc1\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +
@@ -1395,7 +1415,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\x04R\ttombstone\x12\x1d\n" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\x87\a\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\x87\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +

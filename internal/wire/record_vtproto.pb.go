@@ -152,6 +152,7 @@ func (m *Losses) CloneVT() *Losses {
 	}
 	r := new(Losses)
 	r.LateStopped = m.LateStopped
+	r.DoubtedAt = m.DoubtedAt
 	r.ReleaseStopped = m.ReleaseStopped
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
@@ -213,6 +214,7 @@ func (m *Remains) CloneVT() *Remains {
 	r.Tombstone = m.Tombstone
 	r.VacatedAt = m.VacatedAt
 	r.Expires = m.Expires
+	r.LastLoss = m.LastLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -813,6 +815,13 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DoubtedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ReleaseStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseStopped))
 		i--
@@ -964,6 +973,11 @@ func (m *Remains) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLoss))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Expires != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expires))
@@ -1678,6 +1692,9 @@ func (m *Losses) SizeVT() (n int) {
 	if m.ReleaseStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseStopped))
 	}
+	if m.DoubtedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1740,6 +1757,9 @@ func (m *Remains) SizeVT() (n int) {
 	}
 	if m.Expires != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expires))
+	}
+	if m.LastLoss != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastLoss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3144,6 +3164,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedAt", wireType)
+			}
+			m.DoubtedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3521,6 +3560,25 @@ func (m *Remains) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Expires |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLoss", wireType)
+			}
+			m.LastLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLoss |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
