@@ -124,3 +124,28 @@ func TestRareBranches(t *testing.T) {
 func TestLeadersChangeAtWakes(t *testing.T) {
 	cover(t, seedsToRun(3), inTurn(linkSeeds+wakeSeeds+handoverSeeds), nil)
 }
+
+// One datacenter misses every change. The quorum that then heals may have it, and lack the homes that made those changes.
+func TestAQuorumServesActorsThatLeftASilentHome(t *testing.T) {
+	t.Parallel()
+	for seed := *first; seed < *first+cmp.Or(*count, 30); seed++ {
+		w := newWorld(seed, nil)
+		onlyFaults(w, time.Hour)
+		p := &w.plan
+		p.datacenters, p.nodes, p.keys, p.length, p.opGap, p.quorumFirst = 5, 1, 12, 6*time.Second, time.Hour, true
+		p.ops, p.bigState, p.bigSurvey = []wire.Op{wire.Op_LOOKUP}, false, false
+		offerAll := func(op wire.Op) {
+			for _, k := range w.keys {
+				w.offer(pick(w, w.datacenters[1:]...), k, op)
+			}
+		}
+		w.after(warmUp+time.Second, func() { offerAll(wire.Op_CALL) })
+		w.after(warmUp+2*time.Second, func() {
+			w.isolate(w.datacenters[0])
+			offerAll(wire.Op_MOVE)
+		})
+		if err := w.run().Err; err != nil {
+			t.Errorf("with -first %d: %v", seed, err)
+		}
+	}
+}

@@ -107,16 +107,17 @@ func (w *world) healQuorum() {
 	w.undoFaults()
 }
 
+// serveAmong calls with whatever the datacenter believes of the key. An authoritative lookup would correct that, and so comes last.
 func (e errands) serveAmong(quorum []*datacenter, k *key) {
-	from := pick(e.w, quorum...)
+	w, from := e.w, pick(e.w, quorum...)
 	e.run(fmt.Sprint("serve ", k.name, " from ", from.name, " in a quorum"), func(report func(bool)) {
-		e.w.ask(from, k, wire.Op_LOOKUP_AUTHORITATIVE, func(reply *wire.Reply, answered bool) {
-			away := reply.Error == nil && !slices.ContainsFunc(quorum, func(dc *datacenter) bool { return dc.name == reply.Home })
-			if !answered || away {
-				report(answered)
+		w.ask(from, k, wire.Op_CALL, func(_ *wire.Reply, answered bool) {
+			b := w.latest[k.name]
+			if away := b.Live() && !slices.Contains(quorum, w.datacenters[b.Home]); !answered && !away {
+				report(false)
 				return
 			}
-			e.w.ask(from, k, wire.Op_CALL, func(_ *wire.Reply, answered bool) { report(answered) })
+			w.ask(from, k, wire.Op_LOOKUP_AUTHORITATIVE, func(_ *wire.Reply, answered bool) { report(answered) })
 		})
 	})
 }
