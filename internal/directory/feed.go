@@ -24,6 +24,11 @@ type peerFeed struct {
 	pullingUntil       time.Duration
 	// The first position of our feed that the peer may lack.
 	confirmed uint64
+	// We have all that its feed had at this time.
+	completeAt time.Duration
+	// A position that its change log had reached by logHeadAt. See followLogs.
+	logHead   uint64
+	logHeadAt time.Duration
 }
 
 func (d *Directory) loadFeed() {
@@ -46,6 +51,7 @@ func (d *Directory) publish(b *wire.Binding) {
 func (d *Directory) onFeed(from *peer, m *wire.Feed) {
 	for _, b := range m.Bindings {
 		d.Learn(b)
+		d.t.FlushIfFull()
 	}
 	f, applied := &from.feed, &from.seat.Applied
 	end := m.Position + uint64(len(m.Bindings))

@@ -26,7 +26,6 @@ func (s *backupStage) directoryFlood(dc wire.DC, count int) {
 
 // The store panics at a batch of over MaxBatch. Each case is one event that writes a vote for every version in flight.
 func TestVersionsInFlightNeverOverfillABatch(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	for name, then := range map[string]func(*backupStage){
 		"the sweep of votes": func(*backupStage) {},
 		"a new leader":       func(s *backupStage) { s.electOn(dcA, s.diskOf(dcA)) },
@@ -48,7 +47,6 @@ func TestVersionsInFlightNeverOverfillABatch(t *testing.T) {
 
 // The first page of a survey has every vote, and a connection drops a frame of over MaxFrame. Batches are not bounded here.
 func TestAPowerCutEndsHoweverManyVersionsAreInFlight(t *testing.T) {
-	knownbug.Expect(t, "batch-too-large")
 	s := newStageOfFive(t)
 	largest := 0
 	s.drops = func(f wire.Frame) bool {
@@ -71,7 +69,6 @@ func TestAPowerCutEndsHoweverManyVersionsAreInFlight(t *testing.T) {
 
 // b creates an actor in c while a is cut off, and then goes out of reach. a and c are a majority.
 func TestOnlyAKeyWithNoActorIsRefusedACreate(t *testing.T) {
-	knownbug.Expect(t, "existing-actor-refused")
 	for name, c := range map[string]struct {
 		method  string
 		prepare func(*quotaStage)
@@ -88,7 +85,7 @@ func TestOnlyAKeyWithNoActorIsRefusedACreate(t *testing.T) {
 			s.run(time.Second)
 			s.cut[dcA], s.cut[dcB] = false, true
 			c.prepare(s)
-			s.run(5 * time.Second)
+			s.run(time.Second) // too short for a to have read c's log
 
 			answer := s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: savedKey, Method: c.method, Create: true, Home: dcA}).(*wire.Answer)
 			if answer.Binding.GetId() != created.Binding.Id {
