@@ -12,6 +12,6 @@ Reviews of 5f53012a found wrong answers and lost writes that 64,000 fresh seeds 
 | Four or six datacenters on the model of the store, and time for many losses | `longSeeds` | |
 | Most pairs of features | `TestMixedFeatures` draws any mixture. | [A destroy that skips its hook](bug-destroy-skips-hook.md) on a full disk |
 
-There are also new checks. No handler may see less than its home has saved. With `linkSeeds`, no inspection at any node may show less than a caller has seen, and a caller's later repeat must get the first reply.
+There are also new checks. No handler may see less than its home has saved. A destroy that is repeated under its key must spare the key's next actor. With `linkSeeds`, no inspection at any node may show less than a caller has seen, and a caller's later repeat must get the first reply.
 
 Still missing: the TypeScript host, quotas, nodes that are added or removed, and the whole ten minutes of a kept receipt.

@@ -41,3 +41,9 @@ What is no longer shown is that the very first range catches each mutant, which 
 |---|---|---|---|
 | `TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes` | It had 90 s to write 700 MiB, which is a floor of 7.8 MiB/s under the race detector. | It has 90 s for each 16 MiB, and then 90 s for the disk to be reported full. | It writes as much, no write may be refused, and a stall still fails it. |
 | `TestGuides` | One retryable refusal failed it. | A `berth actor` or `curl` command is repeated if it certainly did nothing, and its code is `unavailable`, `overloaded`, `timeout` or `no_majority`. | Each command must still print what the page shows. `no_host`, any other error, and any "maybe" still fail at once. |
+
+## Found since
+
+| Test and seed | What was wrong | The replacement | Why it is as strict |
+|---|---|---|---|
+| `TestSeeds` 1333, "held for a restore, with no hold in force" | An empty datacenter took a lost one's seat, and rightly held its actors. The checker dated the hold from when a disk showed it, a moment after the first refusal. | The hold is dated from when the seat is filled, as it is from a wipe (`sim/loss.go: refill`). | A call may still be held only between the loss of everything and the release. |

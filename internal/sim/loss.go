@@ -165,6 +165,7 @@ func (w *world) refill(dc *datacenter) {
 		}
 		w.logf("FAULT a new datacenter takes the seat of %s", dc.name)
 		w.note("sim: filled a lost seat")
+		w.expectHold() // as after a wipe: its first refusal may leave before its disks show the hold
 		dc.loss = nil
 		w.startAll(dc)
 	}
