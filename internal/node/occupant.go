@@ -123,6 +123,16 @@ func (n *node) confirm(other wire.Addr, process uint64) bool {
 	return welcome.Process == process
 }
 
+// checkGreeter is for a process that wants no link. The last node dials none, and would never be told that it was superseded.
+// With no occupant known there is nobody to displace, and dialling back would only add to the handshakes of a cluster that is starting.
+func (n *node) checkGreeter(other wire.Addr, process uint64) {
+	if l := n.links()[other]; l != nil {
+		if occupant, _ := l.processes(); occupant != 0 {
+			n.confirm(other, process)
+		}
+	}
+}
+
 // refuseSuperseded returns the refusal that tells a process to stop, if it has been superseded.
 func (n *node) refuseSuperseded(other wire.Addr, process uint64) error {
 	if l := n.links()[other]; l != nil {

@@ -47,8 +47,9 @@ func (n *node) admit(hello *wire.Hello, state tls.ConnectionState) (*wire.Welcom
 func (n *node) serve(conn *transport.Conn, hello *wire.Hello) {
 	switch addr := wire.Addr(hello.Addr); hello.Role {
 	case wire.Hello_NODE:
-		// One that only greets is checked too, since the last node dials no link, and would never be told that it was superseded.
-		if n.confirm(addr, hello.Process) && hello.Roster == nil {
+		if hello.Roster != nil {
+			n.checkGreeter(addr, hello.Process)
+		} else if n.confirm(addr, hello.Process) {
 			n.serveNode(conn, addr, hello.Process, hello.Bulk)
 		}
 	case wire.Hello_WEB:
