@@ -35,6 +35,7 @@ type actor struct {
 	watch      Watch     // on what its last handler may still change
 	saved      uint64    // the last Save acknowledged
 	lastSave   []byte    // the home's name for that, or for the last of the state that was loaded
+	changedIn  uint64    // see wire.ChangedKey
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration
