@@ -84,7 +84,7 @@ func TestNodesComeAndGo(t *testing.T) {
 	w.until("the TypeScript host serves", func() bool {
 		return fetch("POST", url+"/v1/namespaces/default/actors/roamer/k/call/add", "").Status == 200
 	})
-	if list := fetch("GET", url+"/v1/nodes", "").Body; strings.Count(list, "http") != 3 || !strings.Contains(list, url) {
+	if list := decoded[struct{ URLs []string }](w, fetch("GET", url+"/v1/nodes", "").Body).URLs; len(list) != 3 || !slices.Contains(list, url) {
 		t.Errorf("HTTP clients are told of %s", list)
 	}
 }
