@@ -76,7 +76,7 @@ func securityLeaveMessages(t *testing.T, closes bool) {
 			conns[i], _, err = websocket.Dial(p.ctx, url+"/connect?berth-token="+token, options) //nolint:bodyclose // there is none
 			return err == nil
 		})
-		defer conns[i].CloseNow()
+		defer func() { _ = conns[i].CloseNow() }()
 	}
 
 	ctx, cancel := context.WithTimeout(p.ctx, 25*time.Second)

@@ -1,0 +1,49 @@
+package layers
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A bug is under the README's known issues for just as long as a test is expected to fail because of it.
+func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
+	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := map[string]bool{}
+	for _, match := range regexp.MustCompile(`(?m)^- \[([a-z-]+)\]\((journal/[^)]+)\)`).FindAllStringSubmatch(section, -1) {
+		listed[match[1]] = true
+		read(t, match[2])
+	}
+
+	mark := regexp.MustCompile(`(?:knownbug\.Expect|knownBug\w*|knownBug\.bind)\(\s*(?:t, |null, )?"([a-z-]+)"`)
+	marked := map[string]bool{}
+	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && path != "." && (entry.Name() == "node_modules" || entry.Name()[0] == '.'):
+			return fs.SkipDir
+		case strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.ts"):
+			for _, match := range mark.FindAllStringSubmatch(read(t, path), -1) {
+				marked[match[1]] = true
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bug := range marked {
+		if !listed[bug] {
+			t.Errorf("a test is expected to fail because of %s, which is not a known issue", bug)
+		}
+	}
+	for bug := range listed {
+		if !marked[bug] {
+			t.Errorf("no test shows the known issue %s", bug)
+		}
+	}
+}
