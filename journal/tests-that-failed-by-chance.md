@@ -47,3 +47,4 @@ What is no longer shown is that the very first range catches each mutant, which 
 | Test and seed | What was wrong | The replacement | Why it is as strict |
 |---|---|---|---|
 | `TestSeeds` 1333, "held for a restore, with no hold in force" | An empty datacenter took a lost one's seat, and rightly held its actors. The checker dated the hold from when a disk showed it, a moment after the first refusal. | The hold is dated from when the seat is filled, as it is from a wipe (`sim/loss.go: refill`). | A call may still be held only between the loss of everything and the release. |
+| `TestRestores` 19791209300139 and 19792209300135, "no progress" | The operator walked away from a restore that had erased older state, and at the end repeated only its last three files. The guarantees hold such an actor until the restore is run again. | The operator first repeats each file that has such an actor (`sim/operator.go: hasHalfReplacedActor`). | Those restores must finish, and every actor must then serve, as before. |
