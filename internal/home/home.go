@@ -265,7 +265,10 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 			}
 			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved}
 		}
-		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways, inherited: p.ReservedIn != 0}
+		a = &actor{
+			binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways,
+			inherited: p.ReservedIn != 0, refused: p.Refused,
+		}
 		if !a.inherited { // its host may not know of it, and would then never say that it has stopped
 			h.addAwake(a)
 		}

@@ -38,15 +38,30 @@ func (h *Home) quota(namespace string) *wire.Quota {
 		Disk: h.diskLimit(use),
 	}
 	// A hook whose Save is refused costs a generation, and a hook for waking would cost one after another.
-	if q.Room <= 0 {
-		q.LimitsHooks, q.HookRoom = true, roomWithin(maxOverrun, h.overrun[namespace])
+	if pastQuota(s) {
+		limitHooks(q, roomWithin(maxOverrun, h.overrun[namespace]))
 	}
-	if space := h.t.DiskSpace(); space.RefusesGrowth() {
-		if room := roomWithin(h.tolerance(space), use.grown); !q.LimitsHooks || room < q.HookRoom {
-			q.LimitsHooks, q.HookRoom = true, room
-		}
+	space := h.t.DiskSpace()
+	if space == nil {
+		return q
+	}
+	if space.RefusesGrowth() {
+		limitHooks(q, roomWithin(h.tolerance(space), use.grown))
+	}
+	if excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards))); excess > h.tolerance(space) {
+		limitHooks(q, roomWithin(h.tolerance(space), excess))
 	}
 	return q
+}
+
+func limitHooks(q *wire.Quota, room int64) {
+	if !q.LimitsHooks || room < q.HookRoom {
+		q.LimitsHooks, q.HookRoom = true, room
+	}
+}
+
+func pastQuota(s wire.Standing) bool {
+	return s.Used.StateBytes >= s.Quotas.StateBytes || receiptsFull(s)
 }
 
 func receiptsFull(s wire.Standing) bool {
@@ -101,17 +116,17 @@ func (h *Home) mayGrow(a *actor, size wire.Size) bool {
 	namespace := wire.NamespaceOf(a.binding.Key)
 	s := h.t.Standing(namespace)
 	var past int64
-	if s.Used.StateBytes >= s.Quotas.StateBytes {
-		past += size.State - a.size.State
+	if pastQuota(s) { // state counts past either quota, so that a delete pays for its receipt with what it frees
+		past = size.State - a.size.State
+	} else {
+		delete(h.overrun, namespace)
 	}
 	if receiptsFull(s) {
 		past += size.Receipts - a.size.Receipts
-	} else if s.Used.StateBytes < s.Quotas.StateBytes {
-		delete(h.overrun, namespace)
 	}
 	// One actor is counted by itself, so that it cannot stall the namespace's others.
 	own := max(0, a.overrun+max(size.State, s.Quotas.ActorBytes)-max(a.size.State, s.Quotas.ActorBytes))
-	if own > maxOverrun || past > roomWithin(maxOverrun, h.overrun[namespace]) && !isDelete(a.size, size, past) {
+	if own > maxOverrun || past > roomToGrow(maxOverrun, h.overrun[namespace], a.size, size) {
 		return false
 	}
 	a.overrun = own

@@ -116,8 +116,15 @@ func (h *Home) forgot(key, id string, generation uint64, named saveNumber) bool 
 
 // refuseSaves ends a generation whose Save cannot be taken. Nobody has been told of those writes, so the actor can go on
 // from what is saved. EVICT has the host drop them, and STOP has it say so. Whatever then asks for the actor repeats both.
+//
+// The orders wait until the refusal is durable. Otherwise the next leader would send calls to a generation that its host
+// has dropped, and later have it loaded a second time.
 func (h *Home) refuseSaves(a *actor) {
-	a.refused = true
+	if !a.refused {
+		a.refused = true
+		p := &wire.Placement{Generation: a.generation, Session: a.session.number, HostVersion: a.session.version, Refused: true}
+		h.putPlacement(a.binding.Key, p, a.size)
+	}
 	h.order(wire.Order_EVICT, a)
 	h.order(wire.Order_STOP, a)
 }

@@ -88,7 +88,7 @@ func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
 		use.grown = 0
 	}
 	tolerance, growth := h.tolerance(space), refusedGrowth(space, a.size, size)
-	overGrown := growth > roomWithin(tolerance, use.grown) && !isDelete(a.size, size, growth)
+	overGrown := growth > roomToGrow(tolerance, use.grown, a.size, size)
 	excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)))
 	overWritten := excess > tolerance && spaceCost(m, a.size, size) > roomWithin(tolerance, excess)
 	if overGrown || overWritten {
@@ -108,9 +108,13 @@ func roomWithin(tolerance, used int64) int64 {
 	return max(0, tolerance-used, min(smallSave, tolerance+minTolerance-used))
 }
 
-// isDelete reports whether a Save shrinks its actor's state, and counts as growth only by its receipts.
-func isDelete(before, after wire.Size, growth int64) bool {
-	return after.State < before.State && growth <= smallSave
+// roomToGrow is roomWithin for a change of size. A Save that adds only receipts, as a delete or a read's fence does, has
+// minTolerance more, which no hook can take. That too must have an end, or a host could fill the disk by deleting a byte at a time.
+func roomToGrow(tolerance, used int64, before, after wire.Size) int64 {
+	if after.State > before.State {
+		return roomWithin(tolerance, used)
+	}
+	return max(roomWithin(tolerance, used), min(smallSave, tolerance+2*minTolerance-used))
 }
 
 // chargeSpace counts a Save that is being taken.

@@ -53,7 +53,8 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	last := h.lastSave(a)
 	if !a.refused && !follows(m, last) {
 		h.t.Note("refused a Save that did not follow the last")
-		a.refused = true
+		h.refuseSaves(a)
+		return
 	}
 	if a.refused {
 		h.refuseSaves(a)

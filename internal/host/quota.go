@@ -43,8 +43,10 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
 		cramped := q.limitsHooks && growth > q.hookRoom
+		// The home may refuse even an overwrite then, and a destroy would run its hook again and again.
+		tooFast := q.limitsHooks && s.now < q.pausedUntil
 		switch {
-		case c.Hook && a.work.parting && (cramped || a.work.unsaved):
+		case c.Hook && a.work.parting && (cramped || tooFast || a.work.unsaved):
 			a.work.unsaved = true
 			return nil
 		case cramped && q.disk != nil:
@@ -56,7 +58,7 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 		case growth < 0 || c.exempt():
 		case growth > 0 && a.size.State+growth > q.actorBytes:
 			return wire.QuotaExceeded(namespace, "actor_bytes", q.actorBytes)
-		case growth > max(q.room, 0), q.receiptsFull && c.Request.IdempotencyKey != "":
+		case growth > max(q.room, 0), cramped, q.receiptsFull && c.Request.IdempotencyKey != "":
 			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
 		}
 		q.room -= growth

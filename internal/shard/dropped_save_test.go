@@ -6,6 +6,7 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -146,5 +147,26 @@ func TestAFullDiskAnswersActorsWhoseHooksForWakingGrow(t *testing.T) {
 	}
 	if err := s.destroy("large"); err != nil || destroyed != 1 {
 		t.Errorf("the destroy got {%v}, and its hook ran %d times", err, destroyed)
+	}
+}
+
+// "Reads, deletes and destroys go on", whatever an actor's hook for waking writes.
+func TestAReadWorksThoughItsHookForWakingHasNoRoom(t *testing.T) {
+	knownbug.Expect(t, "wake-hook-needs-room")
+	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	s.handle = func(c *hosting.Call) []byte {
+		if c.Request.Method == hosting.HookWake {
+			c.Put(fmt.Sprint("wake", c.Request.Generation), make([]byte, 1<<20))
+		}
+		return nil
+	}
+	s.route("k")
+	space.GrowRoom = 0
+	for i := range 10 {
+		if err := s.invoke("k", "get"); err != nil {
+			t.Fatalf("read %d fails: %v", i, err)
+		}
+		s.run(3 * time.Second)
 	}
 }

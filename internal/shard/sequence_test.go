@@ -204,3 +204,45 @@ func TestAHostWitnessesTheLastWriteThoughOneFrameIsLost(t *testing.T) {
 	knownbug.Expect(t, "unwitnessed-rollback")
 	loseAnsweredWrite(t, false)
 }
+
+// A tenant's host may keep every name that it is given. None may show a loss that has not happened, or one a second time.
+func TestAnOldNameOfASaveReportsNoLoss(t *testing.T) {
+	for name, story := range map[string]func(s *backupStage, old disk){
+		"an election":          func(s *backupStage, _ disk) { s.electOn(dcA, s.diskOf(dcA)); s.run(time.Second) },
+		"a power cut":          func(s *backupStage, _ disk) { s.cutPower(dcA); s.run(2 * prologue) },
+		"a reported loss":      func(s *backupStage, old disk) { s.putBack(old) },
+		"a restore":            func(s *backupStage, _ disk) { s.wipe(); s.wantVerdict(1, wire.Verdict_RESTORED) },
+		"a move away and back": func(s *backupStage, _ disk) { _, _ = s.moveTo(1), s.moveTo(dcA) },
+		"a vouch":              func(s *backupStage, _ disk) { s.serveOnAVouch(s.diskOf(dcA)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			var given []*wire.State
+			replay := func() {
+				for _, m := range given {
+					for _, h := range s.hosts {
+						if h.dc == dcA {
+							s.say(h, &wire.Load{Session: h.session, Key: m.Key, Id: m.Id, Generation: m.Generation, LastSave: m.LastSave})
+						}
+					}
+				}
+				if s.run(10 * tick); !s.leaders[dcA].dir.ServingAsHome() || s.leaders[dcA].t.Progress.LossWitnessed {
+					t.Fatal("believed: an old name has stopped the shard")
+				}
+			}
+			old := s.copyDisk(dcA)
+			for range 3 {
+				s.write(s.call(dcA), 2, 1)
+				given = append(given, s.wakeAgain(dcA))
+			}
+			story(s, old)
+			replay()
+			h := s.call(dcA)
+			s.write(h, 3, 1)
+			given = append(given, s.wakeAgain(dcA))
+			s.sleep(s.call(dcA))
+			replay()
+		})
+	}
+}

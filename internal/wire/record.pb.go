@@ -95,7 +95,9 @@ type Placement struct {
 	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	// If it is not 0, the generation was placed in advance, in this term, and is not known to have started.
 	// See internal/home/reserve.go.
-	ReservedIn    uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
+	ReservedIn uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
+	// A Save of the generation was refused, so it must end. Its host may have dropped it already, and be yet to say so.
+	Refused       bool `protobuf:"varint,76,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Placement) GetReservedIn() uint64 {
 		return x.ReservedIn
 	}
 	return 0
+}
+
+func (x *Placement) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 // Session is one host's standing with one shard. Deleting it declares the host dead.
@@ -1340,7 +1349,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\x89\x02\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xa3\x02\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1353,7 +1362,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"stateBytes\x12#\n" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1f\n" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
-	"reservedIn\"\xa0\x01\n" +
+	"reservedIn\x12\x18\n" +
+	"\arefused\x18L \x01(\bR\arefused\"\xa0\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

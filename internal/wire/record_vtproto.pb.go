@@ -51,6 +51,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.StateBytes = m.StateBytes
 	r.ReceiptBytes = m.ReceiptBytes
 	r.ReservedIn = m.ReservedIn
+	r.Refused = m.Refused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -462,6 +463,18 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Refused {
+		i--
+		if m.Refused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ReservedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedIn))
@@ -1544,6 +1557,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.ReservedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedIn))
 	}
+	if m.Refused {
+		n += 3
+	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
 	}
@@ -2199,6 +2215,26 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refused = bool(v != 0)
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostVersion", wireType)

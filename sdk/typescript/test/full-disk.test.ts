@@ -41,6 +41,8 @@ test("a destroy runs its hook on a full disk, and past a quota", async () => {
     [full(1000n), 1],
     [full(0n), 0],
     [{ room: 0n }, 1],
+    [{ disk: { pause: 60_000_000_000n } }, 1],
+    [{ disk: { pause: 60_000_000_000n }, limitsHooks: true, hookRoom: 1000n }, 0],
   ] as const) {
     const { story, seen } = await wake(limits);
     await story.hear(create(OrderSchema, { ...named, kind: Order_Kind.STOP, destroying: true }));

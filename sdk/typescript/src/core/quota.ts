@@ -68,20 +68,22 @@ export class Quotas {
     const growth = storage.growth(turn);
     const { disk } = quota;
     const cramped = quota.limitsHooks && growth > quota.hookRoom;
-    if (parts(turn) && (cramped || storage.unsaved)) {
+    const paused = turn.actor.shard.host.now() < known.pausedUntil;
+    // The home may refuse even an overwrite then, and a destroy would run its hook again and again.
+    const tooFast = quota.limitsHooks && paused;
+    if (parts(turn) && (cramped || tooFast || storage.unsaved)) {
       storage.unsaved = true;
       return undefined;
     }
     if (cramped && disk) return new Failure("disk_full", disk.detail);
     if (cramped && exempt(turn)) return exceeded(quota, "state_bytes", quota.stateBytes);
     if (disk && turn.task.job.type !== "hook" && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {
-      const paused = turn.actor.shard.host.now() < known.pausedUntil;
       if (disk.noWrites || paused || (growth > 0 && disk.noGrowth)) return new Failure("disk_full", disk.detail);
     }
     if (growth >= 0 && !exempt(turn)) {
       if (growth > 0 && storage.stateBytes + growth > quota.actorBytes)
         return exceeded(quota, "actor_bytes", quota.actorBytes);
-      if (growth > Math.max(room, 0) || (quota.receiptsFull && turn.call?.idempotencyKey))
+      if (growth > Math.max(room, 0) || cramped || (quota.receiptsFull && turn.call?.idempotencyKey))
         return exceeded(quota, "state_bytes", quota.stateBytes);
     }
     known.room -= growth;
