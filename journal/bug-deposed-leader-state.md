@@ -27,3 +27,6 @@ One more was found: the refusal to add or remove a node left at once, perhaps fr
 The mutant is `home_answers_for_a_generation_that_is_only_in_memory`.
 
 **The cost.** None that a caller can see: no host hears of a generation from its own leader before the commit.
+
+A second reader found that this fix changed no existing test but to remove its mark.
+The refusal of a Save is now durable before its `EVICT` leaves, so a deposed leader sends none: see [the gaps in refusals](bug-refused-save-gaps.md).

@@ -19,3 +19,5 @@ And the home skipped the hook rather than wait for the quarantine.
 The soak of `e2e` has `TestDestroysAfterAPowerCutRunTheirHooks` and `TestADestroyRunsItsHookAfterTheNodesRestart`. The mutants are `home_takes_no_session_for_no_host` and `home_quarantines_the_hook_of_a_destroy`.
 
 **The cost.** A destroy of a kind whose hosts really are all gone waits up to 5 s after a rejoin, and 3 s after an election. Destroying an actor whose hook for waking is poison kills one more host.
+
+A second reader found that this fix changed no existing test but to remove its mark.

@@ -14,3 +14,6 @@ Two rules in the pure code do not depend on the store for this. A reservation of
 The mutants are `store_lets_a_deposed_leader_read_on` and `home_starts_a_later_leaders_reservation`.
 
 **The cost.** One atomic load for each record that is read. A listing or a part of a backup that is being read during a handover is not answered, and is asked of the next leader.
+
+A second reader found that this fix changed no existing test but to remove its mark.
+`TestATermThatEndsAtAnyReadLeavesNothingBehind` in `internal/node` ends a term at each read of a turn, and has the mutant `node_keeps_a_core_that_was_unwound`.

@@ -9,3 +9,5 @@
 **Tests.** `TestAnInspectionShowsNoGenerationThatALossHasUndone` in `internal/shard`, and `TestAnInspectionShowsNoLowerGenerationAfterALoss` in `e2e`. The mutant is `home_shows_a_generation_from_before_a_loss`.
 
 **The cost.** After any rejoin, a sleeping actor is shown at a generation that never ran: the one before its next.
+
+A second reader found that this fix changed no existing test but to remove its mark.

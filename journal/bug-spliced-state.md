@@ -27,3 +27,5 @@ The scripted hosts of `internal/shard` and `internal/hostile` numbered their Sav
 
 **The cost.** Each Save writes one more record of about 40 bytes, and takes one more hash. A wake reads that record, and so does a generation's first Save in a term. A write that was patient takes one more packet.
 A host keeps 24 bytes and a slice for each awake actor. The host protocol has a new field in five messages and no `Nudge`, and the store has a new table.
+
+The replaced tests were checked independently, and are as strict. `TestAnOldNameOfASaveReportsNoLoss` then tried old names after an election, a power cut, a reported loss, a restore, a move and a vouch, and none was believed.

@@ -1,30 +1,60 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
 
-type emptyStore struct{}
+// oneBinding is a store that has the binding of one key.
+type oneBinding string
 
-func (emptyStore) Get([]byte) ([]byte, bool)                  { return nil, false }
-func (emptyStore) Scan(_, _ []byte, _ func(_, _ []byte) bool) {}
+func (b oneBinding) Get(key []byte) ([]byte, bool) {
+	if string(key) != string(rune(lead.Bindings))+string(b) {
+		return nil, false
+	}
+	return wire.Marshal(&wire.Record{Binding: &wire.Binding{Id: "id", Version: 1}}), true
+}
+
+func (b oneBinding) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	if key := string(rune(lead.Bindings)) + string(b); string(from) <= key && key < string(to) {
+		value, _ := b.Get([]byte(key))
+		visit([]byte(key), value)
+	}
+}
 
 // A term may end at any read: as its leader begins, or in the middle of a turn, with a batch in flight and frames unread.
 func TestATermThatEndsAtAnyReadLeavesNothingBehind(t *testing.T) {
-	nodes := []cluster.Node{{Name: "a1"}}
-	cfg := &cluster.Config{Name: "a1", Cluster: cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: nodes}}}}
-	for reads, began := 0, false; !began; reads++ {
-		n := newNode(cfg, nil, slog.New(slog.DiscardHandler))
+	nodes := []cluster.Node{{Name: "a1"}, {}, {}}
+	cfg := &cluster.Config{Name: "a1", Data: t.TempDir(), Cluster: cluster.Cluster{ID: "test", Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: nodes}}}}
+	storage := storeConfig(cfg, slog.New(slog.DiscardHandler))
+	storage.FS, storage.Send = vfs.NewMem(), func(wire.Addr, *wire.Replication) bool { return false }
+	idle, err := store.Open(storage) // it has no peers, and so elects nobody
+	if err != nil {
+		t.Fatal(err)
+	}
+	stopped := make(chan error)
+	go func() { stopped <- idle.Run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := errors.Join(<-stopped, idle.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	for reads, midTurn := 0, false; ; reads++ {
+		n := newNode(cfg, nil, storage.Log)
+		n.store = idle
 		l, left := n.leaders[0], reads
 		l.task = loop.Task{Do: func() {}} // the test takes the turns
-		l.notify(store.Event{Kind: store.Elected, Term: 1, Reader: kv.TermReader(emptyStore{}, func() bool {
+		l.notify(store.Event{Kind: store.Elected, Term: 1, Reader: kv.TermReader(oneBinding("default/a/k"), func() bool {
 			left--
 			return left < 0
 		})})
@@ -34,7 +64,14 @@ func TestATermThatEndsAtAnyReadLeavesNothingBehind(t *testing.T) {
 			l.post(&n.senders.nodes, wire.Frame{Body: &wire.Inspect{Key: "default/a/k"}})
 		}
 		l.takeTurn()
-		if began = l.term.Load() != 0; l.core != nil {
+		if left >= 0 { // the turn has no more reads
+			l.stop()
+			if !midTurn {
+				t.Fatal("no term ended after its leader had begun")
+			}
+			return
+		}
+		if midTurn = l.term.Load() != 0; l.core != nil {
 			t.Fatalf("half changed: the core is kept after its term ended at read %d", reads)
 		}
 		l.notify(store.Event{Kind: store.Committed, Term: 1})
@@ -48,7 +85,7 @@ func TestATermThatEndsAtAnyReadLeavesNothingBehind(t *testing.T) {
 
 func TestWorkAsideGoesOnAfterATermEnds(t *testing.T) {
 	work, done := make(aside, 2), make(chan struct{})
-	work.add(func() { kv.TermReader(emptyStore{}, func() bool { return true }).Get(nil) })
+	work.add(func() { kv.TermReader(oneBinding("default/a/k"), func() bool { return true }).Get(nil) })
 	work.add(func() { close(done) })
 	go work.run(t.Context())
 	<-done

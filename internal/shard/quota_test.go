@@ -87,9 +87,7 @@ func TestAHostThatUnderstatesSizesCannotFillTheDisk(t *testing.T) {
 			s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 8 << 20, ActorBytes: 8 << 20})
 			h := s.call(0)
 			for i := range 300 {
-				if i%50 == 0 { // a refusal ends the generation
-					h = s.call(0)
-				}
+				beat := h.beat
 				// Each Save is plausible by itself: it might replace the last.
 				h.saves++
 				s.say(h, &wire.Save{
@@ -97,7 +95,10 @@ func TestAHostThatUnderstatesSizesCannotFillTheDisk(t *testing.T) {
 					Entries:    []*wire.Entry{{Key: fmt.Append(nil, prefix, i), Value: value}},
 					StateBytes: size + 100, ReceiptBytes: size + 100,
 				})
-				s.run(5 * tick)
+				if s.run(5 * tick); h.beat == beat { // a refusal ends the generation, so it goes on in the next, and skips its pages
+					h = s.call(0)
+					s.say(h, &wire.Load{Session: h.session, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, From: []byte{0xff}})
+				}
 			}
 			if stored := s.storedBytes(); stored > 220<<20 {
 				t.Fatalf("the disk is filling: it has %d MiB", stored>>20)
