@@ -260,7 +260,7 @@ func promisesLastWords(p dev.Process) string {
 
 // "A node that returns with an old, empty or corrupt disk catches up", and "one node restarts, on any disk: the other two serve, and refill it."
 func TestANodeWithADamagedOriginsFileCatchesUp(t *testing.T) {
-	knownBugInSoak(t, "damaged-file-crash-loop")
+	soak(t)
 	w, c, nodes := startSmall(t)
 	w.each(w.Kill, nodes[0])
 	w.must(os.WriteFile(filepath.Join(nodes[0].Data, "origins.json"), make([]byte, 100), 0o600))
@@ -272,7 +272,7 @@ func TestANodeWithADamagedOriginsFileCatchesUp(t *testing.T) {
 
 // The same, in a datacenter that was once replaced. One bit of one disk must not stop the two healthy nodes, nor have them ask to be emptied.
 func TestOneDamagedDiskDoesNotStopItsPeers(t *testing.T) {
-	knownBugInSoak(t, "damaged-file-crash-loop")
+	soak(t)
 	w, _, nodes := startSmall(t)
 	w.must(w.Lose(w.ctx, usEast))
 	w.until("us-east is declared lost", func() bool {
