@@ -9,6 +9,7 @@ A backup carries that time. `berth restore` takes several files and starts with 
 
 **Tests.** `TestTheNewerOfTwoBackupsPrevails`, `TestAnOlderBackupNeverReplacesWhatTheDisksLeft` and `TestANewerBackupReplacesRestoredStateThatDisksWentBackTo`.
 The simulator's checker forbade replacing restored state. It now allows that until the actor has written.
+A second reader checked that. With a hook the checker is as strict as before. With none it trusts the home's note of the first write, which the tests of `internal/shard` check instead.
 
 **Cost.** A new field in a backup's actors; older files are still read. If disks go back to restored state and no newer backup comes, the hook has `StateAsOf` but no `BackupTime`.
 

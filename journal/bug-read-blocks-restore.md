@@ -11,6 +11,10 @@ An actor that needed the backup and has written since gets the verdict `WRITTEN_
 **Tests.** `TestACallAfterALossLeavesTheBackupRestorable` and `TestAReadAfterAReleaseLeavesTheBackupRestorable` in `internal/shard`, and `TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten` in `internal/cli`.
 `TestOnlyANewerBackupReplacesOlderState` demanded that a hook which changed nothing shut the backup out. It now demands that of a write, and the opposite of that hook. `TestARestoreLeavesAloneWhatItMust` expects the new verdict.
 
+A second reader checked both replacements, and found them as strict as before.
+
+**Found in review.** For a kind with a hook for a destroy, a host notes each generation in which a call had any effect. The home took that note for a write, so a new connection or a broadcast shut the backup out. `TestAConnectionLeavesTheBackupRestorable` shows it.
+
 **Cost.** For an actor that has ever lost its state, the home reads the note at each Save until the first write of each generation.
 
 **Limit.** Whether the actor needed the backup is judged by two wall clocks. If the operator's is ahead, it may be named as `newer:`, with no error.

@@ -8,7 +8,7 @@
 A release stops the actors that are awake and refusing calls, so that they hear of it. An actor with no hook and no state at all still answers `state_lost`, and can be destroyed.
 
 **Tests.** `TestARestoreOrAReleaseAcceptsOlderState` in `internal/shard`, and a test of each SDK, which used to demand `state_lost` after a restore.
-The simulator takes an acceptance for the report of the loss, and fails if a host is told of one that no operator made.
+The simulator takes an acceptance for the report of the loss, and fails if a host is told of one that no operator made. A second reader checked that change to its checker.
 
 **Cost.** A new field in the host protocol. Each release makes every shard read its placements once, at a pace.
 

@@ -30,6 +30,8 @@ type Taker struct {
 	Header  wire.BackupHeader
 	Omitted []*wire.Omission
 
+	rollbacks map[uint32][]*wire.Loss // by shard
+
 	options Options
 	out     io.Writer
 	file    *Writer                   // nil until the first answer has said which cluster this is
@@ -61,6 +63,7 @@ func (t *Tally) Count(b *wire.Bundle) {
 // NewTaker is given the time, in milliseconds since 1970, before it asks anything.
 func NewTaker(out io.Writer, now uint64, options Options) *Taker {
 	t := &Taker{Header: wire.BackupHeader{Taken: now}, options: options, out: out, shards: map[uint32]*shardProgress{}}
+	t.rollbacks = map[uint32][]*wire.Loss{}
 	t.startShard(0)
 	return t
 }
@@ -85,6 +88,9 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 		if err := t.begin(m); err != nil {
 			return err
 		}
+	}
+	if m.Datacenter == t.Header.Datacenter && len(m.Rollbacks) > 0 {
+		t.rollbacks[question.Shard] = m.Rollbacks
 	}
 	s := t.shards[question.Shard]
 	next := &wire.Backup{Datacenter: m.Datacenter, Shard: question.Shard, Term: m.Term}
@@ -119,6 +125,19 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 	}
 	t.due = append(t.due, next)
 	return nil
+}
+
+// MayLackWritesOf reports whether an earlier backup of the datacenter may have writes that its disks have lost since,
+// and that no operator has given up.
+func (t *Taker) MayLackWritesOf(earlier *wire.BackupHeader) bool {
+	for _, losses := range t.rollbacks {
+		for _, loss := range losses {
+			if loss.CompleteUntil <= earlier.Taken && earlier.Taken <= loss.FoundAt {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Fail is given a question that could not be answered. If that was for actors in another home, the file records them as

@@ -28,6 +28,8 @@ const (
 	stdio = "-"
 	// incompleteSuffix is added to the name of a backup that lacks actors, if it would otherwise replace a file.
 	incompleteSuffix = ".incomplete"
+	// afterLossSuffix is added to the name of a backup that may lack writes which the file of that name has.
+	afterLossSuffix = ".after-loss"
 )
 
 // Contents describes a backup.
@@ -52,10 +54,10 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 	if manifest, err := s.manifest(); err == nil && manifest.Control == "" && s.url()+s.DC == "" {
 		return errors.New("no backup was made: say with --dc which datacenter to back up") // or it would be whichever answers
 	}
-	var contents Contents
-	began := time.Now()
+	var taker *backup.Taker
+	began, wanted := time.Now(), path
 	take := func(out io.Writer) (err error) {
-		contents, err = s.take(ctx, out, megabytesPerSecond, options)
+		taker, err = s.take(ctx, out, megabytesPerSecond, options)
 		return err
 	}
 	var err error
@@ -64,13 +66,18 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		s.Out = s.Notes
 		err = take(file)
 	} else {
-		path, err = writeFile(path, take, func() (string, error) { return nameFor(path, contents) })
+		path, err = writeFile(path, take, func() (string, error) { return nameFor(path, taker) })
 	}
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	if contents.Failed > 0 {
+	contents := contentsOf(&taker.Header, taker.Tally)
+	switch {
+	case contents.Failed > 0:
 		err = fmt.Errorf("%d actors could not be backed up, and %q has all the others", contents.Failed, path)
+	case path != wanted:
+		err = fmt.Errorf("%q is kept, since it may have writes that %s has lost, and this backup is in %q: "+
+			"run `berth restore` with the kept file if you want them, and then `berth restore release`", wanted, printable(contents.Datacenter), path)
 	}
 	return errors.Join(err, s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds()))
 }
@@ -85,7 +92,7 @@ func (s *Session) nameFailure(key, reason string) {
 	fmt.Fprintf(s.Notes, "failed: %q: %s\n", key, printable(reason))
 }
 
-func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond float64, options backup.Options) (Contents, error) {
+func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond float64, options backup.Options) (*backup.Taker, error) {
 	buffered := bufio.NewWriterSize(out, wire.PageBytes)
 	taker := backup.NewTaker(buffered, wire.Millis(time.Now()), options)
 	ctx, cancel := context.WithCancel(ctx)
@@ -103,7 +110,7 @@ func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond fl
 		}
 		if underWay == 0 {
 			s.nameFailures(taker.Omitted)
-			return contentsOf(&taker.Header, taker.Tally), buffered.Flush()
+			return taker, buffered.Flush()
 		}
 		a := <-answers
 		if a.err == nil {
@@ -112,7 +119,7 @@ func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond fl
 			a.err = taker.Fail(a.question, a.err)
 		}
 		if a.err != nil {
-			return Contents{}, a.err
+			return nil, a.err
 		}
 	}
 }
@@ -170,16 +177,12 @@ func (o *outages) record(datacenter string, shard uint32, err error) (down bool)
 }
 
 // nameFor returns the name under which to keep a backup that was asked for at path. One that is not complete replaces no file,
-// since that may have the only copy of the actors that it lacks. Nor does any replace what is not an earlier one of its datacenter.
-func nameFor(path string, contents Contents) (string, error) {
+// since that may have the only copy of the actors that it lacks. Nor does any replace what is not an earlier one of its datacenter,
+// or one that may have the only copy of writes which its disks have lost.
+func nameFor(path string, taker *backup.Taker) (string, error) {
+	contents := contentsOf(&taker.Header, taker.Tally)
 	if contents.Failed > 0 {
-		name := path
-		for n := 1; exists(name); n++ {
-			if name = path + incompleteSuffix; n > 1 {
-				name += fmt.Sprint("-", n)
-			}
-		}
-		return name, nil
+		return unusedName(path, incompleteSuffix), nil
 	}
 	info, err := os.Stat(path)
 	switch {
@@ -203,7 +206,21 @@ func nameFor(path string, contents Contents) (string, error) {
 		return "", fmt.Errorf("%q is kept, since it is a backup of %s in cluster %s, and the node that answered is of %s in cluster %s",
 			path, printable(h.Datacenter), printable(h.Cluster), printable(contents.Datacenter), printable(contents.Cluster))
 	}
+	if taker.MayLackWritesOf(earlier.Header) {
+		return unusedName(path, afterLossSuffix), nil
+	}
 	return path, nil
+}
+
+// unusedName returns path if there is no such file, or else adds the suffix, and a number if that is taken too.
+func unusedName(path, suffix string) string {
+	name := path
+	for n := 1; exists(name); n++ {
+		if name = path + suffix; n > 1 {
+			name += fmt.Sprint("-", n)
+		}
+	}
+	return name
 }
 
 func exists(path string) bool {

@@ -177,6 +177,27 @@ func TestABackupReplacesOnlyAnEarlierOneOfItsDatacenter(t *testing.T) {
 	wantKept()
 }
 
+func TestABackupAfterARollbackKeepsTheFileThatHasTheLostWrites(t *testing.T) {
+	from := &wire.BackedUp{Cluster: "one", Datacenter: "a", Shards: 1}
+	s, _ := sessionAt(t, func([]byte) wire.Message { return from })
+	path := filepath.Join(t.TempDir(), "backup")
+	backUp := func() error { return s.Backup(t.Context(), path, 1e3, backup.Options{}) }
+	if err := backUp(); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := os.ReadFile(path)
+	from.Rollbacks = []*wire.Loss{{CompleteUntil: 1, FoundAt: wire.Millis(time.Now().Add(time.Hour))}}
+	from.Data = wire.Marshal(&wire.Bundle{Actors: []*wire.ActorState{smallActor("older")}})
+	err := backUp()
+	if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(before, after) {
+		t.Fatalf("replaced by a backup of older state: %v", err)
+	}
+	from.Rollbacks = nil
+	if err := errors.Join(s.Verify(path+".after-loss"), backUp()); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten(t *testing.T) {
 	var paths []string
 	for _, taken := range []uint64{2, 3, 1} {

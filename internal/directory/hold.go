@@ -62,6 +62,13 @@ func (d *Directory) Holding() bool {
 // livesSoFar names every loss that this shard can know of.
 func (d *Directory) livesSoFar() []uint32 { return wire.MergeLives(d.firstLife, d.consensus.Lives) }
 
+// releasedAhead reports whether a release already covers the life in which a rejoin is about to report a loss. The operator meant
+// another loss, and has yet to be shown this one. A replacement's first life is no new loss: it has no actors of its own.
+func (d *Directory) releasedAhead() bool {
+	life := d.own().Life
+	return life > d.firstLife[d.t.DC()] && d.hold.Releases(wire.WithLife(nil, d.t.DC(), life))
+}
+
 // Hold answers with the latest decision on holds. If m names that version and wants otherwise, it also proposes
 // the next, which the asker sees when it asks again. If m brings a decision, it only learns that.
 func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.Held)) {

@@ -178,6 +178,11 @@ func (d *Directory) finishRejoin() {
 		d.tryLife(d.firstLife[d.t.DC()])
 		return
 	}
+	if d.lostData() && d.releasedAhead() {
+		d.t.Note("took a life that no release covers")
+		d.tryLife(d.own().Life + 1)
+		return
+	}
 	if d.torn() {
 		d.t.Note("surveyed again after a loss")
 		d.restartSurveys()

@@ -50,6 +50,11 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
+	for _, loss := range h.losses.Losses {
+		if loss.WrittenUntil != 0 && !reader.holds.Decided.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn)) {
+			answer.Rollbacks = append(answer.Rollbacks, loss)
+		}
+	}
 	h.t.Aside(func() {
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
 		r := h.resumeReading(m)

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"io"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/backup"
 	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
@@ -161,4 +163,101 @@ func TestAnActorWhoseAlarmWasLostIsWokenToBeTold(t *testing.T) {
 		}
 	}
 	t.Fatal("lost alarm: nothing has woken the actor")
+}
+
+// A kind with a hook for a destroy notes each generation in which a call had any effect, such as a new connection.
+func TestAConnectionLeavesTheBackupRestorable(t *testing.T) {
+	s := newBackupStage(t)
+	s.wipeAndRelease()
+	h := s.call(dcA)
+	h.saves++
+	s.say(h, &wire.Save{Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, Entries: []*wire.Entry{
+		{Key: []byte{wire.AgeKey}, Value: make([]byte, 8)},
+		{Key: []byte{wire.ConnectionPrefix, 1}},
+		{Key: []byte(wire.ChangedKey), Value: make([]byte, 8)},
+	}})
+	s.run(10 * tick)
+	s.wantVerdict(1, wire.Verdict_RESTORED)
+
+	// The restore stopped a generation that had saved. The next goes on from its last Save, and that is no sign of a loss.
+	losses := len(s.leaders[dcA].home.Losses().Losses)
+	h = s.call(dcA)
+	if entryOf(h.woken.Entries, string([]byte{wire.ConnectionPrefix, 1})) != nil {
+		t.Fatal("a connection has outlasted the restore")
+	}
+	s.say(h, &wire.Save{
+		Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: 1, LastSave: h.woken.LastSave,
+		Entries: []*wire.Entry{{Key: []byte("u0"), Value: []byte{2}}},
+	})
+	s.run(time.Second)
+	if fill := entryOf(s.wakeAgain(dcA).Entries, "u0")[0]; fill != 2 || len(s.leaders[dcA].home.Losses().Losses) != losses {
+		t.Fatalf("the Save after the restore is refused, or taken for a loss: the actor has write %d", fill)
+	}
+}
+
+// The shard cannot finish its rejoin while c is cut off, so nobody has been shown its loss when the operator releases another.
+func TestAReleaseCoversNoLossThatIsYetToBeFound(t *testing.T) {
+	releaseDuring := func(s *backupStage, loss func()) {
+		s.cut[dcC] = true
+		loss()
+		if s.leaders[dcA].dir.Waiting() == nil {
+			s.Fatal("the shard does not wait")
+		}
+		s.hold(false)
+		s.ask(dcA, &wire.Hold{Decided: s.leaders[dcB].dir.Holds().Decided}) // the command tells each datacenter in reach
+		s.cut[dcC] = false
+		s.run(2 * prologue)
+	}
+	t.Run("empty disks", func(t *testing.T) {
+		s := newStageOfFive(t)
+		if releaseDuring(s, s.wipe); s.call(dcA) != nil {
+			t.Fatal("not held")
+		}
+		if s.hold(false); s.call(dcA) == nil {
+			t.Fatal("held after its own release")
+		}
+	})
+	t.Run("old disks", func(t *testing.T) {
+		s := newStageOfFive(t)
+		old := s.copyDisk(dcA)
+		s.write(s.call(dcA), 2, 1)
+		if releaseDuring(s, func() { s.putBack(old) }); s.call(dcA).woken.Accepted {
+			t.Fatal("not held: older state is accepted")
+		}
+	})
+}
+
+func TestABackupKnowsWhichEarlierOnesHaveWritesThatItLacks(t *testing.T) {
+	var between homeBackup
+	s, old := newRollbackStage(t, func(s *backupStage) { between = s.homeBackUp() })
+	lacksWritesOf := func(taken uint64) bool {
+		taker := backup.NewTaker(io.Discard, s.wall(), backup.Options{})
+		for m := taker.Next(); m != nil; m = taker.Next() {
+			if err := taker.Take(m, s.ask(dcA, m).(*wire.BackedUp)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return taker.MayLackWritesOf(&wire.BackupHeader{Taken: taken})
+	}
+	if !lacksWritesOf(between.header.Taken) {
+		t.Fatal("lost write: a backup may replace the only file that has it")
+	}
+	if lacksWritesOf(old.taken-2000) || lacksWritesOf(s.wall()) {
+		t.Fatal("a file is kept that is older than the disks, or newer than the loss")
+	}
+	if s.hold(false); lacksWritesOf(between.header.Taken) {
+		t.Fatal("a file is kept after the release")
+	}
+}
+
+// That is the runbook's order. The replacement has no actors to hold.
+func TestAReplacementNeedsNoSecondRelease(t *testing.T) {
+	s := newBackupStage(t)
+	s.declareALost()
+	s.cut[dcA] = true
+	s.hold(false)
+	s.cut[dcA] = false
+	if s.wipe(); s.leaders[dcA].dir.Waiting() != nil || s.leaders[dcA].Holding() {
+		t.Fatal("the replacement waits, or reports a hold")
+	}
 }

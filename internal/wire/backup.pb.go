@@ -621,8 +621,10 @@ type BackedUp struct {
 	// An encoded Bundle.
 	Data []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	// The "from" of the next Bundle, or the first wanted key that was not read. Empty on the last.
-	Next          []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
-	Term          uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	Next []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	// The shard's losses that left it older state, and that no operator has released. An earlier backup may have what they took.
+	Rollbacks     []*Loss `protobuf:"bytes,12,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *BackedUp) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *BackedUp) GetRollbacks() []*Loss {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return nil
 }
 
 // Restore offers a leader the states of actors that may have lost theirs. It adopts those whose home was declared lost.
@@ -1321,7 +1330,7 @@ var File_berth_v1_backup_proto protoreflect.FileDescriptor
 
 const file_berth_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\"v\n" +
+	"\x15berth/v1/backup.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\"v\n" +
 	"\fBackupHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -1368,7 +1377,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12*\n" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
 	"\rround_seconds\x18\t \x01(\rR\froundSecondsJ\x04\b\x06\x10\aJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xf7\x01\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xa5\x02\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -1381,7 +1390,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04data\x18\a \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04termJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\x12,\n" +
+	"\trollbacks\x18\f \x03(\v2\x0e.berth.v1.LossR\trollbacksJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xc0\x01\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
@@ -1479,7 +1489,8 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Entry)(nil),        // 15: berth.v1.Entry
 	(*Stay)(nil),         // 16: berth.v1.Stay
 	(*Error)(nil),        // 17: berth.v1.Error
-	(*Binding)(nil),      // 18: berth.v1.Binding
+	(*Loss)(nil),         // 18: berth.v1.Loss
+	(*Binding)(nil),      // 19: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
@@ -1489,22 +1500,23 @@ var file_berth_v1_backup_proto_depIdxs = []int32{
 	16, // 4: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
 	4,  // 5: berth.v1.Backup.wanted:type_name -> berth.v1.Location
 	17, // 6: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	1,  // 7: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	9,  // 8: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	15, // 9: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	16, // 10: berth.v1.Piece.stays:type_name -> berth.v1.Stay
-	17, // 11: berth.v1.Restored.error:type_name -> berth.v1.Error
-	11, // 12: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 13: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	17, // 14: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	18, // 15: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	17, // 16: berth.v1.Held.error:type_name -> berth.v1.Error
-	18, // 17: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 7: berth.v1.BackedUp.rollbacks:type_name -> berth.v1.Loss
+	1,  // 8: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	9,  // 9: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	15, // 10: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	16, // 11: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	17, // 12: berth.v1.Restored.error:type_name -> berth.v1.Error
+	11, // 13: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 14: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	17, // 15: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	19, // 16: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	17, // 17: berth.v1.Held.error:type_name -> berth.v1.Error
+	19, // 18: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -1515,6 +1527,7 @@ func file_berth_v1_backup_proto_init() {
 	file_berth_v1_binding_proto_init()
 	file_berth_v1_call_proto_init()
 	file_berth_v1_host_proto_init()
+	file_berth_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
