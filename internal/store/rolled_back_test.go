@@ -68,10 +68,9 @@ func TestTwoDeadNodesAreLeftOutOnlyByName(t *testing.T) {
 	}
 }
 
-// a returns with the only copy of five acknowledged lines. The loss is reported, and a then erases that copy.
+// a returns with the only copy of five acknowledged lines. The loss is reported, and a must keep that copy.
 // A corrupt store is set aside for an operator, and an intact one deserves no less.
 func TestTheOnlyCopyOfAcknowledgedWritesIsNotErased(t *testing.T) {
-	knownbug.Expect(t, "only-copy-erased")
 	s, l := settled(t)
 	l.serial = 777_000_000 // so that the lines can be told from any other bytes
 	loseOnB(s, l)
