@@ -182,7 +182,7 @@ func (o *outages) record(datacenter string, shard uint32, err error) (down bool)
 func nameFor(path string, taker *backup.Taker) (string, error) {
 	contents := contentsOf(&taker.Header, taker.Tally)
 	if contents.Failed > 0 {
-		return unusedName(path, incompleteSuffix), nil
+		return nameBeside(path, incompleteSuffix), nil
 	}
 	info, err := os.Stat(path)
 	switch {
@@ -207,13 +207,13 @@ func nameFor(path string, taker *backup.Taker) (string, error) {
 			path, printable(h.Datacenter), printable(h.Cluster), printable(contents.Datacenter), printable(contents.Cluster))
 	}
 	if taker.MayLackWritesOf(earlier.Header) {
-		return unusedName(path, afterLossSuffix), nil
+		return nameBeside(path, afterLossSuffix), nil
 	}
 	return path, nil
 }
 
-// unusedName returns path if there is no such file, or else adds the suffix, and a number if that is taken too.
-func unusedName(path, suffix string) string {
+// nameBeside returns path if there is no such file, or else adds the suffix, and a number if that is taken too.
+func nameBeside(path, suffix string) string {
 	name := path
 	for n := 1; exists(name); n++ {
 		if name = path + suffix; n > 1 {
