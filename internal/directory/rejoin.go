@@ -179,7 +179,6 @@ func (d *Directory) finishRejoin() {
 		return
 	}
 	if d.lostData() && d.releasedAhead() {
-		d.t.Note("took a life that no release covers")
 		d.tryLife(d.own().Life + 1)
 		return
 	}
