@@ -32,3 +32,14 @@ A read would use up its idempotency key. And an alarm that polls another actor w
 A repeated read waits for a commit of about 100 bytes, and its handler runs again if its first reply crossed the repeat. A read by an actor that woke in the last 14 s counts as repeated.
 Each call looks for a fence, which is one more hash if its actor has receipts.
 The protocol has three more fields, and HTTP has `Berth-Attempt`, `Berth-Fence` and `Berth-Unsaved`.
+
+## What a second check found
+
+- **A fence's number could be known in advance.** The first fence of any actor that has saved nothing is number 1. A call that had met one, and then went on to the key's next actor or to one that had lost its state,
+  still named it, and so all of its attempts passed the next fence. Both hosts now skip the number that the call names. `TestAFenceNeverHasTheNumberThatItsCallNames` and `fence.test.ts` show it.
+- **The Go host took a fenced read after an inquest.** The call had by then gone to the key's next actor, which has no such fence, and could write there. An inquest now voids the first attempt, as it does at a gateway.
+  `TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor` shows it.
+- **Hooks could leave no room for fences on a full disk.** The home then refused the Save, which ended the generation, and did so again at each try of the read. Receipts now have 1 MiB of tolerance to themselves,
+  which a hostile host can take too. `TestFencesHaveRoomThatHooksCannotTake` shows it. The room is still bounded, and the guarantees say so.
+
+Each has a mutant.

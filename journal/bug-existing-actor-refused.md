@@ -10,3 +10,5 @@
 The first asks after 1 s, and not 5 s as it used to, so that it comes before the datacenter can have [caught up](bug-stale-binding-never-corrected.md).
 
 **The cost.** Such a refusal takes a round trip to a majority, as a call with `create=false` does.
+
+The change to that test was checked independently: it asks the same, and the shorter wait makes it harder to pass.

@@ -32,3 +32,10 @@ The story `relay` has a second run in the other language. The TypeScript probe s
 
 **What two runs send in different bodies takes effect twice.** The target of that alarm gets `a` twice, and a body with a time in it takes effect in each run, where it used to once.
 [The guarantees](../docs/guarantees.md#calls-between-actors) say so, and what to do about it. Each inner body is hashed, and a kind with a hook for a destroy saves 9 more bytes once in each generation that writes.
+
+## What a second check found
+
+The home took the new entry `g` for a handler's write. So after a loss, a socket that reconnected to an actor with a hook for a destroy shut its backup out: the restore said `WRITTEN_SINCE`.
+`g` now counts as the host's bookkeeping. `TestASocketAndAFenceLeaveTheBackupRestorable` shows it, and has a mutant.
+
+The changes to the audit and to the probe were checked independently. The audit is as strict for bodies that stay the same, and stricter for those that change.

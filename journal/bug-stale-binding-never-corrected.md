@@ -14,3 +14,6 @@ and `TestACallFindsAnActorThatLeftADatacenterWhichIsNowDown` in the soak.
 
 **The cost.** While a datacenter is silent, each shard reads its other peers' new decisions every 3 s or so, and so gets each decision once from every peer. With no decisions it sends nothing more.
 Each seat has one more number on disk. A shard whose disks take no new keys does not catch up in this way.
+
+**A test that it had weakened.** Catching up let `TestTheTargetOfAMoveLearnsOfItWhenTheOldHomeIsLost` pass with no survey after the declaration, and its three mutants had been made to turn that off too.
+An independent check restored both: the test now loses every survey until the declaration, and the mutants are as they were.

@@ -157,7 +157,7 @@ func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 // isWrite reports whether an entry of a Save is a handler's doing, and not only its host's bookkeeping.
 func isWrite(e *wire.Entry) bool {
 	switch e.Key[0] {
-	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ReceiptPrefix:
+	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ChangedKey[0], wire.ReceiptPrefix:
 		return false
 	}
 	return true

@@ -29,6 +29,9 @@ const (
 	// Once a tolerance is used up, Saves of up to smallSave get minTolerance more. So large hooks, and writes that were
 	// under way, do not take the room that a read needs for an ordinary hook for waking.
 	smallSave = 16 << 10
+	// fenceRoom is a further tolerance that only receipts may use. Hosts never refuse the fence of a repeated read, so hooks
+	// must not be able to take all the room. It holds about 10,000 fences, each of which is deleted once it has expired.
+	fenceRoom = 1 << 20
 	// shrinkCredit is the bytes that a Save may write at no cost for each that it frees. A delete has a receipt to write.
 	shrinkCredit = 4
 )
@@ -88,7 +91,11 @@ func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
 		use.grown = 0
 	}
 	tolerance, growth := h.tolerance(space), refusedGrowth(space, a.size, size)
-	overGrown := growth > roomWithin(tolerance, use.grown) && !isDelete(a.size, size, growth)
+	room := roomWithin(tolerance, use.grown)
+	if size.State == a.size.State {
+		room = roomWithin(tolerance+fenceRoom, use.grown)
+	}
+	overGrown := growth > room && !isDelete(a.size, size, growth)
 	excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)))
 	overWritten := excess > tolerance && spaceCost(m, a.size, size) > roomWithin(tolerance, excess)
 	if overGrown || overWritten {

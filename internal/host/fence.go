@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"strings"
 	"time"
 )
@@ -28,6 +29,22 @@ func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
 		return 0
 	}
 	return uint64(found.expires-receiptLife[brief]-r.born) + 1
+}
+
+// ageToSave returns the age for a slot with these calls in it. Each of their fences gets a number that no attempt can know yet.
+// It is above that of the call's last fence, even if the clock has not moved. Nor is it the one that the call names, which
+// may be from an earlier actor of the key, or from state that was lost: every actor's age starts at 0.
+func (r *receipts) ageToSave(calls []*Call, now time.Duration) uint64 {
+	age := uint64(now - r.born)
+	for _, c := range calls {
+		if c.fenced {
+			age = max(age, r.fence(c.Request.IdempotencyKey, now))
+		}
+	}
+	for slices.ContainsFunc(calls, func(c *Call) bool { return c.fenced && c.fence == age+1 }) {
+		age++
+	}
+	return age
 }
 
 // needsFence is asked as a result is about to leave, since a repeat may join its call until then.

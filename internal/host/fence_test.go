@@ -138,3 +138,31 @@ func TestAnInnerReadThatWasGivenUpOnIsNoAnswer(t *testing.T) {
 	s.hear(nodeA, &wire.Reply{Seq: first, Body: []byte("busy"), Unsaved: true})
 	s.want()
 }
+
+// The first fence of any actor that has saved nothing has the same number. The call met one at an actor that has since
+// been destroyed, or has lost its state, and both of its attempts here name that.
+func TestAFenceNeverHasTheNumberThatItsCallNames(t *testing.T) {
+	elsewhere := awakeStory(t).fenceOff("a", 0)
+	s := awakeStory(t)
+	s.fenceOff("a", elsewhere)
+	s.again("a", elsewhere)
+	s.want("#3 unavailable")
+}
+
+// The first attempt's actor fenced its read, and was destroyed. That fence stops nothing at the key's next actor.
+func TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.callOut("other")
+	first := s.inner.Seq
+	s.pass(outcallPatience)
+	s.pass(TickEvery)
+	for range 2 { // the lookup, and then the inquest
+		s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq, Id: "next", SettledMs: 1 + uint32(s.inner.DoubtedMs*2)})
+	}
+	if s.skip(); s.inner.Op != wire.Op_CALL || s.inner.Id != "next" {
+		t.Fatalf("it sent %v", s.inner)
+	}
+	s.hear(nodeA, &wire.Reply{Seq: first, Body: []byte("busy")})
+	s.want()
+}

@@ -131,6 +131,9 @@ func (s *Shard) pursue(a *actor) {
 				m.Chain = append(slices.Clip(a.work.running.Request.Chain), a.id)
 				o.first = cmp.Or(o.first, m.Seq)
 			}
+			if m.Op == wire.Op_INQUEST { // the call may go on to the key's next actor, which has none of the last one's fences
+				s.forgetFirst(o)
+			}
 			o.seq, o.term, o.due = m.Seq, s.term, s.now+outcallPatience
 			s.outcalls[o.seq] = o
 			s.send(s.leader, m)
@@ -145,8 +148,7 @@ func (s *Shard) onReply(m *wire.Reply) {
 	case o == nil:
 	case m.Seq == o.seq:
 		if m.Error != nil {
-			delete(s.outcalls, o.first)
-			o.first = 0
+			s.forgetFirst(o)
 		}
 		s.follow(o, m)
 		s.pursue(o.caller)
@@ -156,6 +158,11 @@ func (s *Shard) onReply(m *wire.Reply) {
 	case !m.Error.Retryable():
 		s.conclude(o, o.plan.Abandon(m.Error.Code, m.Error.Detail))
 	}
+}
+
+func (s *Shard) forgetFirst(o *outcall) {
+	delete(s.outcalls, o.first)
+	o.first = 0
 }
 
 // follow does as the plan says, but does not add to an overload.

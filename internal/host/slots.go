@@ -74,12 +74,7 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 		a.receipts = &receipts{born: s.now}
 	}
 	r, backlog := a.receipts, &a.work.backlog
-	age := uint64(s.now - r.born)
-	for _, c := range backlog.writers[brief] {
-		if c.fenced { // a call's fences are told apart by their ages, even if the clock has not moved
-			age = max(age, r.fence(c.Request.IdempotencyKey, s.now))
-		}
-	}
+	age := r.ageToSave(backlog.writers[brief], s.now)
 	for class, writers := range backlog.writers {
 		if len(writers) == 0 {
 			continue

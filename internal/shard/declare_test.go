@@ -147,8 +147,10 @@ func TestTheTargetOfAMoveLearnsOfItWhenTheOldHomeIsLost(t *testing.T) {
 		t.Fatal("the move was not decided")
 	}
 	s.cut[0], s.cut[1] = true, false
+	s.drops = func(f wire.Frame) bool { _, ok := f.Body.(*wire.Survey); return ok } // or b would catch up before the declaration
 	s.run(prologue)
 	s.declareLost(1, 0)
+	s.drops = nil
 	s.leadOn(t, 1, s.disk(1), false) // a new leader must take up the work
 	s.leaders[1].t.Elected = 2
 	s.run(time.Minute)

@@ -162,3 +162,22 @@ func TestAnActorWhoseAlarmWasLostIsWokenToBeTold(t *testing.T) {
 	}
 	t.Fatal("lost alarm: nothing has woken the actor")
 }
+
+// A browser's socket reconnects by itself, and a read is repeated. The kind has a hook for a destroy.
+func TestASocketAndAFenceLeaveTheBackupRestorable(t *testing.T) {
+	s := newBackupStage(t)
+	s.wipe()
+	s.hold(false)
+	h := s.call(dcA)
+	s.read(h)
+	h.saves++
+	s.say(h, &wire.Save{Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, Entries: []*wire.Entry{
+		{Key: []byte(wire.ChangedKey), Value: make([]byte, 8)},
+		{Key: []byte{wire.ConnectionPrefix, 1}},
+		{Key: append([]byte{wire.ReceiptPrefix}, make([]byte, 8)...), Value: make([]byte, wire.ReceiptHeader)},
+	}})
+	s.run(10 * tick)
+	if verdict := s.restore(1, 2*savedPages); verdict != wire.Verdict_RESTORED {
+		t.Fatalf("no handler has written since the loss, and the restore's verdict is %v", verdict)
+	}
+}

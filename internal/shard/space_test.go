@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,5 +97,37 @@ func TestAHostThatIgnoresAFullDiskCannotFillIt(t *testing.T) {
 				t.Fatalf("the home took %d KiB", taken>>10)
 			}
 		})
+	}
+}
+
+// Hooks take all that hosts are told they may. A read that is repeated must save a fence, and a refusal ends its generation.
+func TestFencesHaveRoomThatHooksCannotTake(t *testing.T) {
+	s := newSpaceStage(t)
+	h := s.call(0)
+	s.setSpace(0, 0, 100<<30)
+	var size wire.Size
+	save := func(key []byte, length int64) (taken bool) {
+		beat, entry := h.beat, &wire.Entry{Key: key, Value: make([]byte, length)}
+		size = size.Plus(wire.SizeOf([]*wire.Entry{entry}))
+		h.saves++
+		s.say(h, &wire.Save{
+			Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
+			Entries: []*wire.Entry{entry}, StateBytes: size.State, ReceiptBytes: size.Receipts,
+		})
+		s.run(5 * tick)
+		return h.beat > beat
+	}
+	for i, growth := range slices.Concat([]int64{4 << 20}, slices.Repeat([]int64{16 << 10}, 256)) {
+		if !save(fmt.Appendf(nil, "u%03d", i), growth-wire.EntrySize(3, 0)) {
+			t.Fatalf("hook %d is refused", i)
+		}
+	}
+	s.setSpace(0, 0, 0)
+	fences := 0
+	for fences < 1000 && save(binary.BigEndian.AppendUint64([]byte{wire.ReceiptPrefix}, uint64(fences)), 8<<10) {
+		fences++
+	}
+	if size.Receipts < 1<<20 || size.Receipts > 2<<20 {
+		t.Fatalf("the home took %d slots of 8 KiB", fences)
 	}
 }

@@ -37,6 +37,17 @@ test("a repeat that only reads saves a fence, which outlasts its host and lets o
   deepEqual(await next.call("take", { idempotencyKey: "a", fence }), ["reply 3: unavailable"]);
 });
 
+test("a fence never has a number that its call names, though the clock stands still or the call met it elsewhere", async () => {
+  const story = await Story.awake(lock);
+  let fence = 1n; // that of the first fence of any actor that has saved nothing
+  for (const save of [1, 2]) {
+    await story.call("take", { idempotencyKey: "a", repeat: true, fence });
+    await story.saved(save);
+    deepEqual(await story.call("take", { idempotencyKey: "a", fence }), [`reply ${2 * save}: unavailable`]);
+    fence = story.replies.at(-1)?.error?.fence ?? 0n;
+  }
+});
+
 test("a host marks its repeat of an inner call, disregards the first copy's read, and passes a fence", async () => {
   const story = await Story.awake(lock);
   const last = () => story.requests.at(-1) as wire.Request;

@@ -73,6 +73,28 @@ test("a timer that sends closes the sockets of an idle actor, and cannot flood t
   doesNotThrow(late);
 });
 
+test("what a test cluster runs does not depend on how long a handler takes", async () => {
+  const closes: number[] = [];
+  let late = () => {};
+  const room = actor({
+    name: "room",
+    state: {},
+    onConnect(c) {
+      late = () => c.broadcast("late");
+    },
+    onClose(_c, _connection, { code }) {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 20); // as on a busy machine
+      closes.push(code);
+    },
+  });
+  const lobby = new TestCluster([room], { log: { info() {}, warn() {}, error() {} } }).actor(room, "lobby");
+  for (let i = 0; i < 4; i++) await lobby.connect();
+  late();
+  await setImmediate();
+  await lobby.sleep();
+  deepEqual(closes, [1012, 1012, 1012, 1012]);
+});
+
 test("a part of the state that was kept cannot be changed", async () => {
   let kept = { done: false };
   const jobs = actor({

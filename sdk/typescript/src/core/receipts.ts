@@ -4,6 +4,7 @@
 import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
 import type { Entry } from "../wire/messages.js";
 import type { Bytes } from "./bytes.js";
+import type { Call } from "./call.js";
 import { Queue } from "./queue.js";
 import {
   decodeAge,
@@ -82,12 +83,28 @@ export class Receipts {
     return slot ? slot.savedAt + 1n : 0n;
   }
 
+  /**
+   * Returns the age for a slot with these calls in it. Each of their fences gets a number that no attempt can know yet.
+   * It is above that of the call's last fence, even if the clock has not moved. Nor is it the one that the call names,
+   * which may be from an earlier actor of the key, or from state that was lost: every actor's age starts at 0.
+   */
+  ageToSave(calls: readonly Pick<Call, "idempotencyKey" | "fence" | "fenced">[], now: number): bigint {
+    const fenced = calls.filter((call) => call.fenced);
+    let age = toNanoseconds(this.age(now));
+    for (const { idempotencyKey } of fenced) {
+      const last = this.fence(idempotencyKey, now);
+      if (last > age) age = last;
+    }
+    while (fenced.some(({ fence }) => fence === age + 1n)) age++;
+    return age;
+  }
+
   /** Returns the slot to save them in: an expired one if there is one. */
-  add(receiptClass: ReceiptClass, receipts: readonly Receipt[], now: number): SavedSlot {
+  add(receiptClass: ReceiptClass, receipts: readonly Receipt[], savedAt: bigint): SavedSlot {
     const reused = this.#spent.pop();
     this.bytes -= reused?.bytes ?? 0;
     const number = reused?.number ?? this.#nextNumber;
-    const slot = { number, receiptClass, savedAt: toNanoseconds(this.age(now)), receipts };
+    const slot = { number, receiptClass, savedAt, receipts };
     this.#enter(slot);
     return slot;
   }

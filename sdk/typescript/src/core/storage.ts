@@ -262,7 +262,7 @@ function addSlot(save: Save, receipts: Receipts, receiptClass: ReceiptClass, cal
   const slot = receipts.add(
     receiptClass,
     calls.map((call) => call.remembered),
-    now,
+    receipts.ageToSave(calls, now),
   );
   const { value, offsets } = encodeSlot(slot);
   calls.forEach((call, i) => {

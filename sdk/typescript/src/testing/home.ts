@@ -13,6 +13,8 @@ import * as wire from "../wire/messages.js";
 const NODE = 1;
 const TERM = 1n;
 const FOREVER = 1e13;
+/** The milliseconds that the pacer takes each step to last, so that a thousand go by between turns of the event loop. */
+const STEP = 0.01;
 
 /** All that is known of one actor. */
 export interface ActorRecord {
@@ -30,7 +32,8 @@ export interface ActorRecord {
 export class Home implements Host {
   readonly name = "test-host";
   readonly datacenter = "test";
-  readonly pacer = new Pacer(() => performance.now());
+  /** It counts steps. If it went by real time, the load on the machine would decide what has run by a test's next line. */
+  readonly pacer = new Pacer(() => this.#steps++ * STEP);
   readonly receipts = { left: Number.POSITIVE_INFINITY };
   readonly shard: Shard;
   /** The live actors, by key. */
@@ -44,6 +47,7 @@ export class Home implements Host {
   readonly #start: number;
   readonly #waiting = new Map<bigint, (reply: wire.Reply) => void>();
   #lastSeq = 0n;
+  #steps = 0;
 
   constructor(
     readonly kinds: ReadonlyMap<string, Kind>,
