@@ -31,7 +31,7 @@ func storeWasSetAside(node dev.Process) bool {
 
 // P7: a node that returns with a corrupt disk is refilled. The test restarts it whenever it ends, as its systemd unit does.
 func TestANodeWithADamagedFileIsRebuilt(t *testing.T) {
-	knownBugInSoak(t, "damaged-file-crash-loop")
+	soak(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		pattern string
@@ -88,7 +88,7 @@ var storeFiller = actor.Spec[struct{ Fill string }]{
 
 // The folder of the tables goes while the node runs, so that every flush fails. The node must end, or be rebuilt.
 func TestANodeWhoseFlushFailsEndsOrIsRebuilt(t *testing.T) {
-	knownBugInSoak(t, "failed-flush-hangs")
+	soak(t)
 	w := startWith(t, dev.Options{Shards: 3, HostsPerDC: 1})
 	w.host(usEast, storeFiller)
 	node, c := w.processes("node", usEast)[2], w.client(usEast)

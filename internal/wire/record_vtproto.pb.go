@@ -168,6 +168,11 @@ func (m *Losses) CloneVT() *Losses {
 		}
 		r.Late = tmpContainer
 	}
+	if rhs := m.Overwritten; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Overwritten = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -822,6 +827,17 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xd8
+	}
+	if len(m.Overwritten) > 0 {
+		for iNdEx := len(m.Overwritten) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Overwritten[iNdEx])
+			copy(dAtA[i:], m.Overwritten[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Overwritten[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.ReleaseStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseStopped))
@@ -1699,6 +1715,12 @@ func (m *Losses) SizeVT() (n int) {
 	}
 	if m.ReleaseStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseStopped))
+	}
+	if len(m.Overwritten) > 0 {
+		for _, s := range m.Overwritten {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.DoubtedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedAt))
@@ -3175,6 +3197,38 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwritten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Overwritten = append(m.Overwritten, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 123:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedAt", wireType)
