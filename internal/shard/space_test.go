@@ -127,7 +127,7 @@ func TestFencesHaveRoomThatHooksCannotTake(t *testing.T) {
 	for fences < 1000 && save(binary.BigEndian.AppendUint64([]byte{wire.ReceiptPrefix}, uint64(fences)), 8<<10) {
 		fences++
 	}
-	if size.Receipts < 3<<20 || size.Receipts > 4<<20 {
+	if size.Receipts < 4<<20 || size.Receipts > 4<<20+16<<10 { // with the slot that was refused
 		t.Fatalf("the home took %d slots of 8 KiB", fences)
 	}
 }
