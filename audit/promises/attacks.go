@@ -176,6 +176,8 @@ func (r *run) doors(dc, token string) {
 	refuses("a token that has been changed", node+"/v1/namespaces/evil/actors/a/0/call/m", "Authorization", "Bearer "+token+"x")
 	refuses("a tenant's token", node+"/v1/admin/restore/hold", "Authorization", "Bearer "+token)
 
+	r.phase(Phase{Name: "a node is told to listen beyond loopback"}, 0, func() { r.do("stop", nodeName(dc, 1)) }) // or its copy would end as a second process
+	defer r.do("start", nodeName(dc, 1))
 	ctx, cancel := context.WithTimeout(context.Background(), 5*sec)
 	defer cancel()
 	out, _ := exec.CommandContext(ctx, r.berth, "node", "--config", r.copyNode(nodeName(dc, 1), "exposed", "0.0.0.0", false)).CombinedOutput()

@@ -59,6 +59,7 @@ var givenUp = map[string]string{
 	"C2": "the same fixes as C1, in the same cases",
 	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; and for `one-bad-disk`, as R3",
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
+	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once",
 	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends",
 }
 
