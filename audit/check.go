@@ -169,8 +169,8 @@ func check(r *record, timed bool) *checker {
 			homes := c.checkHomes(l)
 			c.checkGenerations(l, homes)
 			c.checkHooks(l, homes)
-			if !c.lostUnwitnessed(l) {
-				c.checkState(l, homes)
+			// The rules for sockets and alarms follow one line of writes, which neither of these leaves.
+			if !c.lostUnwitnessed(l) && !c.checkState(l, homes) {
 				c.checkLive(l, homes)
 			}
 			if in(key, emigrant) {

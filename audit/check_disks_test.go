@@ -41,6 +41,20 @@ func (t *tale) loseSlowMessage(lasted time.Duration) {
 	t.call(get)
 }
 
+// accept has an actor of some kind go on from the first write, untold, after an operator's release.
+func (t *tale) accept(kind string) *fault {
+	first, f := t.rollBack()
+	f.Accepted, t.state = t.now, first.Run
+	t.call(add)
+	for _, o := range t.Ops {
+		o.Key = kind + "/board"
+	}
+	for _, e := range t.Executions {
+		e.Key = kind + "/board"
+	}
+	return f
+}
+
 func (t *tale) witnessReturns() {
 	t.Faults = append(t.Faults, &fault{Kind: dataLoss, DC: "east", Start: t.now + time.Second*3/4, End: t.now + time.Second*7/8, LateWitness: true})
 	t.now += time.Second
@@ -85,10 +99,14 @@ var diskDoctorings = []doctoring{
 		t.tell(nil)
 	}},
 	{"a slow handler's write is lost within the unwitnessed window", "", func(t *tale) { t.loseSlowMessage(2900 * time.Millisecond) }},
+	{"an actor with no hook serves older state that was accepted", "", func(t *tale) { t.accept(bare) }},
 	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
 	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
 
 	{"older state is served untold", noLostEdits, func(t *tale) { first, _ := t.rollBack(); t.state = first.Run; t.call(get) }},
+	{"older state is served before it is accepted", noLostEdits, func(t *tale) { t.accept(bare).Accepted = never }},
+	{"a release skips the hook", noLostEdits, func(t *tale) { t.accept(hooked) }},
+	{"accepted state lacks what the disks kept", olderIsKept, func(t *tale) { f := t.accept(bare); f.Kept = f.Start }},
 	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += hostLag }},
 	{"a write from before the window is lost untold, and was heard late", sentIsSaved, func(t *tale) { t.loseSlowMessage(0) }},
 	{"a witness returns, and the actor is not told", toldLate, func(t *tale) {

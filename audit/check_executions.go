@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -94,7 +95,8 @@ func (p place) compare(q place) int {
 }
 
 // checkState checks that the writes that got out form one line, which every later call continues.
-func (c *checker) checkState(l *life, homes stays) {
+// It reports whether the actor went on from older state that an operator had accepted.
+func (c *checker) checkState(l *life, homes stays) (accepted bool) {
 	type request struct {
 		restart *execution
 		first   int
@@ -103,6 +105,7 @@ func (c *checker) checkState(l *life, homes stays) {
 	}
 	places, next, done := map[string]place{}, map[string]*execution{}, map[request]*execution{}
 	restarts := 0
+	var last, resumed *execution
 	for _, e := range l.executions {
 		c.judge(atomicSaves)
 		if e.Torn || e.Older != nil && e.Older.Torn {
@@ -111,7 +114,16 @@ func (c *checker) checkState(l *life, homes stays) {
 		if c.witness[e] == nil {
 			continue
 		}
+		if f := c.acceptedBetween(l, homes, last, e); f != nil {
+			c.checkAcceptedState(l, f, e, places)
+			resumed = e
+			clear(next)
+		}
+		last = e
 		p := places[e.Prev]
+		if resumed != nil && e.Prev == resumed.Prev {
+			p = place{restart: resumed}
+		}
 		switch e.Method {
 		case get:
 			places[e.Run] = p
@@ -163,6 +175,31 @@ func (c *checker) checkState(l *life, homes stays) {
 		if o.Code == "state_lost" && o.target() == l.id && c.losses(homes, o.End) == 0 {
 			c.violate(lossHasCause, l.first, o)
 			break
+		}
+	}
+	return resumed != nil
+}
+
+// acceptedBetween returns a loss that an operator accepted between two runs of an actor with no hook. The release stands in for the hook.
+func (c *checker) acceptedBetween(l *life, homes stays, last, e *execution) *fault {
+	if last == nil || !strings.HasPrefix(l.key, bare+"/") {
+		return nil
+	}
+	for _, f := range c.Faults {
+		if f.Accepted != 0 && last.At < min(f.End, f.Accepted) && f.Accepted < e.At && homes.allow(f.DC, f.Start, f.End) {
+			return f
+		}
+	}
+	return nil
+}
+
+// checkAcceptedState checks that accepted state has every write that the disks had kept.
+func (c *checker) checkAcceptedState(l *life, f *fault, e *execution, places map[string]place) {
+	c.judge(olderIsKept)
+	for _, o := range l.sightings {
+		if o.call() && o.End < f.Kept && places[o.Run].compare(places[e.Prev]) > 0 {
+			c.violate(olderIsKept, "a disk still had this write, and the state that an operator accepted lacks it", o, e)
+			return
 		}
 	}
 }

@@ -273,6 +273,7 @@ func (s *saboteur) release(ctx context.Context, gone ...string) {
 		s.expectHold(ctx, dc, s.alive[0])
 	}
 	log.Printf("%.1f berth restore release", s.now().Seconds())
+	s.acceptLosses()
 	if err := eventually(ctx, func() error { return s.command("restore", "release", "--dc", s.alive[0]) }); err != nil {
 		s.complain(heals, err)
 	}

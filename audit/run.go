@@ -92,7 +92,19 @@ const held = "held_for_restore"
 func (r *recorder) releaseIfHeld(o *op) {
 	if o.Code == held && r.releasing.TryLock() {
 		defer r.releasing.Unlock()
+		r.acceptLosses()
 		log.Printf("%.1f berth restore release: %v", r.now().Seconds(), r.command("restore", "release", "--dc", o.DC))
+	}
+}
+
+// acceptLosses notes that a release is about to be asked for. It covers every loss so far, in every datacenter.
+func (r *recorder) acceptLosses() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, f := range r.Faults {
+		if f.Kind == dataLoss && f.Accepted == 0 {
+			f.Accepted = r.now()
+		}
 	}
 }
 

@@ -7,3 +7,65 @@
 
 `SEED=145160`, six clusters at once, on 32 cores that other work kept at a load average of 104 to 267. 40 of 72 runs passed: [each run](results/promises-5f53012a.txt). In those and 70 earlier runs, 27 promises broke.
 Two results have no proven cause. After a false vouch, `vouch 4` broke A1 once. At a load average of 223 the TypeScript client answered four calls after 11.8 s; the same seed passed on a quiet machine.
+
+## Scenarios for the known bugs
+
+Most of the bugs that reviews found at `5f53012a` needed a request or a fault that the audit lacked. Fifteen scenarios were added, and five items, which are marked in the list.
+Each was run on `5f53012a`, and then on the fixes as they landed (`4955d672` or `050e338b`). The load average was 43 to 270, on 32 cores. Each cell is one run, with the number of violations.
+
+| Scenario | Bug | At `5f53012a` | After the fixes |
+|---|---|---|---|
+| `locks` | `answered-call-writes-later` | E13 149 | passes |
+| `flushes` | `inner-call-wrong-receipt` | H6 29 | passes |
+| `deposed` | `deposed-leader-state` | D1 5 | passes |
+| `onedisk 0` | `one-bad-disk` | D2 213, D3 304, D8 309 | passes |
+| `twin 1` | `replaced-machine-returns` | A1 4, D1 5, D2 59, D9 8, K1 1, X8 1 | passes |
+| `twin 0` | the same | R9 12 | not run |
+| `oldepoch` | `old-epoch-wins` | D2 267, B7 231 | passes |
+| `refused4` | `refused-declaration-destroys` | L4 4, D2 65, A3 33, X7 3 | passes |
+| `refused3` | the same | L1 1, D2 152, K4 11 | not run |
+| `unheld 0` | `read-blocks-restore`, `empty-backup-replaces-good` | B2 117, B7 229, B8 1 | passes |
+| `longkeys 0` | `batch-too-large` | R9 7, S8 4, R8 8,006 | passes |
+| `hostile` | `connect-answer-panics` | R9 7, S3 2 | passes |
+| `fulldisk` | `dropped-save-hangs` | R11 41 | passes |
+| `hangs` | `hung-handlers` | R9 10 | **R9 10**, before any fix for it |
+| `overload` | `overload-not-refused` | E12 74, at a load average of 125 | passes, at 91, with no fix: so it depends on the machine |
+| `latewrites` | none | passes | passes in TypeScript |
+
+Two scenarios first missed their bugs. `deposed` needs one shard, little load, and a host that does not reach nodes through the wires that are cut. `longkeys` needs the Go client, since 12,000 HTTP connections take longer to open than a cut takes to be noticed.
+
+### What the runs on the fixes found
+
+At `050e338b`, each once:
+
+- **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again.
+- **W5,** in the other audit's `late-disk`, seed 935072818. A socket was opened after `dc vouch --off`. The missing disk returned and showed a loss, so the shard rejoined, and closed that socket with 1012.
+  Its actor had lost nothing, and was not told. Its close hook never ran, and it still listed the connection two minutes later.
+- An alarm of a busy actor was over 2 s late, in the other audit's `power-cut-of-4`, seed 866843569, at a load average of 147. The cause is not known.
+
+The audits made four mistakes of their own, in new rules and scenarios. One forbade reads under a lease from before the fault, and one did not know the error that TypeScript gives for `NaN`.
+One started a second copy of a running node to see it refuse an address. One demanded service in a cut of a node that a busy machine had kept down for about 3 s.
+
+## What the fixes gave up
+
+Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
+
+| Promise | For | In this case | Checked instead |
+|---|---|---|---|
+| R3, and that part of R4 | `one-bad-disk` | A voter stays off after a power cut, or dies as the third node returns. | No call is served, each is refused at once, and the status prints `dc vouch --off`. After that, all that was owed before. |
+| R2, C1, C2 | `two-old-disks`, `rejecting-firewall`, `one-bad-disk` | In a cut, a second node is down for over 3 s, two restart together, or a voter is missing beside a restart. | The same, with `--cut-off` or the heal. |
+| R4, L2 | `read-blocks-restore`, `hold-comes-too-late` | A declaration, or a shard with only empty disks. | Every actor is held, and none starts afresh. After `restore release` each is served within 10 s. |
+| D4, D6 | `restored-actor-unusable` | A kind with no hook for lost state serves older state, untold, after a restore or a release. | Not before the release, and with every write that the disks kept. |
+| H1 | `inner-call-wrong-receipt` | Two runs of a handler send different bodies, and both take effect. | One body takes effect once, and none gets another's reply. |
+| H4 | `innocent-quarantine` | Real poison may kill one more host after each quarantine. | The refusal is retryable, and the actor serves its state within 24 s. |
+
+**A release accepts every loss so far, in every datacenter.** The scenario `declare-lost` of the other audit showed what that means. One datacenter was declared lost while another's disks had gone back.
+The release that the first needed also let the second's actors with no hook serve older state, where they used to answer `state_lost`. An operator who has two losses at once cannot accept only one.
+
+## What cannot hold in full
+
+**X3.** A host checks its lease, and then starts the handler. It can be frozen between those two instructions for any time, and the home cannot tell that from its death. So either the home never replaces a silent host, which breaks R7,
+or the handler starts on a superseded copy. It saves nothing and answers nobody. The audit notes such runs as `admitted-earlier`, and fails any other.
+
+**D4, where no witness survives.** Take two runs. In one, a cut-off home acknowledges a write, and then its disks go back and its hosts die. In the other, the write was never sent, and the power failed.
+Every process and disk that remains is the same in both, so Berth must act alike. It could tell every actor after every power cut, which breaks D8, or acknowledge nothing in a cut, which breaks C1. The audit still fails D4 there.

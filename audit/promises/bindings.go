@@ -337,7 +337,7 @@ const expired = "(expired in a frozen node)"
 var statuses = map[string]int{"not_found": 404, "stale_actor": -409, "idempotency_key_reused": 409, "actor_error": 422, "overloaded": -429,
 	"unavailable": -503, "no_majority": -503, "no_host": -503, "held_for_restore": -503, "stream_broken": -503, "actor_timeout": 504, "timeout": -504,
 	"state_lost": 410, "unknown_actor_name": 404, "unknown_method": 404, "unknown_namespace": 404, "parts_lost": 409,
-	"unknown_home": 400, "disk_full": -507}
+	"unknown_home": 400, "disk_full": -507, "actor_panic": 500}
 
 // answers checks each answer by itself.
 func (v *verdict) answers() {
@@ -376,7 +376,7 @@ func (v *verdict) answers() {
 		switch {
 		case a.Code == "disk_full" && (a.Outcome != "no" || v.during(0, a.Done, func(f *Fault) bool { return f.Verb == "fill" }) == nil):
 			v.fail("R11", "no disk was full, or the refusal may have been executed", a)
-		case a.Kind == "unsavable" && a.Code == "actor_error", a.Kind == "hang" && a.Code == "actor_timeout":
+		case a.Kind == "unsavable" && (a.Code == "actor_error" || a.Code == "actor_panic"), a.Kind == "hang" && a.Code == "actor_timeout":
 		case a.Retryable, a.Code == "not_found" && !a.creates():
 		case a.Code == "state_lost" && a.Kind == "inspect" && v.Declared:
 		case a.Code == "unknown_home" && v.Declared && v.Lost[cmp.Or(a.Place, a.To)] != 0:
