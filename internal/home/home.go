@@ -227,7 +227,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		h.acceptIfReleased(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
-		blank := last.generation == 0 // no generation has had the chance to save anything
+		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
 		h.sendFirstPage(a, gateway, blank)
 	}
 	return Route{Host: a.session.host, Generation: a.generation, Woke: asleep}, nil
@@ -265,7 +265,10 @@ func (h *Home) placement(b *wire.Binding) (*actor, past) {
 			}
 			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved}
 		}
-		a = &actor{binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways, inherited: p.ReservedIn != 0}
+		a = &actor{
+			binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways,
+			inherited: p.ReservedIn != 0, refused: p.Refused,
+		}
 		if !a.inherited { // its host may not know of it, and would then never say that it has stopped
 			h.addAwake(a)
 		}

@@ -95,7 +95,9 @@ type Placement struct {
 	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	// If it is not 0, the generation was placed in advance, in this term, and is not known to have started.
 	// See internal/home/reserve.go.
-	ReservedIn    uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
+	ReservedIn uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
+	// A Save of the generation was refused, so it must end. Its host may have dropped it already, and be yet to say so.
+	Refused       bool `protobuf:"varint,76,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Placement) GetReservedIn() uint64 {
 		return x.ReservedIn
 	}
 	return 0
+}
+
+func (x *Placement) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 // Session is one host's standing with one shard. Deleting it declares the host dead.
@@ -513,8 +522,10 @@ type Losses struct {
 	DoubtedAt uint64 `protobuf:"varint,123,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	// Nor is one that should have been told that its older state is accepted, by this version of the decision on holds.
 	ReleaseStopped uint64 `protobuf:"varint,110,opt,name=release_stopped,json=releaseStopped,proto3" json:"release_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The IDs, in order, of the actors that had lost nothing until an operator had a restore overwrite their state.
+	Overwritten   []string `protobuf:"bytes,120,rep,name=overwritten,proto3" json:"overwritten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Losses) Reset() {
@@ -580,6 +591,13 @@ func (x *Losses) GetReleaseStopped() uint64 {
 		return x.ReleaseStopped
 	}
 	return 0
+}
+
+func (x *Losses) GetOverwritten() []string {
+	if x != nil {
+		return x.Overwritten
+	}
+	return nil
 }
 
 // Loss is one of those. Its times are on the leader's wall clock, in milliseconds since 1970.
@@ -1349,7 +1367,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\x89\x02\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xa3\x02\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1362,7 +1380,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"stateBytes\x12#\n" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1f\n" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
-	"reservedIn\"\xa0\x01\n" +
+	"reservedIn\x12\x18\n" +
+	"\arefused\x18L \x01(\bR\arefused\"\xa0\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1396,14 +1415,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xbf\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xe1\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
 	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12\x1d\n" +
 	"\n" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12'\n" +
-	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\"\xf9\x01\n" +
+	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12 \n" +
+	"\voverwritten\x18x \x03(\tR\voverwritten\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +
