@@ -15,3 +15,12 @@ Reviews of 5f53012a found wrong answers and lost writes that 64,000 fresh seeds 
 There are also new checks. No handler may see less than its home has saved. A destroy that is repeated under its key must spare the key's next actor. With `linkSeeds`, no inspection at any node may show less than a caller has seen, and a caller's later repeat must get the first reply.
 
 Still missing: the TypeScript host, quotas, nodes that are added or removed, and the whole ten minutes of a kept receipt.
+
+## Fresh seeds
+
+| Code | Seeds of `TestMixedFeatures` | Result |
+|---|---|---|
+| With the fixes of leaders and calls, early on | Two runs that were stopped before they had counted their seeds, about 35 minutes of one core | One destroy skipped its hook on a full disk, which was then still open. Four surges met calls that fail in some states, which surges no longer have. |
+| db5dae39 | 1,000 | 2 failed, both [faults of the checkers](tests-that-failed-by-chance.md#found-since) |
+
+The ordinary seeds also found that [a late reply named no actor](bug-late-reply-names-no-actor.md).

@@ -48,3 +48,5 @@ What is no longer shown is that the very first range catches each mutant, which 
 |---|---|---|---|
 | `TestSeeds` 1333, "held for a restore, with no hold in force" | An empty datacenter took a lost one's seat, and rightly held its actors. The checker dated the hold from when a disk showed it, a moment after the first refusal. | The hold is dated from when the seat is filled, as it is from a wipe (`sim/loss.go: refill`). | A call may still be held only between the loss of everything and the release. |
 | `TestRestores` 19791209300139 and 19792209300135, "no progress" | The operator walked away from a restore that had erased older state, and at the end repeated only its last three files. The guarantees hold such an actor until the restore is run again. | The operator first repeats each file that has such an actor (`sim/operator.go: hasHalfReplacedActor`). | Those restores must finish, and every actor must then serve, as before. |
+| `TestMixedFeatures` 18173831990496973, "restored over newer state" | A newer backup rightly replaced an agent's restored state, which it had not changed. The checker assumed that a hook for lost state always writes, as a counter's does. | `sim/backups.go: unchangedAgent` | The agent's count must still be the one that its hook found, and each of its writes raises that. |
+| `TestMixedFeatures` 107243069933375557, "in a surge, 122 calls were answered" | The node was busy with Saves, many of them alarms', and the floor counts only calls. | A surge has no alarms. | No test had both before. How an overloaded node divides its time between alarms and calls is still untested. |
