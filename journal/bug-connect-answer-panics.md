@@ -11,6 +11,6 @@ the fields that only a node may set: the binding, `created`, `settled_ms` and th
 
 **Tests.** `TestAHostsAnswerToAConnectCannotPanicAGateway` in `internal/hostile`, and `TestAHostCannotCrashANode` on a cluster, in the soak.
 `FuzzTenant` missed the bug because it lets everything settle after each move. `FuzzInterleavings` does not, and found it once in 1,941 seeds.
-The fake host of `newCrowd`, in the gateway's tests, answers with no ID. That helper expected the caller to get none, and now expects the actor's.
+The fake host of `newCrowd`, in the gateway's tests, answers with no ID. That helper expected the caller to get none, and now expects the actor's. That change was checked independently, and is as strict.
 
 **Cost.** None.

@@ -12,4 +12,11 @@ An outbox is in the table of audiences for as long as it may have posts, so ever
 
 **Cost.** One more read when an outbox is first saved in a term, and one more small write after its last socket has closed.
 
-**What is left.** Posts are still charged to no quota during their 40 s.
+**Found by an attack on the fix.**
+
+- For their 40 s, posts were still bounded only for each actor. A leader now counts them by namespace, and stores none beyond the shard's part of `state_bytes`, or 24 MiB if that is more.
+  Those still reach the followers that have caught up, and any other finds them gone. The test is `TestANamespacesPostsStayNearItsQuota`.
+- The fix let a host have a range erased with every Save, by going back each time, and a node's shards share one store. Only the first Save in a term can be an honest repeat,
+  so any later one that goes back is refused: `TestAHostCannotHaveARangeErasedWithEverySave`.
+
+**What is left.** Posts have a limit of their own, and are not shown in a namespace's usage. Those that a leader inherits, that came with a move, or that are among a destroyed actor's remains are not counted, for at most 40 s.

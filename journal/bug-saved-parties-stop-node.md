@@ -13,4 +13,11 @@ At the limit it takes no Save that adds to them, and no move that brings some. A
 **Cost.** With 4 GiB and 12 shards the limit is about 18,000 actors in each shard. An honest namespace reaches it only if more than that have lost their gateways at once, or their leader.
 Until those have been followed again or swept, a connect that needs a new party fails, and costs its actor a generation.
 
-**What is left.** Parties that lose their sockets are counted only then, and so may go over the limit. A node that is out of memory for another reason still refuses an operator's destroy.
+**Found by an attack on the fix.**
+
+- A host could list one followed party 4,096 times, and none of the copies was counted. A Save that names a party twice is now ignored: `TestAPartyIsKeptOnlyOnce`.
+- A host could save each party only once it was followed, and never close it. With one socket at a time it then passed the limit without end.
+  At the limit no Save now adds a party of either kind: `TestPartiesThatLoseTheirSocketsAreBounded`.
+- A node whose memory was exhausted refused every request, and so the destroys that would have freed it. A gateway now lets 64 of each namespace's in at a time: `TestAFewDestroysPassWhenMemoryIsExhausted`.
+
+**What is left.** Parties that lose their sockets are counted only then, and so may pass the limit by as many as had sockets when it was reached.

@@ -28,6 +28,8 @@ const (
 	// These bound all that one gateway holds: the requests under way, and those in its admission queue and its lines.
 	maxPending      = 1 << 15
 	maxPendingBytes = 64 << 20
+	// A namespace with fewer requests than this may destroy an actor however short memory is, since that is how to free some.
+	fewRequests = 64
 
 	// A refusal waits for a processor too, and so would the next heartbeat. So that wait counts this many times over.
 	runWaitWeight = 4
@@ -75,8 +77,9 @@ func costOf(m *wire.Request) int { return valve.Cost(len(m.Body)) }
 
 // overloaded says why a new request is refused, if it is.
 func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
+	frees := m.Op == wire.Op_DESTROY && len(m.Body) == 0 && own.requests < fewRequests
 	switch {
-	case g.weigh(g.requests, own.requests) >= maxPending || g.weigh(g.pendingBytes, own.pendingBytes) >= g.MaxPendingBytes:
+	case g.weigh(g.requests, own.requests) >= maxPending || !frees && g.weigh(g.pendingBytes, own.pendingBytes) >= g.MaxPendingBytes:
 		return g.full(tooManyRequests, "too many requests are waiting at this node")
 	case m.Stream && (g.weigh(g.streams, own.streams) >= maxRelays || g.weigh(g.unread, own.unread) >= maxUnread):
 		return g.refusal(tooManyStreams, "too many streams are open at this node")

@@ -410,3 +410,28 @@ func TestALateRouteIsNoOverload(t *testing.T) {
 	s.leaderAnswers(runs(x, host1, 1))
 	s.callerGets(outcome{code: wire.CodeTimeout})
 }
+
+// Destroying a tenant's actors may be the only way to get a node's memory back.
+func TestAFewDestroysPassWhenMemoryIsExhausted(t *testing.T) {
+	s := newStage(t)
+	s.g.MaxPendingBytes = 0
+	refused := 0
+	submit := func(m *wire.Request) {
+		s.g.Submit(s.now, m, func(reply *wire.Reply) {
+			if reply.Error.GetCode() == wire.CodeOverloaded {
+				refused++
+			}
+		})
+	}
+	submit(call())
+	submit(&wire.Request{Op: wire.Op_DESTROY, Key: call().Key, Body: make([]byte, wire.MaxBody)})
+	if refused != 2 {
+		t.Fatal("a request that takes memory is let in")
+	}
+	for actor := range 1000 {
+		submit(&wire.Request{Op: wire.Op_DESTROY, Key: callOf(actor).Key})
+	}
+	if asked := len(s.take()); asked == 0 || asked > 100 {
+		t.Fatalf("%d destroys are let in", asked)
+	}
+}

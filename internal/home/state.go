@@ -72,6 +72,10 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	before := a.size
 	var tickets []uint64
 	if m.Seq > a.saved && (last.generation != m.Generation || m.Seq >= last.seq) {
+		if h.outboxes.GoesBack(m.Key, m.Outbox) {
+			h.refuseSaves(a)
+			return
+		}
 		if !h.outboxes.HasRoomFor(m.Key, m.Outbox) {
 			h.t.Note("refused a Save that adds a party")
 			h.refuseSaves(a)

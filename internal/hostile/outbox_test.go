@@ -26,13 +26,19 @@ func (w *tenants) wake(key string) *wire.State {
 	return w.evil.state
 }
 
-// Posts count against no quota, because they are soon trimmed.
+// Posts are no part of a namespace's usage, because they are soon trimmed.
 func TestNoPostIsKeptForEver(t *testing.T) {
 	post := func(w *tenants, epoch, number uint64) {
 		w.evil.saveOutbox(w.evil.state, &wire.Outbox{Epoch: epoch, Next: number + 1, Posts: []*wire.Post{{Number: number}}})
 	}
 	for name, attack := range map[string]func(*tenants){
 		"the numbers go back": func(w *tenants) { post(w, 1, 1000); post(w, 1, 0) },
+		"a new leader is told lower numbers": func(w *tenants) {
+			post(w, 1, 1000)
+			w.elect(w.home)
+			w.pass(4 * time.Second)
+			post(w, 1, 0)
+		},
 		"the numbers run out": func(w *tenants) { post(w, 1, math.MaxUint64-1) },
 		"the leader changes":  func(w *tenants) { post(w, 1, 0); w.elect(w.home) },
 		"the actor moves away": func(w *tenants) {

@@ -27,6 +27,8 @@ const (
 	keepBytes = 8 << 20
 	// burstBytes replaces keepBytes once a follower has fallen behind, since its window lets a burst through only slowly.
 	burstBytes = 64 << 20
+	// leastPostBytes is what a namespace's posts may take in a shard however small its quota is. One actor needs no more.
+	leastPostBytes = 3 * keepBytes
 
 	// A party is swept once nobody has followed for it for this long. That outlasts the answer to its first connect.
 	sweepAfter = wire.MaxTimeout + 2*time.Second
@@ -50,6 +52,8 @@ type Outboxes struct {
 	channels map[channelID]*channel
 	// abandoned is the memory of the outboxes that have absent parties, by namespace. See HasRoomFor.
 	abandoned map[string]int
+	// posted is the bytes of the posts that this term has stored and not trimmed, by namespace. See mayStorePosts.
+	posted map[string]int
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
 }
@@ -66,14 +70,15 @@ type box struct {
 
 	absent      map[string]time.Duration // the parties that have connections and no follower, and since when
 	sweeping    timer.Timer
-	absentCount int // which includes any that its host lists twice
+	absentCount int
 	charged     int // to Outboxes.abandoned
 
 	next      uint64 // as last saved, if knowsNext. No post is stored beyond it
 	knowsNext bool
 
 	mark     uint64 // the posts before this are trimmed next
-	bytes    int    // posted since the mark
+	bytes    int    // stored since the mark
+	older    int    // and before it
 	outran   bool   // a follower has fallen behind since the mark
 	filled   bool   // it may have posts, and so trimming is set
 	trimming timer.Timer
@@ -81,7 +86,10 @@ type box struct {
 
 // Open takes up the work of the shard's last leader.
 func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) bool) *Outboxes {
-	o := &Outboxes{t: t, dir: dir, outdated: outdated, boxes: map[string]*box{}, channels: map[channelID]*channel{}, abandoned: map[string]int{}}
+	o := &Outboxes{
+		t: t, dir: dir, outdated: outdated, boxes: map[string]*box{}, channels: map[channelID]*channel{},
+		abandoned: map[string]int{}, posted: map[string]int{},
+	}
 	t.Scan(lead.Audiences, "", nil, func(key, value []byte) bool {
 		stored := new(wire.Audience)
 		lead.Decode(value, stored)
@@ -124,9 +132,12 @@ func (o *Outboxes) head(prefix string) *wire.Outbox {
 }
 
 // WellFormed reports whether a Save's posts, if it has any, are numbered in turn up to its next,
-// and whether its parties are few and short: they are stored twice, and every later leader holds them in memory.
+// and whether its parties are few, short and distinct: they are stored twice, and every later leader holds them in memory.
 func WellFormed(m *wire.Outbox) bool {
 	if parties := m.GetParties(); len(parties) > maxParties || slices.ContainsFunc(parties, func(p string) bool { return len(p) > wire.IDLength }) {
+		return false
+	}
+	if parties := m.GetParties(); len(parties) > 1 && len(slices.Compact(slices.Sorted(slices.Values(parties)))) < len(parties) {
 		return false
 	}
 	if m.GetNext() >= maxNumber || m.GetNext() < uint64(len(m.GetPosts())) {
@@ -144,6 +155,7 @@ func WellFormed(m *wire.Outbox) bool {
 //
 // A party that is followed has sockets, which gateways count. An absent one has only its host's word, and stays in every
 // leader's memory until that host closes it. So while a namespace's absent parties take too much, no Save adds to them.
+// Nor does one add a party that is followed, which would be absent as soon as its socket had closed.
 func (o *Outboxes) HasRoomFor(key string, m *wire.Outbox) bool {
 	if len(m.GetParties()) == 0 || !o.Crowded(key) {
 		return true
@@ -158,7 +170,32 @@ func (o *Outboxes) HasRoomFor(key string, m *wire.Outbox) bool {
 			absent++
 		}
 	}
-	return absent <= x.absentCount
+	return absent <= x.absentCount && len(m.Parties) <= len(x.stored.Parties)
+}
+
+// GoesBack reports whether a Save's outbox, which may be nil, takes back numbers that were saved in this term. No honest
+// host's does. Each such Save would erase a range, and every one of those slows all reads of the node's store for a while.
+func (o *Outboxes) GoesBack(key string, m *wire.Outbox) bool {
+	x := o.boxes[key]
+	return m != nil && x != nil && x.knowsNext && m.Next-uint64(len(m.Posts)) < x.next
+}
+
+// mayStorePosts reports whether the posts of a key's namespace take less than this shard's part of its quota of state.
+// Beyond that they go only to the followers that have caught up. Any other finds them gone, as if they had been trimmed.
+func (o *Outboxes) mayStorePosts(key string) bool {
+	namespace := wire.NamespaceOf(key)
+	posted := o.posted[namespace]
+	return posted < leastPostBytes || o.t.Elsewhere == nil ||
+		int64(posted) < o.t.Elsewhere(namespace).Quotas.StateBytes/int64(o.t.Cluster.Shards)
+}
+
+// countPosts sets the bytes that an outbox has stored before its mark, and since.
+func (o *Outboxes) countPosts(x *box, older, since int) {
+	namespace := wire.NamespaceOf(x.key)
+	if o.posted[namespace] += older + since - x.older - x.bytes; o.posted[namespace] == 0 {
+		delete(o.posted, namespace)
+	}
+	x.older, x.bytes = older, since
 }
 
 // Crowded reports whether the absent parties of a key's namespace take all the memory that they may.
@@ -202,15 +239,19 @@ func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	if !x.listed {
 		o.list(x)
 	}
-	value := wire.Marshal(&wire.Outbox{Posts: m.Posts})
-	o.t.Write(kv.Put, lead.States, x.prefix, []byte(postsKey(m.Next)), value)
+	stored := 0
+	if o.mayStorePosts(x.key) {
+		value := wire.Marshal(&wire.Outbox{Posts: m.Posts})
+		o.t.Write(kv.Put, lead.States, x.prefix, []byte(postsKey(m.Next)), value)
+		stored = len(value)
+	}
 	o.t.Then(func() {
 		x.committing -= len(m.Posts)
 		if o.publish(x, m); o.boxes[x.key] != x {
 			return
 		}
 		o.fill(x)
-		if x.bytes += len(value); x.bytes >= burstBytes || x.bytes >= keepBytes && !x.outran {
+		if o.countPosts(x, x.older, x.bytes+stored); x.bytes >= burstBytes || x.bytes >= keepBytes && !x.outran {
 			o.trim(x)
 		}
 	})
@@ -237,10 +278,13 @@ func (o *Outboxes) trim(x *box) {
 	}
 	next := o.head(x.prefix).Next
 	newer := next > x.mark
-	x.mark, x.bytes, x.outran, x.filled = next, 0, false, false
+	x.mark, x.outran, x.filled = next, false, false
 	o.t.Timers.Stop(&x.trimming)
 	if newer {
+		o.countPosts(x, x.bytes, 0)
 		o.fill(x)
+	} else {
+		o.countPosts(x, 0, 0)
 	}
 	for _, f := range x.followers {
 		if f.live && f.told < f.next {
@@ -317,6 +361,7 @@ func (o *Outboxes) remove(x *box) {
 		o.t.Delete(lead.Audiences, x.key)
 	}
 	o.charge(x, 0)
+	o.countPosts(x, 0, 0)
 	delete(o.boxes, x.key)
 	o.t.Timers.Stop(&x.sweeping)
 	o.t.Timers.Stop(&x.trimming)
