@@ -166,11 +166,11 @@ func promisesDamage(t *testing.T, pattern string) {
 
 // "A node that returns with an old, empty or corrupt disk catches up", and "a corrupt store is moved to corrupt/, and refilled".
 func TestANodeWithATruncatedTableCatchesUp(t *testing.T) {
-	knownBugInSoak(t, "damaged-file-crash-loop")
+	soak(t)
 	promisesDamage(t, "*.sst")
 }
 
 func TestANodeWithATruncatedBlobFileCatchesUp(t *testing.T) {
-	knownBugInSoak(t, "damaged-file-crash-loop")
+	soak(t)
 	promisesDamage(t, "*.blob")
 }

@@ -1,0 +1,89 @@
+package home
+
+import (
+	"errors"
+
+	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Salvage reads a backup from a copy of a shard's data, with no leader and no cluster.
+type Salvage struct {
+	h *Home // only for the methods that may run aside
+	// dc is the datacenter that the copy is from.
+	dc       wire.DC
+	progress wire.Progress
+}
+
+// NewSalvage is given the copy, and the datacenter that it is from.
+func NewSalvage(data kv.Reader, dc wire.DC, shard wire.Shard) *Salvage {
+	s := &Salvage{h: &Home{t: &lead.Term{Config: lead.Config{Reader: data, Shard: shard}}}, dc: dc}
+	s.h.t.Stored(lead.Progress, "", &s.progress)
+	return s
+}
+
+// WrittenUntil returns the last date on the copy, in milliseconds since 1970.
+func (s *Salvage) WrittenUntil() uint64 { return s.progress.WrittenUntil }
+
+// ActorOfKey returns the ID of the actor whose state a key of the store is in, or nothing.
+func ActorOfKey(key []byte) (id string) {
+	if len(key) <= wire.IDLength || lead.Table(key[0]) != lead.States {
+		return ""
+	}
+	return string(key[1 : 1+wire.IDLength])
+}
+
+// Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter.
+// Whether an actor still exists, and where, is for the restore to find out.
+func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
+	s.h.t.Scan(lead.Bindings, "", nil, func(key, value []byte) bool {
+		var r wire.Record
+		lead.Decode(value, &r)
+		if b := r.Binding; b.Live() && b.Home == s.dc {
+			b.Key = string(key)
+			err = s.read(b, add)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
+	r := &reading{state: &wire.ActorState{Key: b.Key, Id: b.Id}}
+	r.state.HostVersion, r.state.Awake = s.h.writerOf(b)
+	r.cursor, r.prefixLength = s.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
+	defer r.cursor.Close()
+	r.readPart(0)
+	if r.state.Entries == nil {
+		return nil
+	}
+	s.date(b, r)
+	for {
+		part := r.state
+		if err := add(&wire.Bundle{Shard: uint32(s.h.t.Shard), Actors: []*wire.ActorState{part}}); err != nil || !part.More {
+			return err
+		}
+		r.readPart(part.Part + 1)
+		if r.state == part {
+			return errors.New("writing the backup took so long that the store closed its cursor")
+		}
+	}
+}
+
+// date says how old an actor's state is. The copy may lack what was acknowledged after its last proof of leadership.
+func (s *Salvage) date(b *wire.Binding, r *reading) {
+	asOf := max(1, s.progress.CompleteUntil)
+	r.state.WrittenUntil = s.progress.WrittenUntil
+	if loss := s.h.storedUnmarkedLoss(b); loss != nil {
+		asOf = markFor(loss, asOf)
+		if loss.Datacenter == s.dc { // it has not run since
+			r.state.WrittenUntil = loss.WrittenUntil
+		}
+	}
+	if unchanged(&r.note) {
+		asOf, r.state.WrittenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil
+	}
+	r.state.Entries = withMark(r.state.Entries, asOf)
+	r.state.Stays = b.Stays
+}
