@@ -41,5 +41,7 @@ The protocol has three more fields, and HTTP has `Berth-Attempt`, `Berth-Fence` 
   `TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor` shows it.
 - **Hooks could leave no room for fences on a full disk.** The home then refused the Save, which ended the generation, and did so again at each try of the read. Receipts now have 1 MiB of tolerance to themselves,
   which a hostile host can take too. `TestFencesHaveRoomThatHooksCannotTake` shows it. The room is still bounded, and the guarantees say so.
+- **The TypeScript client over HTTP could fence off a slow read until its deadline.** The copy that it sends to a second node met the first try's fence, and that refusal overtook a large reply. The next try went the same way.
+  A try that names a fence is now copied only after half of its time, and the client stays with the node that refused. So a node that freezes just then costs up to 5 s. `fence.test.ts` shows it.
 
-Each has a mutant.
+The first three have mutants.

@@ -91,3 +91,33 @@ test("over HTTP a client marks its repeats, disregards the first try's read, and
   equal(await client.actor<typeof lock>("lock", "k", { id: "x" }).call.take(), "taken");
   deepEqual(tries, ["first null", "repeat null", "repeat 7"]);
 });
+
+test("over HTTP a read whose reply is slow to arrive is not fenced off by each of its own copies", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let time = 0;
+  t.mock.method(performance, "now", () => time);
+  const nodes: string[] = [];
+  let fence = 0;
+  const fetch = async (url: unknown, init?: RequestInit) => {
+    if (init?.method !== "POST") return Response.json({});
+    nodes.push(new URL(String(url)).host);
+    if (Number(new Headers(init.headers).get("Berth-Fence")) !== fence)
+      return Response.json(
+        { code: "unavailable", retryable: true, executed: "no", fence: `${fence}` },
+        { status: 503 },
+      );
+    fence++; // its gateway has repeated it
+    await new Promise((resolve) => setTimeout(resolve, 3000));
+    return new Response('"busy"');
+  };
+  const client = new Client({ url: ["http://a", "http://b"], fetch });
+  let result: unknown;
+  const settle = (outcome: unknown) => (result = outcome);
+  client.actor<typeof lock>("lock", "k", { id: "x" }).call.take().then(settle, settle);
+  for (; time < 9000 && !result; time += 100) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(100);
+  }
+  deepEqual([result, nodes.length], ["busy", 3]);
+  equal(nodes[2], nodes[1], "it left a node that had answered");
+});

@@ -121,6 +121,8 @@ export class Nodes {
     const first = this.#request(url, attempt, read, flights[0] as Flight);
     if (this.#list.all.length === 1 || attempt.streams || attempt.left <= PATIENCE) return first;
 
+    // A copy's refusal at a fence may overtake the reply that the fence stands for. With no more patience, that could recur for ever.
+    const patience = attempt.headers?.["Berth-Fence"] ? Math.max(PATIENCE, attempt.left / 2) : PATIENCE;
     let timer: ReturnType<typeof setTimeout> | undefined;
     const second = new Promise<T>((resolve) => {
       timer = setTimeout(() => {
@@ -128,8 +130,8 @@ export class Nodes {
         const flight = {};
         flights.push(flight);
         const headers = attempt.calls ? { ...attempt.headers, "Berth-Attempt": "repeat" } : attempt.headers;
-        resolve(this.#request(this.url, { ...attempt, headers, left: attempt.left - PATIENCE }, read, flight));
-      }, PATIENCE);
+        resolve(this.#request(this.url, { ...attempt, headers, left: attempt.left - patience }, read, flight));
+      }, patience);
     });
     // A run that left nothing behind is no answer once there is a second attempt, which may run again and write.
     const counted = first.then((result) => (flights.length > 1 && flights[0]?.unsaved ? second : result));
@@ -194,7 +196,8 @@ export class Nodes {
     } catch (error) {
       if (flight.ended === "overtaken") throw error;
       const failure = error instanceof BerthError ? error : unanswered(url, attempt, error, flight.ended !== undefined);
-      if (failure.code === "unavailable" || (failure !== error && failure.code !== "aborted")) this.leave(url);
+      const unavailable = failure.code === "unavailable" && !failure.fence; // a fence is not the node's doing
+      if (unavailable || (failure !== error && failure.code !== "aborted")) this.leave(url);
       throw failure;
     } finally {
       clearTimeout(timer);
