@@ -158,7 +158,7 @@ func TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor(t *testing.T) {
 	s.pass(outcallPatience)
 	s.pass(TickEvery)
 	for range 2 { // the lookup, and then the inquest
-		s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq, Id: "next", SettledMs: 1 + uint32(s.inner.DoubtedMs*2)})
+		s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq, Id: "next", SettledMs: 1 + 2*s.inner.DoubtedMs})
 	}
 	if s.skip(); s.inner.Op != wire.Op_CALL || s.inner.Id != "next" {
 		t.Fatalf("it sent %v", s.inner)
