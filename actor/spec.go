@@ -19,11 +19,13 @@ type Kind interface {
 	compile() (*program, error)
 }
 
-// Spec describes a kind of actor whose typed state is an S. A new actor starts with the zero S.
+// Spec describes a kind of actor whose typed state is an S. A new actor starts with the zero S,
+// or with what that reads back as, if S has an UnmarshalJSON that sets defaults.
 //
 // The state is saved as JSON. A type with an unexported field, or an interface with methods, is refused unless that field is
 // tagged `json:"-"`. A call fails if its state would read back as another, as an int in an any or a string that is not UTF-8 would.
-// Fields of a saved state that S lacks are kept, except inside an element of a slice that the handler changes.
+// Fields of a saved state that S lacks are kept, except inside an element of a slice that the handler changes, or cannot be told from one
+// that it removed. They belong to their field or map key, so they stay if the handler puts another value there.
 type Spec[S any] struct {
 	// Name is the actor name by which callers know the kind.
 	Name string
@@ -169,14 +171,20 @@ func withState[S any](method Method[S], zero []byte) handler {
 		return func(ctx *Context, body []byte) ([]byte, error) { return method(ctx, new(S), body) }
 	}
 	layout := layoutFor[S]()
+	// If the zero S does not read back, a new actor that started with it would fail every call, or write at a read.
+	respelled, err := encodeChange(new(S), zero)
+	decodeZero := respelled != nil || err != nil
 	return func(ctx *Context, body []byte) ([]byte, error) {
 		watch := watchState[S](ctx, layout)
 		state := &watch.state
 		before, saved := ctx.get(stateKey)
 		if !saved {
 			before = zero
-		} else if err := json.Unmarshal(before, state); err != nil {
-			return nil, fmt.Errorf("decoding the actor's state: %w", err)
+		}
+		if saved || decodeZero {
+			if err := json.Unmarshal(before, state); err != nil {
+				return nil, fmt.Errorf("decoding the actor's state: %w", err)
+			}
 		}
 		reply, err := method(ctx, state, body)
 		if err != nil {

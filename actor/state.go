@@ -3,9 +3,12 @@ package actor
 import (
 	"bytes"
 	"cmp"
+	"encoding"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -14,12 +17,15 @@ import (
 
 // encodeChange returns what to save for a state that was decoded from saved, or nil if the handler has not changed it.
 func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
-	after, err := json.Marshal(state)
-	if err != nil {
-		return nil, err
-	}
 	found := new(S)
 	if err := json.Unmarshal(saved, found); err != nil {
+		return nil, err
+	}
+	if reflect.DeepEqual(state, found) {
+		return nil, nil // its encoding may differ all the same, as that of a set does which ranges over a map
+	}
+	after, err := json.Marshal(state)
+	if err != nil {
 		return nil, err
 	}
 	before := saved
@@ -91,6 +97,12 @@ func hasOwnEncoding(t reflect.Type) bool {
 	return encodesItself(t) || t == reflect.TypeFor[json.RawMessage]()
 }
 
+// codesItself reports whether a type has its own way to encode or to decode.
+func codesItself(t reflect.Type) bool {
+	pointer := reflect.PointerTo(t)
+	return encodesItself(t) || pointer.Implements(reflect.TypeFor[json.Unmarshaler]()) || pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+}
+
 // difference says where and how found, which was decoded, differs from left, which was encoded.
 // It takes an empty map or slice for a nil one, since omitempty asks for that.
 func difference(left, found reflect.Value) (description string, differs bool) {
@@ -114,12 +126,18 @@ func difference(left, found reflect.Value) (description string, differs bool) {
 		if left.Len() != found.Len() {
 			return " would read back with another length", true
 		}
+		if left.Type() == reflect.TypeFor[[]byte]() && bytes.Equal(left.Bytes(), found.Bytes()) {
+			return "", false
+		}
 		for i := range left.Len() {
 			if description, differs := difference(left.Index(i), found.Index(i)); differs {
 				return fmt.Sprintf("[%d]%s", i, description), true
 			}
 		}
 	case reflect.Map:
+		if left.Len() < found.Len() {
+			return " would read back with more keys", true
+		}
 		for key, value := range left.Seq2() {
 			other := found.MapIndex(key)
 			if !other.IsValid() {
@@ -152,6 +170,9 @@ func fieldDifference(left, found reflect.Value) (description string, differs boo
 
 // encodedDifference compares values of a type that has its own encoding, since only the type knows which of its fields matter.
 func encodedDifference(left, found reflect.Value) (description string, differs bool) {
+	if reflect.DeepEqual(left.Interface(), found.Interface()) {
+		return "", false
+	}
 	encode := func(v reflect.Value) ([]byte, error) {
 		pointer := reflect.New(v.Type()) // its method may need one
 		pointer.Elem().Set(v)
@@ -159,18 +180,29 @@ func encodedDifference(left, found reflect.Value) (description string, differs b
 	}
 	want, leftErr := encode(left)
 	got, foundErr := encode(found)
-	if leftErr != nil || foundErr != nil || !bytes.Equal(want, got) {
+	scalar := left.CanInt() || left.CanUint() || left.CanFloat() || left.Kind() == reflect.String || left.Kind() == reflect.Bool
+	if scalar || leftErr != nil || foundErr != nil || !bytes.Equal(want, got) {
 		return " would read back as another value", true
 	}
-	// A struct that embeds such a type, as it may a time.Time, is encoded as that type alone.
-	if left.Kind() == reflect.Struct {
-		for field := range left.Type().Fields() {
-			if field.Anonymous && hasOwnEncoding(field.Type) {
-				return fieldDifference(left, found)
-			}
+	if left.Kind() != reflect.Struct {
+		return "", false
+	}
+	for i := range left.NumField() {
+		field := left.Type().Field(i)
+		switch {
+		case field.Anonymous && hasOwnEncoding(field.Type):
+			// A struct that embeds such a type, as it may a time.Time, is encoded as that type alone.
+			return fieldDifference(left, found)
+		case field.IsExported() && !isLeftOut(field) && !isEmpty(left.Field(i)) && isEmpty(found.Field(i)):
+			// This looks no deeper, since a type may have its own encoding because its fields form a cycle.
+			return "." + field.Name + " is left out by its type's own encoding: tag it `json:\"-\"` if it need not be saved", true
 		}
 	}
 	return "", false
+}
+
+func isEmpty(v reflect.Value) bool {
+	return v.IsZero() || (v.Kind() == reflect.Map || v.Kind() == reflect.Slice) && v.Len() == 0
 }
 
 // keepUnknown returns after, with what saved has and the type t does not know. Before is saved as t reads it.
@@ -179,47 +211,113 @@ func keepUnknown(t reflect.Type, saved, before, after json.RawMessage) json.RawM
 	switch {
 	case bytes.Equal(before, after):
 		return saved
-	case bytes.Equal(saved, before) || hasOwnEncoding(t):
+	case bytes.Equal(saved, before):
 		return after
 	}
+	merged := after
 	switch t.Kind() {
 	case reflect.Pointer:
 		return keepUnknown(t.Elem(), saved, before, after)
+	case reflect.Interface: // it knows every member, but rounds large integers
+		if after[0] == '[' {
+			return keepUnchangedElements(saved, before, after)
+		}
+		return keepUnknownMembers(reflect.TypeFor[map[string]any](), saved, before, after)
 	case reflect.Struct, reflect.Map:
-		return keepUnknownMembers(t, saved, before, after)
+		merged = keepUnknownMembers(t, saved, before, after)
 	case reflect.Slice, reflect.Array:
-		return keepUnchangedElements(saved, before, after)
+		merged = keepUnchangedElements(saved, before, after)
 	}
-	return after
+	if !codesItself(t) || decodeAlike(t, merged, after) {
+		return merged
+	}
+	if t.Kind() != reflect.Struct {
+		return after
+	}
+	return keepIgnoredMembers(t, merged, after)
 }
 
 func keepUnknownMembers(t reflect.Type, saved, before, after json.RawMessage) json.RawMessage {
-	var old, known, merged map[string]json.RawMessage
-	if json.Unmarshal(saved, &old) != nil || json.Unmarshal(before, &known) != nil || json.Unmarshal(after, &merged) != nil || merged == nil {
+	var old, known, changed map[string]json.RawMessage
+	if json.Unmarshal(saved, &old) != nil || json.Unmarshal(before, &known) != nil || json.Unmarshal(after, &changed) != nil || changed == nil {
 		return after
 	}
-	for name, value := range old {
-		member := memberType(t, name)
+	merged := maps.Clone(changed)
+	for savedName, value := range old {
+		name, member := findMember(t, savedName)
+		was, is := known[name], changed[name]
 		switch {
 		case member == nil:
-			merged[name] = value
-		case known[name] != nil && merged[name] != nil:
-			merged[name] = keepUnknown(member, value, known[name], merged[name])
+			if was == nil && is == nil {
+				merged[name] = value
+			}
+		case savedName != name && old[name] != nil: // two spellings of one field
+		case was != nil && is != nil:
+			merged[name] = keepUnknown(member, value, was, is)
+		case t.Kind() == reflect.Struct && member.Kind() == reflect.Struct && (was == nil || !codesItself(member)):
+			// omitzero leaves out a struct whose known fields are zero, though it may have others.
+			if kept := keepUnknown(member, value, orEmpty(was), orEmpty(is)); is != nil || string(kept) != "{}" {
+				merged[name] = kept
+			}
 		}
 	}
 	return marshalOr(merged, after)
 }
 
+func orEmpty(object json.RawMessage) json.RawMessage {
+	if object == nil {
+		return json.RawMessage("{}")
+	}
+	return object
+}
+
+// keepIgnoredMembers returns after, with those members of merged that make no difference to a type which decodes itself.
+// The others are what it migrates from. They would undo the handler's change, so that the state could never be written.
+func keepIgnoredMembers(t reflect.Type, merged, after json.RawMessage) json.RawMessage {
+	var offered, kept map[string]json.RawMessage
+	if json.Unmarshal(merged, &offered) != nil || json.Unmarshal(after, &kept) != nil || kept == nil {
+		return after
+	}
+	for _, name := range slices.Sorted(maps.Keys(offered)) {
+		if bytes.Equal(offered[name], kept[name]) {
+			continue
+		}
+		trial := maps.Clone(kept)
+		trial[name] = offered[name]
+		if decodeAlike(t, marshalOr(trial, nil), after) {
+			kept = trial
+		}
+	}
+	return marshalOr(kept, after)
+}
+
+func decodeAlike(t reflect.Type, a, b json.RawMessage) bool {
+	first, second := reflect.New(t), reflect.New(t)
+	if json.Unmarshal(a, first.Interface()) != nil || json.Unmarshal(b, second.Interface()) != nil {
+		return false
+	}
+	_, differs := difference(first.Elem(), second.Elem())
+	return !differs
+}
+
 // keepUnchangedElements finds elements by their values, since they may have moved. An element that has changed cannot be
-// told from a new one, which must not be given the fields of another.
+// told from a new one, which must not be given the fields of another. Nor can those that look alike be told apart, if some have gone.
 func keepUnchangedElements(saved, before, after json.RawMessage) json.RawMessage {
 	var old, known, merged []json.RawMessage
 	if json.Unmarshal(saved, &old) != nil || json.Unmarshal(before, &known) != nil || json.Unmarshal(after, &merged) != nil || len(old) != len(known) {
 		return after
 	}
-	originals := map[string][]json.RawMessage{}
+	originals, remaining := map[string][]json.RawMessage{}, map[string]int{}
 	for i, element := range known {
 		originals[string(element)] = append(originals[string(element)], old[i])
+	}
+	for _, element := range merged {
+		remaining[string(element)]++
+	}
+	for element, same := range originals {
+		if remaining[element] < len(same) && slices.ContainsFunc(same, func(other json.RawMessage) bool { return !bytes.Equal(other, same[0]) }) {
+			delete(originals, element)
+		}
 	}
 	for i, element := range merged {
 		if same := originals[string(element)]; len(same) > 0 {
@@ -237,11 +335,12 @@ func marshalOr(value any, otherwise json.RawMessage) json.RawMessage {
 	return encoded
 }
 
-// memberType returns the type into which JSON decodes a member of a map or struct, or nil if it ignores that member.
-func memberType(t reflect.Type, name string) reflect.Type {
+// findMember returns the name under which JSON encodes a member of a map or struct, and its type, which is nil if JSON ignores it.
+func findMember(t reflect.Type, name string) (encodedName string, member reflect.Type) {
 	if t.Kind() == reflect.Map {
-		return t.Elem()
+		return name, t.Elem()
 	}
+	encodedName = name
 	seen := map[reflect.Type]bool{}
 	for pending := []reflect.Type{t}; len(pending) > 0; pending = pending[1:] {
 		for field := range pending[0].Fields() {
@@ -256,10 +355,12 @@ func memberType(t reflect.Type, name string) reflect.Type {
 				if !seen[inner] {
 					seen[inner], pending = true, append(pending, inner)
 				}
-			case strings.EqualFold(cmp.Or(tag, field.Name), name):
-				return field.Type
+			case cmp.Or(tag, field.Name) == name:
+				return name, field.Type
+			case member == nil && strings.EqualFold(cmp.Or(tag, field.Name), name):
+				encodedName, member = cmp.Or(tag, field.Name), field.Type
 			}
 		}
 	}
-	return nil
+	return encodedName, member
 }

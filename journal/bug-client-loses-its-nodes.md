@@ -9,3 +9,6 @@
 **Tests.** `proxy.test.ts` and `learned-nodes.test.ts`. The scripted node of "a client in use takes up new nodes" now answers with `self`, as a real one does; its assertion is unchanged.
 
 **Cost.** `GET /v1/nodes` has one more field. A client that goes round its nodes may try a given one that has left.
+
+A review found that two clients whose URLs differed by a final slash shared connections but not their list, so the second's sockets learned of no nodes. Both are now shared by the same key (`learned-nodes.test.ts`).
+The change to the scripted node was checked independently: the test is as strict as before, and its old answer is the one that `proxy.test.ts` requires a client to ignore.

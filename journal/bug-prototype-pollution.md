@@ -9,3 +9,5 @@
 **Tests.** "A dictionary with no prototype does not come back with one", in `storable.test.ts`.
 
 **Cost.** A program that saves such an object, as `querystring.parse` and `Object.groupBy` make them, must copy it first.
+
+A review found that a dictionary which inherits from an empty one with no prototype still passed. It is now refused too, and the same file tests that.

@@ -11,3 +11,11 @@ An element of a slice is found by its value, since it may have moved. One that t
 **Tests.** `TestAProgramKeepsTheFieldsThatItDoesNotKnow` in `actor`, and `TestACallThatOnlyReadsWritesNothing` in `e2e`.
 
 **Cost.** A call decodes the typed state twice where it did once, and a write three times, with one more encoding. A field that a program no longer has stays in saved states. To erase it, keep it in the type with `omitempty`, and clear it.
+
+**What a review of the fix found.** `TestAStateThatMigratesCanBeWritten` and `TestUnknownFieldsStayWithTheirValues` failed for each of these.
+
+- A type whose `UnmarshalJSON` migrates could never be written again: its old members were kept, and undid the change. For such a type a member is now kept only if the result decodes to the same value, which costs more decodings. So a struct with its own `MarshalJSON` keeps its unknown members too.
+- Unknown fields were lost with a struct that `omitzero` left out, and under a name in another case. Two names that differed only in case made writes fail. A large integer in an `any` was rounded when its neighbour changed.
+- When one of several elements that looked alike was removed, a survivor got its unknown fields. Nothing shows which one went, so all of those now lose theirs.
+
+Unknown fields belong to a field or a map's key. They stay there if a handler puts another value in that place.

@@ -12,3 +12,11 @@ TypeScript throws a `RangeError` when it reads a saved integer that it would rou
 "Reading a state that another language saved does not write it", in `core.test.ts`, had a handler read a rounded integer. It now reads one that is exact, and the next test shows that the other is refused and not written.
 
 **Cost.** See [read-erases-fields](bug-read-erases-fields.md) for the time. Programs that put an `int` or a struct into an `any` now get an error. A TypeScript host cannot serve an actor whose state has such an integer.
+
+**What a review of the fix found.** The tests are in `actor/state_test.go`, and `TestANewActorWhoseZeroStateDoesNotReadBackCanBeCalled`.
+
+- Every call of a new actor failed if its type's `UnmarshalJSON` set defaults. Such an actor now starts with what the zero state decodes to.
+- Calls, even reads, failed if a type's encoding varied, as that of a set does which ranges over a map. Values that are deeply equal now pass, whatever their bytes.
+- An encoding that left out an exported field, or hid a string, lost it silently. That now fails the call. An unexported field of a type with its own encoding is still that type's business, even if it only has the encoding from a type that it embeds.
+
+The replacement in `core.test.ts` was checked independently: the first test still fails if a read writes, and the second is stricter about the rounded integer.

@@ -87,3 +87,24 @@ func TestATypedStateComesBackAsItWasLeft(t *testing.T) {
 		}, func(c *counts) string { return fmt.Sprint(len(c.ByHash), " keys") })
 	})
 }
+
+// limits gets its default when it is decoded.
+type limits struct {
+	Most int `json:",omitempty"`
+}
+
+func (l *limits) UnmarshalJSON(data []byte) error {
+	type plain limits
+	l.Most = 10
+	return json.Unmarshal(data, (*plain)(l))
+}
+
+func TestANewActorWhoseZeroStateDoesNotReadBackCanBeCalled(t *testing.T) {
+	h := actortest.NewHost(actor.Spec[limits]{Name: "kept", Methods: actor.Methods[limits]{
+		"get": actor.JSON(func(_ *actor.Context, l *limits, _ struct{}) (int, error) { return l.Most, nil }),
+	}})
+	defer h.Close()
+	if got, err := h.Actor("kept", "k").Call("get", nil); err != nil || string(got) != "10" {
+		t.Errorf("got %s, %v; want 10", got, err)
+	}
+}

@@ -98,3 +98,16 @@ test("an idle client remembers the nodes that it has learned", async (t) => {
   await sleep(31_000); // its connections close after 30 s
   await handle.call.say?.();
 });
+
+test("clients that share connections share their nodes, however their URLs are spelled", async (t) => {
+  const nodes = await twoNodes(t);
+  await new Client({ url: nodes.urls[0] }).actor("room", "k").call.say?.();
+  const handle = new Client({ url: `${nodes.urls[0]}/` }).actor("room", "k");
+  await handle.call.say?.();
+  await until(() => nodes.greeted >= 2);
+  nodes.kills[0]?.();
+  const socket = handle.connect();
+  t.after(() => socket.close());
+  await until(() => socket.isOpen);
+  ok(socket.isOpen);
+});

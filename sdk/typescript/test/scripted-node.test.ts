@@ -154,3 +154,12 @@ test("a socket's callbacks and arguments cannot end the process", async (t) => {
   for (const client of node.server.clients) client.send("Hello");
   deepEqual(await socket.closed, { code: 1011, reason: "onMessage failed" });
 });
+
+test("a socket that is closed while it is interrupted does not report that its messages arrived", async (t) => {
+  const node = await socketNode(t);
+  const socket = new Client({ url: node.url }).actor("room", "k").connect({ onInterrupt: () => socket.close() });
+  await until(() => socket.isOpen);
+  for (const client of node.server.clients) client.terminate();
+  ok(socket.send("Hello"));
+  deepEqual([(await socket.closed).code, node.messages], [1006, []]);
+});

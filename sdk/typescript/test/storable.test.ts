@@ -2,6 +2,7 @@
 
 import { deepEqual, equal, throws } from "node:assert/strict";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 import { parseState } from "../src/host/context.js";
 import { checkStorable } from "../src/host/storable.js";
 import { actor } from "../src/index.js";
@@ -47,4 +48,15 @@ test("an integer that another language saved is refused, and not rounded", () =>
 
 test("an array with named properties is refused", () => {
   throws(() => checkStorable(Object.assign([1], { total: 1 }), "state"), TypeError);
+});
+
+// Some parsers make their dictionaries so, since that is faster.
+test("a dictionary whose prototype is an empty dictionary is refused too", () => {
+  throws(() => checkStorable({ byUser: Object.create(Object.create(null)) }, "state"), TypeError);
+  checkStorable(runInNewContext("({ list: [{}] })"), "state");
+});
+
+test("a long text with many escapes can be read beside a long number", () => {
+  const state = { text: "\n".repeat(1_000_000), at: 1_700_000_000_000_000 };
+  deepEqual(parseState(JSON.stringify(state), undefined), state);
 });

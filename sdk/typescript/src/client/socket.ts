@@ -46,7 +46,8 @@ export interface SocketOptions {
   readonly onInterrupt?: (close: SocketClose) => void;
   /**
    * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` the
-   * code is 1006 if a message that `send` took may not have reached a node. It is 1011 if `onOpen` or `onMessage` threw.
+   * code is 1006 if a message that `send` took may not have reached a node, unless `onOpen` has since said `missed`.
+   * It is 1011 if `onOpen` or `onMessage` threw.
    */
   readonly onClose?: (close: SocketClose) => void;
 }
@@ -85,7 +86,8 @@ export class Socket {
   #interrupt: ((reason: string) => void) | undefined;
   /** What was sent before the first connection. There is none after that. */
   #early: Message[] | undefined = [];
-  #hasSent = false;
+  /** It has taken a message, and no node has answered a close since. */
+  #unconfirmed = false;
   /** Why the socket ended itself. */
   #failure: SocketClose | undefined;
 
@@ -96,8 +98,9 @@ export class Socket {
     if (options.signal?.aborted) close();
     options.signal?.addEventListener("abort", close);
     this.closed = this.#keep(nodes, path, target).then((ended) => {
-      const unsent = this.#closing.signal.aborted && this.#early?.length;
-      const end = this.#failure ?? (unsent ? { code: 1006, reason: "closed before its messages were sent" } : ended);
+      const { aborted, reason: asked } = this.#closing.signal;
+      const unsure = aborted && this.#unconfirmed && (this.#early !== undefined || ended.code === asked.code);
+      const end = this.#failure ?? (unsure ? { code: 1006, reason: "closed before a node had its messages" } : ended);
       options.signal?.removeEventListener("abort", close);
       this.#early = undefined;
       this.#notify("onClose", end);
@@ -123,7 +126,7 @@ export class Socket {
     if (this.#open) this.#open.send(message);
     else if (this.#early && this.#early.length < MAX_EARLY_MESSAGES) this.#early.push(message);
     else return false;
-    this.#hasSent = true;
+    this.#unconfirmed = true;
     return true;
   }
 
@@ -213,13 +216,16 @@ export class Socket {
       };
       const close = () => {
         raw.close(signal.reason.code, signal.reason.reason);
-        if (!this.#open || !this.#hasSent) return finish(signal.reason);
+        if (!this.#open || !this.#unconfirmed) return finish(signal.reason);
         // Only the node's answer to the close shows that it has read the messages before it.
         stopRefreshing?.();
         heartbeats?.stop();
         this.#open = undefined;
         raw.onmessage = null;
-        raw.onclose = (event) => finish([1000, 1005, signal.reason.code].includes(event.code) ? signal.reason : event);
+        raw.onclose = (event) => {
+          this.#unconfirmed = ![1000, 1005, signal.reason.code].includes(event.code);
+          finish(this.#unconfirmed ? event : signal.reason);
+        };
         timer = setTimeout(() => this.#interrupt?.("the node did not answer the close"), OPEN_TIMEOUT);
       };
       this.#interrupt = (reason) => {

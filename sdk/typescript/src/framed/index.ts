@@ -16,8 +16,9 @@ const lists = new Map<string, NodeList>();
 export class Client extends HttpClient {
   /** @internal */
   protected override nodeList(urls: readonly string[]): NodeList {
-    const key = JSON.stringify(urls);
-    const list = lists.get(key) ?? super.nodeList(urls);
+    const fresh = super.nodeList(urls);
+    const key = JSON.stringify(fresh.given); // as for the connections, through which the list learns
+    const list = lists.get(key) ?? fresh;
     lists.set(key, list);
     return list;
   }

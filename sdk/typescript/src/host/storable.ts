@@ -45,7 +45,9 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
 /** It also knows the plain objects of another realm, in which some test runners put a program. */
 function isPlain(value: object): value is Record<string, unknown> {
   const prototype = Object.getPrototypeOf(value);
-  return prototype === Object.prototype || Object.getPrototypeOf(prototype) === null;
+  if (prototype === Object.prototype) return true;
+  // A dictionary may inherit from an empty one, to the same end as having no prototype.
+  return Object.getPrototypeOf(prototype) === null && Object.hasOwn(prototype, "isPrototypeOf");
 }
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
