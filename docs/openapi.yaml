@@ -457,6 +457,13 @@ paths:
       summary: End every hold, and accept the losses so far
       tags: [operator]
       description: Actors that were not restored go on with older state, or with none. It covers no later loss.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                datacenter: {type: string, description: Accept only the losses of this datacenter. The default is those of all.}
       responses:
         "200": {description: Every datacenter that can be reached knows.}
         default: {$ref: "#/components/responses/Problem"}

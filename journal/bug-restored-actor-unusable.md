@@ -13,3 +13,6 @@ The simulator takes an acceptance for the report of the loss, and fails if a hos
 **Cost.** A new field in the host protocol. Each release makes every shard read its placements once, at a pace.
 
 An alarm that was lost [still wakes nobody](bug-lost-alarm-wakes-nobody.md).
+
+**Found in review.** The release that one datacenter's declaration called for also accepted another's rollback, whose actors with no hook then served older state untold.
+`berth restore release` now takes a datacenter's name, and the runbook gives it. With no name it still accepts every loss. `TestTheReleaseOfOneDatacenterAcceptsNoOthersLoss` shows it.

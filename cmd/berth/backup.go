@@ -58,14 +58,16 @@ type restoreCmd struct {
 		Overwrite []string `sep:"none" placeholder:"NAMESPACE/NAME/KEY" help:"Restore only this actor, and discard whatever state it has now. It may be repeated."`
 	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter. This is the default."`
 	Hold    struct{} `cmd:"" help:"Also hold actors whose disks go back in time, until they are restored. Those that lose all of their state are held without this."`
-	Release struct{} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
+	Release struct {
+		Datacenter string `arg:"" optional:"" help:"Accept only the losses of this datacenter. The default is those of all."`
+	} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 	s := c.session()
 	switch verb := command.Selected().Name; {
 	case verb != "from":
-		return s.End(s.Hold(ctx, verb == "hold"))
+		return s.End(s.Hold(ctx, verb == "hold", c.Release.Datacenter))
 	case c.From.Rate <= 0 || c.From.Actors <= 0:
 		return errNoRate
 	case len(c.From.Overwrite) > 0 && len(c.From.Files) > 1:

@@ -63,15 +63,25 @@ func askLeader[A refusable](ctx context.Context, a *Admin, dc wire.DC, shard wir
 	return found, found.GetError()
 }
 
-// Hold has every shard decide on a hold, or on the release of that and of all the losses so far.
+// Hold has every shard decide on a hold, or on the release of that and of the losses so far: those of one datacenter, if only names it.
 // It returns once every datacenter that is not cut off knows.
-func (a *Admin) Hold(ctx context.Context, on bool) *wire.Error {
+func (a *Admin) Hold(ctx context.Context, on bool, only string) *wire.Error {
+	dc, known := a.cfg.Cluster.DC(only)
+	if only != "" && !known {
+		return wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", only)
+	}
+	follow := func(m *wire.Hold, held *wire.Held) *wire.Hold {
+		if known && int(dc) < len(held.Lives) { // another's loss may be one that the operator has not seen, or has a backup for
+			held.Lives = wire.WithLife(nil, dc, held.Lives[dc])
+		}
+		return m.Follow(held)
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	errs := make([]*wire.Error, a.cfg.Cluster.Shards)
 	var asking sync.WaitGroup
 	for shard := range errs {
-		asking.Go(func() { errs[shard] = a.holdShard(ctx, wire.Shard(shard), on) })
+		asking.Go(func() { errs[shard] = a.holdShard(ctx, wire.Shard(shard), on, follow) })
 	}
 	asking.Wait()
 	if err := cmp.Or(errs...); err != nil {
@@ -80,7 +90,7 @@ func (a *Admin) Hold(ctx context.Context, on bool) *wire.Error {
 	return nil
 }
 
-func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, on bool) *wire.Error {
+func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, on bool, follow func(*wire.Hold, *wire.Held) *wire.Hold) *wire.Error {
 	for m := (&wire.Hold{On: on}); m != nil; {
 		held, err := askLeader[*wire.Held](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
 			return &wire.Hold{Seq: seq, On: m.On, Version: m.Version, Lives: m.Lives}
@@ -88,12 +98,12 @@ func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, on bool) *wire.
 		if err != nil {
 			return err
 		}
-		if m.Follow(held) == nil {
+		if follow(m, held) == nil {
 			if err := a.tellHold(ctx, shard, held); err != nil {
 				return err
 			}
 		}
-		m = m.Follow(held)
+		m = follow(m, held)
 	}
 	return nil
 }

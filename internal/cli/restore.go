@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,13 +46,18 @@ type Outcome struct {
 	Failed         int      `json:"failed"`
 }
 
-// Hold sets a hold by hand, or else ends that and releases the actors of every loss so far.
-func (s *Session) Hold(ctx context.Context, on bool) error {
+// Hold sets a hold by hand, or else ends that and releases the actors of every loss so far, or of only one datacenter's.
+func (s *Session) Hold(ctx context.Context, on bool, only string) error {
 	path, done := httpapi.ReleasePath, "The losses so far are accepted. Actors that were not restored go on with older state, or with none."
 	if on {
 		path, done = httpapi.HoldPath, "Actors that have older state wait for a restore too, until `berth restore release`. A datacenter that is cut off learns that only after the heal."
 	}
-	if _, _, err := s.do(ctx, request{method: http.MethodPost, path: path}); err != nil {
+	var body []byte
+	if only != "" {
+		body, _ = json.Marshal(map[string]string{"datacenter": only}) // strings always encode
+		done = strings.Replace(done, "losses", "losses of "+only, 1)
+	}
+	if _, _, err := s.do(ctx, request{method: http.MethodPost, path: path, body: body}); err != nil {
 		return fmt.Errorf("not done in every shard, so run this again: %w", repeatable(err))
 	}
 	return s.report(map[string]bool{"hold": on}, "%s", done)
@@ -84,7 +91,7 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 		}
 	}
 	if failures == nil {
-		fmt.Fprintln(s.Notes, "Once you have restored every backup that you need, run `berth restore release`.")
+		fmt.Fprintln(s.Notes, "Once you have restored every backup that you need, run `berth restore release DATACENTER` for the datacenter that had the loss.")
 	}
 	return failures
 }

@@ -130,7 +130,7 @@ func (h *Home) refuse(c Change) *wire.Error {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
 	}
 	if h.halfReplaced(c.Binding) {
-		return errHeld()
+		return h.errHeld(c.Binding)
 	}
 	if err := h.dir.NeedMethod(c.Target, c.Binding.Key, ""); err != nil {
 		return err

@@ -204,7 +204,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
-			return Route{}, errHeld()
+			return Route{}, h.errHeld(b)
 		}
 		if err := h.mayWake(b, last); err != nil {
 			return Route{}, err

@@ -295,6 +295,9 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 	return holds.Cover(b) && h.blank(b) || holds.Decided.GetHolds() && h.leftByLoss(b)
 }
 
-func errHeld() *wire.Error {
+func (h *Home) errHeld(b *wire.Binding) *wire.Error {
+	if h.halfReplaced(b) { // no release ends this
+		return wire.Errorf(wire.CodeHeld, "a restore of the actor was interrupted, and it waits for an operator to run that `berth restore` again")
+	}
 	return wire.Errorf(wire.CodeHeld, "%s", wire.AwaitsRestore)
 }

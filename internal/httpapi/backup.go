@@ -19,7 +19,7 @@ const (
 type Backups interface {
 	Backup(context.Context, *wire.Backup) (*wire.BackedUp, *wire.Error)
 	Restore(context.Context, *wire.Restore) (*wire.Restored, *wire.Error)
-	Hold(ctx context.Context, on bool) *wire.Error
+	Hold(ctx context.Context, on bool, only string) *wire.Error
 }
 
 func (h *handler) serveBackup(w http.ResponseWriter, r *http.Request, _ target) {
@@ -48,9 +48,15 @@ func exchange[Q, A wire.Message](w http.ResponseWriter, r *http.Request, questio
 
 func holds(on bool) serveFunc {
 	return func(h *handler, w http.ResponseWriter, r *http.Request, _ target) {
-		err := readOptions(w, r, new(struct{}))
+		var options struct {
+			Datacenter string `json:"datacenter"`
+		}
+		err := readOptions(w, r, &options)
+		if err == nil && on && options.Datacenter != "" {
+			err = badRequest("a hold is for all datacenters")
+		}
 		if err == nil {
-			err = h.backend.Hold(r.Context(), on)
+			err = h.backend.Hold(r.Context(), on, options.Datacenter)
 		}
 		if err != nil {
 			refuse(w, err)

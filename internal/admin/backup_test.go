@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"testing"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/wire"
+)
+
+func TestTheReleaseOfOneDatacenterAcceptsNoOthersLoss(t *testing.T) {
+	var (
+		a       *Admin
+		decided *wire.Binding
+	)
+	leader := func(f wire.Frame) bool {
+		m := f.Body.(*wire.Hold)
+		a.Receive(wire.Frame{Body: &wire.Held{Seq: m.Seq, Decided: decided, Lives: []uint32{2, 3}}})
+		if !decided.Releases(m.Lives) {
+			decided = &wire.Binding{Version: m.Version + 1, ReleasedLives: wire.MergeLives(decided.GetReleasedLives(), m.Lives)}
+		}
+		return true
+	}
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}, {Name: "b", Nodes: make([]cluster.Node, 1)}}}
+	a = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: leader, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
+	if err := a.Hold(t.Context(), false, "c"); err.GetCode() != wire.CodeBadRequest || decided != nil {
+		t.Fatalf("an unknown name gets %v, and releases %v", err, decided)
+	}
+	if err := a.Hold(t.Context(), false, "b"); err != nil || !decided.Releases([]uint32{0, 3}) || decided.Releases([]uint32{2}) {
+		t.Fatalf("the release of b gets %v, and releases %v", err, decided)
+	}
+	if err := a.Hold(t.Context(), false, ""); err != nil || !decided.Releases([]uint32{2, 3}) {
+		t.Fatalf("the release of all gets %v, and releases %v", err, decided)
+	}
+}
