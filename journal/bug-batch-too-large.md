@@ -30,5 +30,12 @@ On a cluster, `TestAHostsDeathCannotPanicANode`, and eight more in the soak. Eve
 `TestTimersThatAreDueTogetherWaitForTheStore` takes its place, with four times the bytes.
 A cluster that the old code had put in the crash loop, with 23 exits in 25 s, was given the new binary. No node ended after that, and creates succeeded.
 
+**Found by an attack on the fix.** The sum of all namespaces' shares was bounded at 32 MiB. A Grant lists a mark for each undecided destroy, and its holder saves them in one write.
+So 15,000 destroys in 15 namespaces, with the longest keys, made a batch that was too large in the other datacenters. The sum is now 16 MiB, at which the marks fit,
+and at which the votes of five datacenters fit what the store lets wait. The test is `TestTheMarksOfAllUndecidedDestroysFitInABatch`.
+
+The places where a batch may now end were checked with a changed simulator, which ended a batch at each of them, and often the term too. 1,500 seeds lost about 3,400 terms that way, and none failed.
+The changes to the three tests above were checked independently. The two that ask again are as strict as before. The replacement of the third has no outboxes, and covers only the timers that they set.
+
 **Cost.** One namespace can have about 12,000 creates with short keys under way in a shard, or 1,000 with the longest. A survey takes one more round trip for each 512 KiB of votes.
 `Survey`, `Surveyed` and `Remains` have new fields.

@@ -11,8 +11,8 @@ const (
 	// sharedUndecidedBytes is divided equally among the namespaces that have undecided versions. So one that has none yet
 	// finds room, although the others took theirs when there were fewer.
 	sharedUndecidedBytes = 2 << 20
-	// maxUndecidedBytes bounds the sum of those shares.
-	maxUndecidedBytes = 32 << 20
+	// maxUndecidedBytes bounds the sum of those shares. Marks take up to half as much, and all of them must fit one Grant and one batch.
+	maxUndecidedBytes = 16 << 20
 	// voteOverhead is about what a vote takes beside its keys.
 	voteOverhead = 96
 )

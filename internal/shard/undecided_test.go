@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -142,5 +143,34 @@ func TestASurveyMissesNoVersionThatIsDecidedBetweenItsPages(t *testing.T) {
 	s.run(1500 * time.Millisecond)
 	if b := s.leaders[dcB].dir; !decided || b.Serving() || !b.Binding(keys[len(keys)-1]).Live() {
 		t.Fatal("the survey has missed a decision")
+	}
+}
+
+// Every Grant lists every mark, and its holder saves them in one write. Each namespace's destroys all begin before any is proposed,
+// so its share holds none back. Every stage fails on a batch or a frame that is too large.
+func TestTheMarksOfAllUndecidedDestroysFitInABatch(t *testing.T) {
+	const namespaces, each = 16, 1000
+	s := newBackupStage(t)
+	a := s.leaders[dcA]
+	s.drops = func(f wire.Frame) bool { _, votes := f.Body.(*wire.Consensus); return votes }
+	keys := make([][]string, namespaces)
+	for n := range keys {
+		for i := range each {
+			key := fmt.Sprintf("tenant%d/counter/%0*d", n, wire.MaxKey, i)
+			a.dir.Learn(&wire.Binding{Key: key, Version: 1, Id: wire.NewID(a.t.Random), Home: dcA, HomeLife: a.t.Life(dcA)})
+			a.t.FlushIfFull()
+			keys[n] = append(keys[n], key)
+		}
+		s.run(10 * tick)
+	}
+	for _, own := range keys {
+		for _, key := range own {
+			a.Receive(s.now, wire.Frame{Body: &wire.Ask{Op: wire.Op_DESTROY, Key: key, Version: 1, Token: 1}})
+		}
+		s.run(100 * time.Millisecond)
+	}
+	s.run(time.Second)
+	if !a.dir.InFlight(keys[4][each-1]) {
+		t.Fatal("the destroys were not proposed")
 	}
 }
