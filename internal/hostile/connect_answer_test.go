@@ -1,6 +1,8 @@
 package hostile
 
 import (
+	"bytes"
+	"runtime"
 	"testing"
 
 	"berth.dev/berth/internal/wire"
@@ -27,4 +29,21 @@ func TestAHostsAnswerToAConnectCannotPanicAGateway(t *testing.T) {
 	w.settle()
 	w.evil.mute = false
 	w.check()
+}
+
+// An empty post is 2 bytes in a reply, and over 100 once it is decoded.
+func TestAHostsAnswerToAConnectCannotFillAGatewaysMemory(t *testing.T) {
+	w := newTenants(t)
+	w.evil.mute = true
+	w.home.gateway.Sockets(w.now).Open(&wire.Request{Op: wire.Op_CALL, Key: evilKey}, "", new(visitor))
+	w.settle()
+	body := bytes.Repeat(wire.Marshal(&wire.Outbox{Posts: []*wire.Post{{}}}), wire.MaxBody/2)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	w.evil.say(&wire.Reply{Seq: w.evil.call.Seq, Body: body})
+	w.settle()
+	runtime.ReadMemStats(&after)
+	if taken := after.TotalAlloc - before.TotalAlloc; taken > 16*wire.MaxBody {
+		t.Fatalf("an answer of 1 MiB takes %d MiB", taken>>20)
+	}
 }

@@ -96,9 +96,11 @@ func (k *Socket) refuse(reply *wire.Reply) {
 }
 
 func (k *Socket) onAccepted(reply *wire.Reply) {
+	// An honest host's answer is two numbers. A long one could take 90 times its bytes once it is decoded.
+	const longestAnswer = 64
 	var outbox wire.Outbox
 	home, known := k.s.Cluster.DC(reply.Home)
-	if outbox.UnmarshalVT(reply.Body) != nil || !known || !k.party.admits(reply.Id, outbox.Epoch) {
+	if len(reply.Body) > longestAnswer || outbox.UnmarshalVT(reply.Body) != nil || !known || !k.party.admits(reply.Id, outbox.Epoch) {
 		// The hook has run. Nobody will follow that outbox for this party, so its home will close the connection.
 		k.refuse(&wire.Reply{Id: reply.Id, Error: &wire.Error{
 			Code: wire.CodeUnavailable, Detail: "the actor changed while the socket was opened", Maybe: true,
