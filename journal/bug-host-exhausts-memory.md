@@ -14,6 +14,8 @@ On a cluster, in the soak: `TestAHostsLoadsCannotExhaustANodesMemory` and `TestA
 
 **Found by an attack on the fix.** A gateway decoded a host's answer to a connect whatever its length, and one of 1 MiB, made of empty posts, allocated 93 MiB.
 An answer of over 64 bytes now fails the connect. The test is `TestAHostsAnswerToAConnectCannotFillAGatewaysMemory`.
+A slow socket also kept each post whole, with exceptions and a reason as long as a Save, and was charged only for the data. It is now given a post without them,
+and a close loses a reason of over 123 bytes: `TestASocketKeepsNoMoreOfAPostThanItsData`.
 `TestFullSharesFitTheBudget` now counts the new share too. That change was checked independently, and makes it stricter.
 
 **Cost.** At a node with 4 GiB, one namespace's hosts may have 51 MiB of methods: about 8,000 hosts with 100 each. While memory is tight, a large fleet's host that loses its connection has to wait.

@@ -3,7 +3,9 @@ package hostile
 import (
 	"bytes"
 	"runtime"
+	"strings"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -45,5 +47,35 @@ func TestAHostsAnswerToAConnectCannotFillAGatewaysMemory(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if taken := after.TotalAlloc - before.TotalAlloc; taken > 16*wire.MaxBody {
 		t.Fatalf("an answer of 1 MiB takes %d MiB", taken>>20)
+	}
+}
+
+// keeper is a client that reads nothing, so that its node keeps all that it is given.
+type keeper struct {
+	visitor
+	kept, reason int // bytes
+}
+
+func (k *keeper) Deliver(m *wire.Post) bool {
+	k.kept += m.SizeVT()
+	return true
+}
+
+func (k *keeper) Close(_ uint32, reason string) { k.reason = len(reason) }
+
+// A slow socket's backlog is charged only for the data of its posts.
+func TestASocketKeepsNoMoreOfAPostThanItsData(t *testing.T) {
+	w, client := newTenants(t), new(keeper)
+	w.evil.saveOutbox(w.evil.state, &wire.Outbox{Epoch: 1})
+	w.home.gateway.Sockets(w.now).Open(&wire.Request{Op: wire.Op_CALL, Key: evilKey}, "", client)
+	w.pass(time.Second)
+	long := strings.Repeat("x", 100<<10)
+	w.evil.saveOutbox(w.evil.state, &wire.Outbox{Epoch: 1, Next: 1, Posts: []*wire.Post{{Data: []byte("hello"), Except: []string{long}}}})
+	if client.kept == 0 || client.kept > 100 {
+		t.Errorf("%d bytes are kept for a message of 5", client.kept)
+	}
+	w.evil.saveOutbox(w.evil.state, &wire.Outbox{Epoch: 1, Next: 2, Posts: []*wire.Post{{Number: 1, Code: 3000, Reason: long}}})
+	if client.reason > 1<<10 {
+		t.Errorf("a close has a reason of %d bytes", client.reason)
 	}
 }

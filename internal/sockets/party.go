@@ -139,7 +139,7 @@ func (p *party) join(k *Socket, home wire.DC, epoch uint64) {
 	default:
 		for _, post := range p.recent {
 			if post.To == k.id || post.To == "" && !slices.Contains(post.Except, k.id) {
-				k.deliver(post)
+				k.deliver(bare(post))
 			}
 		}
 	}
@@ -219,7 +219,7 @@ func (p *party) take(m *wire.Push) {
 func (p *party) deliver(post *wire.Post) {
 	if post.To != "" {
 		if k := p.sockets[post.To]; k != nil {
-			k.deliver(post)
+			k.deliver(bare(post))
 		}
 		return
 	}
@@ -228,7 +228,21 @@ func (p *party) deliver(post *wire.Post) {
 			k.next = max(k.next, post.Number+1)
 		}
 	}
+	post = bare(post)
 	for i := len(p.open) - 1; i >= 0; i-- { // backwards, since a slow reader leaves
 		p.open[i].deliver(post)
 	}
+}
+
+// bare returns a post with only what a socket needs. A slow socket keeps its posts, and is charged only for their data,
+// while a host can make the exceptions or the reason as long as a Save.
+func bare(post *wire.Post) *wire.Post {
+	if len(post.Except) == 0 && post.Reason == "" {
+		return post
+	}
+	short := &wire.Post{Number: post.Number, To: post.To, Data: post.Data, Text: post.Text, Code: post.Code}
+	if post.Code != 0 && len(post.Reason) <= wire.MaxReason {
+		short.Reason = post.Reason
+	}
+	return short
 }
