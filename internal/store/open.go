@@ -31,6 +31,12 @@ func Create(cfg Config) error {
 // CorruptFolder is where, inside Config.Dir, the first store to be discarded is kept. Later ones get a number.
 const CorruptFolder = disk.Corrupt
 
+// ReadsAgain reports whether an error came from a failed read of a file that can now be read. The store must not be discarded for
+// that: storage that several nodes share can fail them all for a moment, and the shards would go on from empty disks.
+func ReadsAgain(cfg Config, err error) bool {
+	return cfg.complete() == nil && disk.ReadsAgain(cfg.FS, err)
+}
+
 // Discard moves a closed store to the folder that it returns, so that the next Open rejoins as a wiped node.
 //
 // A node may do this by itself on ErrCorrupt: it is no worse than the loss of that disk, and

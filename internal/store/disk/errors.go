@@ -3,8 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrCorrupt means that the disk holds data that must not be served.
@@ -18,11 +21,33 @@ func Corruptf(format string, args ...any) error {
 // UnreadableIsCorrupt marks an error that says that part of a file cannot be read, as at a bad sector.
 // Every later start would meet it again, while a rebuild writes other sectors.
 func UnreadableIsCorrupt(err error) error {
-	failure, ok := errors.AsType[*fs.PathError](err)
-	if ok && failure.Op == "read" && errors.Is(failure, syscall.EIO) && !errors.Is(err, ErrCorrupt) {
+	if _, ok := unreadable(err); ok && !errors.Is(err, ErrCorrupt) {
 		return Corruptf("%w", err)
 	}
 	return err
+}
+
+func unreadable(err error) (path string, ok bool) {
+	failure, ok := errors.AsType[*fs.PathError](err)
+	if !ok || failure.Op != "read" || !errors.Is(failure, syscall.EIO) {
+		return "", false
+	}
+	return failure.Path, true
+}
+
+// ReadsAgain reports whether an error is that of an unreadable file, which can now be read to its end.
+func ReadsAgain(fsys vfs.FS, err error) bool {
+	path, ok := unreadable(err)
+	if !ok {
+		return false
+	}
+	f, err := fsys.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close() // it was only read
+	_, err = io.Copy(io.Discard, f)
+	return err == nil
 }
 
 // ReadError is the panic of a read that has failed and has no way to say so.

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"berth.dev/berth/internal/knownbug"
+)
+
+// foundAgain moves a replica to d, and switches d off with some commits. The founders' disks then go back to before their first start,
+// and know of so many nodes. It returns the commits, and a ledger that knows nothing of them.
+func foundAgain(s *sim, l *ledger, known int) (committed []string, _ *ledger) {
+	l.swap(c, d)
+	l.write(20)
+	s.run(5)
+	s.powerOff(a, b, c, d)
+	s.run(5)
+	again := newLedger(s, 0)
+	again.mayLose, again.serial, again.reseated = true, 1000, true
+	s.ledgers[0] = again
+	for _, i := range []int{a, b, c} {
+		s.replaceDisk(i, nil)
+		must(s.t, Create(s.config(s.machines[i])))
+		s.start(i)
+		s.machines[i].node.Nodes = s.nodes[:known]
+	}
+	return l.lines, again
+}
+
+// Every founding is in epoch 0 and uses the same terms, so Raft could not tell d's log from the start of a second history.
+func TestFoundersWaitForANodeThatMayHaveTheOnlyCopy(t *testing.T) {
+	s, l := withSpares(t, 4)
+	committed, l := foundAgain(s, l, 4)
+	if s.run(100); len(l.terms) > 0 {
+		t.Fatal("the shard was founded again")
+	}
+	s.wantWaiting(a, "a new shard starts")
+	if s.converge(); !slices.Equal(l.lines[:len(l.lines)-1], committed) {
+		t.Fatalf("the shard has %d lines, and had %d", len(l.lines)-1, len(committed))
+	}
+}
+
+// d was added after the founders' disks were made, and they hear of it only from other datacenters, when they have begun.
+func TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain(t *testing.T) {
+	knownbug.Expect(t, "founded-twice")
+	s, l := withSpares(t, 4)
+	committed, l := foundAgain(s, l, 3)
+	l.write(200)
+	for _, i := range []int{a, b, c} {
+		s.machines[i].node.Nodes = s.nodes
+	}
+	s.start(d)
+	s.run(300)
+	s.wantSetAside(d, committed)
+}
