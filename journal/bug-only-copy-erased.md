@@ -24,7 +24,8 @@ A takeover begins from the newest log of all the voters, so a restart or a power
 
 **Tests.** In `internal/store`: `TestTheOnlyCopyOfAcknowledgedWritesIsNotErased`, `TestTheOnlyCopyOfTheLastWriteIsSetAside`, `TestTheOnlyCopyOutlivesPowerCutsWhileItIsSetAside`, `TestAFullDiskKeepsTheOnlyCopyUntilItCanBeSetAside`
 and `TestRestartsAndPowerCutsSetNothingAside`. `TestAnIntactActorIsOverwrittenWhollyAndOnce` in `internal/shard`. `TestWritesThatWereSetAsideCanBeRestored` follows the runbook on a cluster.
-`TestCorruptTableIsNeverServed` demanded that an earlier corrupt store be deleted, and now demands that it be kept.
+`TestCorruptTableIsNeverServed` demanded that an earlier corrupt store be deleted, and now demands that it be kept. That replacement was checked independently, and is as strict.
+`TestShardsWithLargeValuesAreSetAsideTogether`, `TestASalvagedActorHasAllItsPages` and `TestAnOverwriteOutlastsChangesOfLeaderAndMoves` came from the same review, which also found [another way to lose the only copy](bug-founded-twice.md).
 
 **Cost.** A copy shares its files with the store at first, and takes up to the shard's size once those have been replaced. A node that is over half full may then have no room to catch up until the copy is moved.
 A machine that was vouched to be off after a power cut under load often comes back with an entry that nobody acknowledged. That too leaves a folder, and a warning.

@@ -75,8 +75,8 @@ func (n *node) amend(change func(*cluster.Cluster) (*cluster.Cluster, error)) er
 			n.log.Info("the cluster's nodes have changed", "peer", e.Name, "standing", e.Standing)
 		}
 	}
+	n.store.SetNodes(c.NodesOf(n.self.DC())) // first, or it could be told that it is in reach while it has the old list
 	n.setNodes(c)
-	n.store.SetNodes(c.NodesOf(n.self.DC()))
 	n.tellMesh(func(m *mesh.Mesh) { m.Regroup(c) })
 	welcome := wire.Frame{Body: n.welcome()}
 	n.clients.send(welcome)

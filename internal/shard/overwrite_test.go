@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/backup"
+	"berth.dev/berth/internal/home"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -41,5 +43,60 @@ func TestAnIntactActorIsOverwrittenWhollyAndOnce(t *testing.T) {
 	s.overwrite(file, 3, 2*savedPages)
 	if _, bundle := s.backUp(0, func() {}); entryOf(bundle.Actors[0].Entries, "u0")[0] != 4 {
 		t.Fatal("a late repeat undid a later write")
+	}
+}
+
+// overwriteAnywhere follows the actor to its home.
+func (s *backupStage) overwriteAnywhere(file homeBackup, token uint64) (verdict wire.Verdict_Kind) {
+	offer := backup.NewOffer(file.header, token, file.bundle, func(_ string, v *wire.Verdict) { verdict = v.Kind })
+	offer.Overwrite = true
+	for m, questions := offer.Next(), 0; m != nil && questions < 4*savedPages; m, questions = offer.Next(), questions+1 {
+		offer.Take(s.ask(s.named(m.Datacenter, 0), m).(*wire.Restored).Verdicts)
+	}
+	return verdict
+}
+
+func TestAnOverwriteOutlastsChangesOfLeaderAndMoves(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.run(time.Second)
+	file := s.homeBackUp() // has 1s
+	s.write(s.call(0), 2, savedPages)
+
+	s.overwrite(file, 2, savedPages-1)
+	s.changeLeader(0)
+	s.run(prologue + wire.MaxTimeout)
+	s.change(wire.Op_MOVE)
+	if s.call(s.leaders[0].dir.Binding(savedKey).Home) != nil {
+		t.Fatal("the actor runs on a restore that was interrupted")
+	}
+	if got := s.overwriteAnywhere(file, 2); got != wire.Verdict_RESTORED {
+		t.Fatalf("the restore gets %v", got)
+	}
+
+	s.change(wire.Op_MOVE)
+	h := s.call(1)
+	if h == nil || h.dc != 1 || entryOf(h.woken.Entries, "u0")[0] != 1 {
+		t.Fatal("the actor did not move with the state of the backup")
+	}
+	s.write(h, 4, savedPages)
+	s.overwriteAnywhere(file, 2)
+	if _, bundle := s.backUp(1, func() {}); entryOf(bundle.Actors[0].Entries, "u0")[0] != 4 {
+		t.Fatal("a late repeat undid a write at the next home")
+	}
+}
+
+func TestASalvagedActorHasAllItsPages(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(time.Second)
+	var entries []*wire.Entry
+	err := home.NewSalvage(s.copyDisk(0).data, 0, 0).Each(func(b *wire.Bundle) error {
+		entries = append(entries, b.Actors[0].Entries...)
+		return nil
+	})
+	for page := range savedPages {
+		if err != nil || len(entryOf(entries, fmt.Sprint("u", page))) != wire.PageBytes {
+			t.Fatalf("page %d is missing: %v", page, err)
+		}
 	}
 }

@@ -22,7 +22,7 @@ func foundAgain(s *sim, l *ledger, known int) (committed []string, _ *ledger) {
 		s.replaceDisk(i, nil)
 		must(s.t, Create(s.config(s.machines[i])))
 		s.start(i)
-		s.machines[i].node.Nodes = s.nodes[:known]
+		s.machines[i].node.Nodes, s.machines[i].node.MayLackNodes = s.nodes[:known], true
 	}
 	return l.lines, again
 }
@@ -40,7 +40,25 @@ func TestFoundersWaitForANodeThatMayHaveTheOnlyCopy(t *testing.T) {
 	}
 }
 
-// d was added after the founders' disks were made, and they hear of it only from other datacenters, when they have begun.
+// d was added after the founders' disks were made, and they hear of it from other datacenters.
+func TestFoundersWaitToHearOfAddedNodes(t *testing.T) {
+	s, l := withSpares(t, 4)
+	committed, l := foundAgain(s, l, 3)
+	s.reach = never
+	s.run(100)
+	for _, i := range []int{a, b, c} {
+		s.machines[i].node.Nodes = s.nodes
+	}
+	s.reach = always
+	if s.run(100); l.elections > 0 {
+		t.Fatal("the shard was founded again")
+	}
+	if s.converge(); !slices.Equal(l.lines[:len(l.lines)-1], committed) {
+		t.Fatalf("the shard has %d lines, and had %d", len(l.lines)-1, len(committed))
+	}
+}
+
+// The same in a cluster of one datacenter, where only d itself can tell them.
 func TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain(t *testing.T) {
 	knownbug.Expect(t, "founded-twice")
 	s, l := withSpares(t, 4)
