@@ -24,9 +24,30 @@ type Lives struct {
 }
 
 func (r *replica) noteLives(value []byte) {
-	if first, last, epoch := r.node.Lives.Read(value); last > r.hard.Lives.Last {
+	switch first, last, epoch := r.node.Lives.Read(value); {
+	case last > r.hard.Lives.Last:
 		r.hard.Lives = raftlog.Lives{First: first, Last: last, Epoch: epoch}
+	case epoch == r.epoch(): // see forgetProposedLife
+		r.hard.Lives.Epoch = epoch
 	}
+}
+
+// forgetProposedLife is for a log that loses entries. One may have begun the life that made its epoch complete.
+// If that life is in an entry that stays, and is yet to be applied, the caller's next write of the key brings it back.
+func (r *replica) forgetProposedLife() { r.hard.Lives.Epoch = r.epochOfAppliedLife() }
+
+func (r *replica) epochOfAppliedLife() (epoch uint64) {
+	if value, ok := r.appliedLives(); ok {
+		_, _, epoch = r.node.Lives.Read(value)
+	}
+	return epoch
+}
+
+func (r *replica) appliedLives() (value []byte, ok bool) {
+	if r.node.Lives.Read == nil {
+		return nil, false
+	}
+	return r.node.state.Reader(r.shard).Get(r.node.Lives.Key)
 }
 
 func (r *replica) noteLivesOfEntry(e *pb.Entry) {
@@ -42,10 +63,8 @@ func (r *replica) noteLivesOfEntry(e *pb.Entry) {
 
 // noteLivesOfData is for data that came as a snapshot, and not through the log.
 func (r *replica) noteLivesOfData() {
-	if r.node.Lives.Read != nil {
-		if value, ok := r.node.state.Reader(r.shard).Get(r.node.Lives.Key); ok {
-			r.noteLives(value)
-		}
+	if value, ok := r.appliedLives(); ok {
+		r.noteLives(value)
 	}
 }
 
@@ -67,11 +86,13 @@ func (a answer) outlived(present []answer) bool {
 // bindings from the past though no disk is an old copy, so an operator's word to that effect must not make it serve.
 const incompleteBit = 1
 
+// incomplete is for a leader that has applied its whole log.
 func (r *replica) incomplete() bool {
-	return r.epoch()&incompleteBit != 0 && r.hard.Lives.Epoch != r.epoch()
+	return r.epoch()&incompleteBit != 0 && r.epochOfAppliedLife() != r.epoch()
 }
 
 // awaitsLife reports whether these nodes have been in such an epoch, which the next would inherit its gaps from.
+// Only the log that it begins from counts. A life that another has logged may never have been committed.
 func awaitsLife(present []answer, epoch uint64) bool {
-	return epoch&incompleteBit != 0 && !slices.ContainsFunc(present, func(a answer) bool { return a.lives.Epoch == epoch })
+	return epoch&incompleteBit != 0 && best(present).lives.Epoch != epoch
 }

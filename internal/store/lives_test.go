@@ -132,3 +132,66 @@ func TestVouchRecordsALossIfARefillWasCutShort(t *testing.T) {
 		t.Fatal("commits are gone, and no loss was reported")
 	}
 }
+
+// proposeLifeAlone leaves a with a life in its log that b and c go on without, in an epoch that may lack commits.
+func proposeLifeAlone(s *sim, l *ledger) {
+	l.mayLose = true
+	s.replaceDisk(b, nil)
+	s.replaceDisk(c, nil)
+	s.converge()
+	s.until("a leads", func() bool { return l.leader() == a })
+	s.isolate(a)
+	l.proposeLife(0, 1)
+	s.until("b or c leads", func() bool { return l.leader() > a })
+	l.write(1)
+}
+
+func TestLifeThatWasNeverCommittedCompletesNoEpoch(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(*sim, *ledger){
+		"a leads again": func(s *sim, l *ledger) {
+			s.converge()
+			s.until("a leads", func() bool { return l.leader() == a })
+		},
+		"the power fails": func(s *sim, _ *ledger) { s.powerOff(a, b, c) },
+		"the power fails once a's log is repaired": func(s *sim, _ *ledger) {
+			s.converge()
+			s.run(2)
+			s.powerOff(a, b, c)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			proposeLifeAlone(s, l)
+			then(s, l)
+			if s.converge(); !l.incomplete {
+				t.Fatal("the epoch passes for complete, so an operator's word would make it serve")
+			}
+		})
+	}
+}
+
+// b knows that it lacks commits when the power fails. It has entered a's next epoch, and not yet joined, when a stops for good.
+func TestRefillThatWasCutShortIsRememberedInTheNextEpoch(t *testing.T) {
+	s, l := settled(t)
+	s.powerOff(c)
+	s.run(100)
+	old := s.copyDisk(b) // as an empty disk is when it has been given this much of the log
+	l.write(5)
+	s.replaceDisk(b, old)
+	s.start(b)
+	s.until("b has joined", func() bool { return s.machines[b].node.replicas[0].joined })
+	s.powerOff(a)
+	s.until("b has synced", s.machines[b].node.replicas[0].quiescent)
+	s.crash(b)
+	s.startAll(a, b)
+	s.until("b is in the next epoch", func() bool { return s.machines[b].node.replicas[0].epoch() != 0 })
+	s.powerOff(a)
+	s.start(c)
+	s.run(50)
+	s.vouchOff(a)
+	l.mayLose = true
+	if l.write(1); l.losses == 0 || !l.incomplete {
+		t.Fatalf("commits are gone: %d reports of a loss, and that the epoch is incomplete is %v", l.losses, l.incomplete)
+	}
+}
