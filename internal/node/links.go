@@ -78,24 +78,23 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, process uint64, 
 		return
 	}
 	defer context.AfterFunc(l.life, conn.Close)()
-	if other.DC() == n.self.DC() {
-		// This goes before the store can send anything.
-		conn.Send(wire.Frame{Body: &wire.Origins{Shards: n.origins.Load().Shards, Superseded: n.supersededHere()}})
-	}
 	conn.ChargeQueueTo(n.memory.links.NewShare())
 	if bulk {
 		conn.ReadEagerly() // see node.send
 	}
-	if !l.install(conn, process, bulk) {
+	if !n.openLink(l, conn, other, process, bulk) {
 		return
 	}
-	compatible := false
+	compared, compatible := false, false
 	err := conn.Run(func(f wire.Frame) {
 		switch m := f.Body.(type) {
 		case *wire.Origins:
 			if other.DC() == n.self.DC() {
 				n.learnSuperseded(m.Superseded)
-				compatible = n.compareOrigins(other, m)
+				n.learnLinked(m.Linked)
+				if !compared {
+					compared, compatible = true, n.compareOrigins(other, m)
+				}
 			}
 		case *wire.Replication:
 			if compatible {

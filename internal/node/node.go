@@ -64,6 +64,7 @@ type node struct {
 
 	origins   atomic.Pointer[wire.Origins] // of its disk; what it points to never changes
 	process   uint64                       // see occupant.go
+	linking   sync.Mutex                   // see openLink
 	dismissal atomic.Pointer[finalError]   // why a peer has shown that this node must stop
 
 	credentials *pki.Credentials

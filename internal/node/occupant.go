@@ -70,12 +70,27 @@ func (l *link) supersedeLocked(process uint64) {
 	}
 	l.superseded = append(l.superseded[max(0, len(l.superseded)+1-maxSuperseded):], process)
 	if process == l.occupant {
-		l.occupant = 0
-		for _, bulk := range []bool{false, true} {
-			if conn := l.slot(bulk).Load(); conn != nil {
-				conn.Close()
-			}
+		l.vacateLocked()
+	}
+}
+
+func (l *link) vacateLocked() {
+	l.occupant = 0
+	for _, bulk := range []bool{false, true} {
+		if conn := l.slot(bulk).Load(); conn != nil {
+			conn.Close()
 		}
+	}
+}
+
+// doubt takes in that a neighbour has a link with a process. If that is a stranger, nothing says which of the two came later,
+// so the occupant loses its link until it is found at the address again.
+func (l *link) doubt(theirs uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.occupant != 0 && l.occupant != theirs && !slices.Contains(l.superseded, theirs) {
+		l.vacateLocked()
+		l.foundAt = clock.Now()
 	}
 }
 
@@ -94,6 +109,35 @@ func (l *link) install(conn *transport.Conn, process uint64, bulk bool) bool {
 	}
 	if old := l.slot(bulk).Swap(conn); old != nil {
 		old.Close()
+	}
+	return true
+}
+
+// openLink installs a connection, and tells the neighbours which process it leads to.
+//
+// A connection outlives a change of address, so a neighbour may still have one to a replaced machine. The new process can join
+// without ever reaching that neighbour, since the store passes questions on. So the news must get there before any of those.
+func (n *node) openLink(l *link, conn *transport.Conn, other wire.Addr, process uint64, bulk bool) bool {
+	if other.DC() != n.self.DC() {
+		return l.install(conn, process, bulk)
+	}
+	n.linking.Lock() // so that of two links that open together, each hears of the other
+	defer n.linking.Unlock()
+	// This goes before the store can send anything.
+	conn.Send(wire.Frame{Body: &wire.Origins{Shards: n.origins.Load().Shards, Superseded: n.supersededHere(), Linked: n.linkedHere()}})
+	if !l.install(conn, process, bulk) {
+		return false
+	}
+	if !bulk {
+		news := wire.Frame{Body: &wire.Origins{Superseded: n.supersededHere(), Linked: n.linkedHere()}}
+		for neighbour, theirs := range n.links() {
+			if neighbour.DC() != n.self.DC() || neighbour == other {
+				continue
+			}
+			if to := theirs.main.Load(); to != nil && !to.Send(news) {
+				to.Close() // its next connection begins with the news
+			}
+		}
 	}
 	return true
 }
@@ -167,6 +211,23 @@ func (n *node) learnSuperseded(all []*wire.Process) {
 	for _, p := range all {
 		if node := wire.Addr(p.Node); node.DC() == n.self.DC() && n.links()[node] != nil {
 			n.links()[node].supersede(p.Number)
+		}
+	}
+}
+
+func (n *node) linkedHere() (all []*wire.Process) {
+	for other, l := range n.links() {
+		if occupant, _ := l.processes(); other.DC() == n.self.DC() && occupant != 0 && l.main.Load() != nil {
+			all = append(all, &wire.Process{Node: uint32(other), Number: occupant})
+		}
+	}
+	return all
+}
+
+func (n *node) learnLinked(all []*wire.Process) {
+	for _, p := range all {
+		if node := wire.Addr(p.Node); node.DC() == n.self.DC() && n.links()[node] != nil {
+			n.links()[node].doubt(p.Number)
 		}
 	}
 }

@@ -51,3 +51,20 @@ func TestANodeThatRestartsLearnsWhichProcessesWereSuperseded(t *testing.T) {
 		t.Errorf("the replacement is told %v", err)
 	}
 }
+
+func TestNewsOfAnotherProcessCostsTheOccupantOnlyARedial(t *testing.T) {
+	const dead, running, stranger = 1, 2, 3
+	l := newLink()
+	l.found(dead, clock.Now()+1)
+	l.found(running, clock.Now()+1)
+	if l.doubt(dead); !l.install(nil, running, false) {
+		t.Error("news of a superseded process took the link")
+	}
+	dialledAt := clock.Now()
+	if l.doubt(stranger); l.install(nil, running, false) || l.found(running, dialledAt) {
+		t.Error("the occupant has a link without being found again")
+	}
+	if !l.found(running, clock.Now()+1) {
+		t.Error("the process that answers at the address is shut out")
+	}
+}

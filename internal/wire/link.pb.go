@@ -333,7 +333,9 @@ type Origins struct {
 	// Only those that the disk has had data of, from a time when they served.
 	Shards map[uint32]*Origin `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Processes of this datacenter's nodes that the sender has seen superseded. These are not saved.
-	Superseded    []*Process `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded []*Process `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	// Those that it has a link with. It sends these two lists again, without the shards, whenever it makes such a link.
+	Linked        []*Process `protobuf:"bytes,3,rep,name=linked,proto3" json:"linked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +380,13 @@ func (x *Origins) GetShards() map[uint32]*Origin {
 func (x *Origins) GetSuperseded() []*Process {
 	if x != nil {
 		return x.Superseded
+	}
+	return nil
+}
+
+func (x *Origins) GetLinked() []*Process {
+	if x != nil {
+		return x.Linked
 	}
 	return nil
 }
@@ -892,12 +901,13 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\aprocess\x18[ \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04code\x18F \x01(\tR\x04code\x12\x1a\n" +
 	"\bprotocol\x18P \x01(\rR\bprotocol\x12\x17\n" +
-	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"\xc0\x01\n" +
+	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"\xeb\x01\n" +
 	"\aOrigins\x125\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1d.berth.v1.Origins.ShardsEntryR\x06shards\x121\n" +
 	"\n" +
 	"superseded\x18\x02 \x03(\v2\x11.berth.v1.ProcessR\n" +
-	"superseded\x1aK\n" +
+	"superseded\x12)\n" +
+	"\x06linked\x18\x03 \x03(\v2\x11.berth.v1.ProcessR\x06linked\x1aK\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.berth.v1.OriginR\x05value:\x028\x01\"5\n" +
@@ -969,13 +979,14 @@ var file_berth_v1_link_proto_depIdxs = []int32{
 	12, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
 	11, // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
 	4,  // 4: berth.v1.Origins.superseded:type_name -> berth.v1.Process
-	8,  // 5: berth.v1.Status.health:type_name -> berth.v1.Health
-	5,  // 6: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 5: berth.v1.Origins.linked:type_name -> berth.v1.Process
+	8,  // 6: berth.v1.Status.health:type_name -> berth.v1.Health
+	5,  // 7: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
