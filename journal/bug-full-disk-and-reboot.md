@@ -8,6 +8,6 @@
 
 **Tests.** `TestAShardWithOneFullDiskOutlivesARebootOfAnotherNode`, the two tests after it, and `TestOneDiskThatStaysFullStopsNothing` in `internal/store`; `TestADatacenterWithOneFullDiskOutlivesARebootOfAnotherNode` in the soak of `e2e`.
 
-**Tests that were replaced.** `TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck` demands that wait for a follower that is dead or hung, and then service with nothing lost.
+**Tests that were replaced.** `TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck` demands that wait for a follower that is dead or hung, and then service with nothing lost. The replacement was checked independently.
 
 **Cost.** That takeover needs the other datacenters. A follower whose disk hangs cannot take part in one, so the shard waits until it is stopped and named with `--off`.

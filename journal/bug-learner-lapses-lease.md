@@ -8,6 +8,6 @@
 
 **Tests.** `TestACutOffShardServesAfterOneRebootThoughANodeWasCatchingUp` and `TestRestartsInTurnNeedNoOtherDatacenter` in `internal/store`.
 
-**Tests that were replaced.** The control of the first, in which the third node stays down, relied on refused connections. It now demands a wait, and then service with nothing lost: see [the firewall](bug-rejecting-firewall.md).
+**Tests that were replaced.** The control of the first, in which the third node stays down, relied on refused connections. It now demands a wait, and then service with nothing lost: see [the firewall](bug-rejecting-firewall.md). The replacement was checked independently.
 
 **Cost.** None.

@@ -10,6 +10,7 @@
 The store's simulator no longer hides the other datacenters while a node is away, and four families end with a fault left in place. The cluster's simulator no longer excuses a loss with one damaged disk.
 
 **Tests that were replaced.** These demanded service without a voter. Each now demands a refusal until the vouch, and then service with nothing lost: `TestPowerCutAfterWhichOneMachineStaysOff`, `TestNodeReturnsJustAsAnotherDies`, `TestVoterWhoseDiskHangsIsLeftOut`,
-`TestAPowerCutAfterWhichOneMachineIsMissing`, `TestANodeReturnsJustAsAnotherGoes`, `TestAnOldDiskCannotOutvoteTheTruth`, and three drills of `TestRealStore`. Tests that only begin with such a takeover now vouch first.
+`TestAPowerCutAfterWhichOneMachineIsMissing`, `TestANodeReturnsJustAsAnotherGoes`, and `TestAnOldDiskCannotOutvoteTheTruth`. Tests that only begin with such a takeover now vouch first, and so do three drills of `TestRealStore`, which leave the refusal to the tests above.
+The store's ledger now lets a thawed leader of an ended epoch be elected, where several disks are bad, and fails if it commits anything. These replacements were checked independently.
 
 **Cost.** [Several new waits](missing-voters.md#the-waits-that-it-adds). The store's packets and the request for a vouch have changed.

@@ -8,6 +8,6 @@
 
 **Tests.** `TestVoterThatWasOutOfTouchDoesNotVouch` and `TestVoterThatOldDisksLeftOutDoesNotVouch` in `internal/store`. The test that first showed it was the former with refusals fed to the store, which can no longer be told of any.
 
-**Tests that were replaced.** `TestSecondRestartWithOneNodeDead` and the drill of a second restart now keep the restart within the lease, or heal the cut. The mutant `store_refusal_renews_a_lapsed_lease` was deleted.
+**Tests that were replaced.** `TestSecondRestartWithOneNodeDead` and the drill of a second restart now keep the restart within the lease, or heal the cut. The mutant `store_refusal_renews_a_lapsed_lease` was deleted. An independent check found that this left the slow restart untested for most pairs of nodes, and added `TestSlowSecondRestartWithOneNodeDead`.
 
 **Cost.** In a datacenter of three nodes with one dead, a second that is down for over 3 s costs a takeover. In a cut that waits for the heal, or for `berth dc vouch --cut-off`.

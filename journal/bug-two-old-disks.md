@@ -9,6 +9,6 @@
 **Tests.** `TestTwoOldDisksDoNotPassForCurrentBesideARunningReplica` and `TestLeaderDoesNotVouchForTwo` in `internal/store`; `TestADestroyedActorStaysDestroyedThoughTwoDisksGoBack`, `TestAMovedActorHasOneCopyThoughTwoDisksGoBack` and `TestALostWriteIsReportedWhileItsHostRuns` in `internal/sim`.
 The simulator no longer excuses a loss of under a second.
 
-**Tests that were replaced.** `TestTwoRestartsBesideARunningReplica` is now `TestTwoRestartsBesideARunningReplicaAreSuspect`. Two mutants of the rule that has gone were deleted.
+**Tests that were replaced.** `TestTwoRestartsBesideARunningReplica` is now `TestTwoRestartsBesideARunningReplicaAreSuspect`. Two mutants of the rule that has gone were deleted. The replacement was checked independently.
 
 **Cost.** Two restarts at once cost a takeover and a rejoin, of some seconds. In a cut they wait for the heal, or for `berth dc vouch --cut-off`.
