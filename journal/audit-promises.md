@@ -11,7 +11,7 @@ Two results have no proven cause. After a false vouch, `vouch 4` broke A1 once. 
 ## Scenarios for the known bugs
 
 Most of the bugs that reviews found at `5f53012a` needed a request or a fault that the audit lacked. Fifteen scenarios were added, and five items, which are marked in the list.
-Each was run on `5f53012a`, and then on the fixes as they landed (`4955d672` or `050e338b`). The load average was 43 to 270, on 32 cores. Each cell is one run, with the number of violations.
+Each was run on `5f53012a`, and then on the fixes as they landed (from `4955d672` to `a7dd4794`). The load average was 43 to 270, on 32 cores. Each cell is one run, with the number of violations.
 
 | Scenario | Bug | At `5f53012a` | After the fixes |
 |---|---|---|---|
@@ -23,7 +23,7 @@ Each was run on `5f53012a`, and then on the fixes as they landed (`4955d672` or 
 | `twin 0` | the same | R9 12 | not run |
 | `oldepoch` | `old-epoch-wins` | D2 267, B7 231 | passes |
 | `refused4` | `refused-declaration-destroys` | L4 4, D2 65, A3 33, X7 3 | passes |
-| `refused3` | the same | L1 1, D2 152, K4 11 | not run |
+| `refused3` | the same | L1 1, D2 152, K4 11 | passes |
 | `unheld 0` | `read-blocks-restore`, `empty-backup-replaces-good` | B2 117, B7 229, B8 1 | passes |
 | `longkeys 0` | `batch-too-large` | R9 7, S8 4, R8 8,006 | passes |
 | `hostile` | `connect-answer-panics` | R9 7, S3 2 | passes |
@@ -41,6 +41,7 @@ At `050e338b`, each once:
 - **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again.
 - **W5,** in the other audit's `late-disk`, seed 935072818. A socket was opened after `dc vouch --off`. The missing disk returned and showed a loss, so the shard rejoined, and closed that socket with 1012.
   Its actor had lost nothing, and was not told. Its close hook never ran, and it still listed the connection two minutes later.
+- **D4 and X6,** in `vouch 4`, seed 132552004, after a false vouch. An actor that had moved away ran again in its old home. One write there was never reported as lost, and that copy's generation was above the true one's, which is what X6 saw.
 - An alarm of a busy actor was over 2 s late, in the other audit's `power-cut-of-4`, seed 866843569, at a load average of 147. The cause is not known.
 
 The audits made four mistakes of their own, in new rules and scenarios. One forbade reads under a lease from before the fault, and one did not know the error that TypeScript gives for `NaN`.
