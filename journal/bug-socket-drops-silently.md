@@ -7,4 +7,4 @@ in which to close the socket, so that goes on with a gap. `TestALateSendClosesIt
 A socket that has sent anything now waits for the node's answer to its close, and reports 1006 if there is none, or if messages were still waiting. `send` refuses a text that a node would take for a token.
 The tests are in `scripted-node.test.ts`. The cost is that `closed` takes a round trip to the node.
 
-A review found that a socket which was closed during an interruption still reported 1000, though a message had been lost with the connection. It now reports 1006 (`scripted-node.test.ts`).
+A review found that a socket which was closed during an interruption still reported 1000, though a message had been lost with the connection. It now reports 1006 (`scripted-node.test.ts`). `e2e/cluster.test.ts` in the SDK checks the close against a real node.

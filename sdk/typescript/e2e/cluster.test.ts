@@ -129,6 +129,22 @@ test("a socket that is refused never opens", async () => {
   match((await socket.closed).reason, /^actor_error: go away/);
 });
 
+test("a node answers a close that follows messages, and passes those on", async () => {
+  const handle = east.actor("notes", "farewell");
+  const [options, next] = listen();
+  const listener = handle.connect(options);
+  equal(await next(), "open");
+  const speaker = handle.connect({
+    onOpen() {
+      for (let i = 0; i < 200; i++) speaker.send(String(i));
+      speaker.close(4000, "bye");
+    },
+  });
+  deepEqual(await speaker.closed, { code: 4000, reason: "bye" });
+  for (let i = 0; i < 200; i++) equal(await next(), String(i));
+  listener.close();
+});
+
 test("calls count once while their node dies, and a socket says that it may have missed something", async () => {
   const [first, ...others] = nodesOf("eu-west");
   const only = new Client({ url: first?.url }).actor("notes", "socket", { home: "us-east" });
