@@ -18,3 +18,5 @@ The read could run only without the hook, or by showing writes that will never b
 **The cost.** A namespace can take 4 MiB more of a full disk in each shard. A Save that is far over the allowed rate used to wait, and now costs its generation, and any stream that the actor has open. `Quota` has two more fields.
 
 The changed tests were checked independently. `TestAHostThatIgnoresAFullDiskCannotFillIt` is as strict. `TestAHostThatUnderstatesSizesCannotFillTheDisk` had become weaker: it woke its actor only every 50 Saves, so those after a refusal tested nothing. It now wakes it after each refusal.
+
+The soak form of `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` failed after this fix, and fails in the same way before it. The disks fill and refuse growth at about 1,061 MiB of state, while the test waits for 1,088. Why they hold less than it expects has not been found.
