@@ -178,6 +178,10 @@ func (d *Directory) finishRejoin() {
 		d.tryLife(d.firstLife[d.t.DC()])
 		return
 	}
+	if d.lostData() && d.releasedAhead() {
+		d.tryLife(d.own().Life + 1)
+		return
+	}
 	if d.torn() {
 		d.t.Note("surveyed again after a loss")
 		d.restartSurveys()

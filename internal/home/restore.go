@@ -159,7 +159,7 @@ func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 // isWrite reports whether an entry of a Save is a handler's doing, and not only its host's bookkeeping.
 func isWrite(e *wire.Entry) bool {
 	switch e.Key[0] {
-	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ReceiptPrefix:
+	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ChangedKey[0], wire.ReceiptPrefix:
 		return false
 	}
 	return true
@@ -295,6 +295,9 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 	return holds.Cover(b) && h.blank(b) || holds.Decided.GetHolds() && h.leftByLoss(b)
 }
 
-func errHeld() *wire.Error {
+func (h *Home) errHeld(b *wire.Binding) *wire.Error {
+	if h.halfReplaced(b) { // no release ends this
+		return wire.Errorf(wire.CodeHeld, "a restore of the actor was interrupted, and it waits for an operator to run that `berth restore` again")
+	}
 	return wire.Errorf(wire.CodeHeld, "%s", wire.AwaitsRestore)
 }
