@@ -11,4 +11,4 @@ The new process could join all the same, since the other neighbour passes its qu
 
 **Cost.** One small frame to each neighbour for each new link, and a new field in `Origins`. News that is out of date costs a healthy link one redial.
 
-**What is left.** If a name leads two neighbours to two different machines that both run, each neighbour finds its own again. The first of them that either machine reaches tells it to stop, but until then both have links.
+**What is left.** [A name that leads to two machines](bug-name-leads-to-two-machines.md).

@@ -14,76 +14,113 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/provision"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
 
-// The address of a's third node goes to a new machine while the old one runs. The first node keeps its connection to the old
-// process, and cannot reach the new one, which can join by way of the second. Each would then make a majority with one of them.
-func TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode(t *testing.T) {
-	const old, replacement = 1, 2
-	type end struct {
-		node    wire.Addr
-		process uint64
+const oldProcess, newProcess = 1, 2
+
+// thirdNode stands in for the processes of a node whose two neighbours are real.
+type thirdNode struct {
+	t       *testing.T
+	answers [2]atomic.Uint64 // the process that each neighbour finds at the address, or 0
+	links   sync.Map         // those that are open, by linkEnds
+	opened  [2]atomic.Int64  // how many each neighbour has made
+}
+
+type linkEnds struct {
+	neighbour int
+	process   uint64
+}
+
+func newThirdNode(t *testing.T) *thirdNode {
+	n := &thirdNode{t: t}
+	cfg, listener := startTwoOfThree(t)
+	credentials, err := Credentials(cfg)
+	if err != nil {
+		t.Fatal(err)
 	}
-	first, second := wire.NodeAddr(0, 0), wire.NodeAddr(0, 1)
-	for _, bothKnewTheOld := range []bool{true, false} {
-		t.Run(fmt.Sprint("both knew the old one=", bothKnewTheOld), func(t *testing.T) {
-			var (
-				answers [2]atomic.Uint64 // the process that each node finds at the address, or 0
-				links   sync.Map         // by end
-				running sync.WaitGroup
-			)
-			t.Cleanup(running.Wait)
-			third, listener := startTwoOfThree(t)
-			credentials, err := Credentials(third)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var admitted sync.Map // by Hello
-			admit := func(hello *wire.Hello, _ tls.ConnectionState) (*wire.Welcome, error) {
-				process := answers[wire.Addr(hello.Addr).Index()].Load()
-				if process == 0 {
-					return nil, errors.New("out of reach")
-				}
-				admitted.Store(hello, process)
-				return &wire.Welcome{Addr: uint64(wire.NodeAddr(0, 2)), Process: process}, nil
-			}
-			running.Go(func() {
-				_ = transport.Serve(t.Context(), listener, credentials.Listen(), admit, func(conn *transport.Conn, hello *wire.Hello) {
-					process, _ := admitted.Load(hello)
-					if at := (end{wire.Addr(hello.Addr), process.(uint64)}); hello.Roster == nil && !hello.Bulk {
-						defer links.Delete(at)
-						_ = conn.Run(func(wire.Frame) { links.Store(at, conn) })
+	var admitted sync.Map // by Hello
+	admit := func(hello *wire.Hello, _ tls.ConnectionState) (*wire.Welcome, error) {
+		neighbour := wire.Addr(hello.Addr).Index()
+		process := n.answers[neighbour].Load()
+		if process == 0 {
+			return nil, errors.New("out of reach")
+		}
+		admitted.Store(hello, linkEnds{neighbour, process})
+		return &wire.Welcome{Addr: uint64(wire.NodeAddr(0, 2)), Process: process}, nil
+	}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() {
+		_ = transport.Serve(t.Context(), listener, credentials.Listen(), admit, func(conn *transport.Conn, hello *wire.Hello) {
+			if ends, _ := admitted.Load(hello); hello.Roster == nil && !hello.Bulk {
+				defer n.links.CompareAndDelete(ends, conn)
+				_ = conn.Run(func(f wire.Frame) {
+					if _, origins := f.Body.(*wire.Origins); origins {
+						if was, _ := n.links.Swap(ends, conn); was != conn {
+							n.opened[ends.(linkEnds).neighbour].Add(1)
+						}
 					}
 				})
-			})
-			await := func(at end, want bool, failure string) {
-				t.Helper()
-				for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-					if _, linked := links.Load(at); linked == want {
-						return
-					} else if time.Since(began) > 20*time.Second {
-						t.Fatal(failure)
-					}
-				}
 			}
-
-			answers[0].Store(old)
-			await(end{first, old}, true, "the first node has no link")
-			if bothKnewTheOld {
-				answers[1].Store(old)
-				await(end{second, old}, true, "the second node has no link")
-			}
-			answers[0].Store(0)
-			answers[1].Store(replacement)
-			if conn, ok := links.Load(end{second, old}); ok {
-				conn.(*transport.Conn).Close()
-			}
-			await(end{second, replacement}, true, "the replacement has no link")
-			await(end{first, old}, false, "the old process keeps its link beside the replacement's")
 		})
+	})
+	return n
+}
+
+func (n *thirdNode) linked(neighbour int, process uint64) bool {
+	_, ok := n.links.Load(linkEnds{neighbour, process})
+	return ok
+}
+
+// link has a neighbour find a process at the address from now on, and waits until it has made a link.
+func (n *thirdNode) link(neighbour int, process uint64) {
+	n.t.Helper()
+	before := n.opened[neighbour].Load()
+	if conn, ok := n.links.Load(linkEnds{neighbour, n.answers[neighbour].Swap(process)}); ok {
+		conn.(*transport.Conn).Close()
+	}
+	if !soon(func() bool { return n.opened[neighbour].Load() > before }) {
+		n.t.Fatalf("neighbour %d makes no link with process %d", neighbour, process)
+	}
+}
+
+func soon(done func() bool) bool {
+	for began := time.Now(); !done() && time.Since(began) < 20*time.Second; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return done()
+}
+
+// The address goes to a new machine while the old one runs. The first neighbour keeps its connection to the old process, and
+// cannot reach the new one, which can join by way of the second. Each would then make a majority with one of them.
+func TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode(t *testing.T) {
+	for _, bothKnewTheOld := range []bool{true, false} {
+		t.Run(fmt.Sprint("both knew the old one=", bothKnewTheOld), func(t *testing.T) {
+			n := newThirdNode(t)
+			if n.link(0, oldProcess); bothKnewTheOld {
+				n.link(1, oldProcess)
+			}
+			n.answers[0].Store(0)
+			n.link(1, newProcess)
+			if !soon(func() bool { return !n.linked(0, oldProcess) }) {
+				t.Fatal("the old process keeps its link beside the replacement's")
+			}
+		})
+	}
+}
+
+// The same, but the node's name still leads the first neighbour to the old machine, which the second has never met.
+func TestANameThatLeadsToTwoMachinesLinksOnlyOne(t *testing.T) {
+	knownbug.Expect(t, "name-leads-to-two-machines")
+	n := newThirdNode(t)
+	n.link(0, oldProcess)
+	n.link(1, newProcess)
+	if soon(func() bool { return n.opened[0].Load() > 1 && n.opened[1].Load() > 1 }) {
+		t.Fatal("the two processes take turns, and neither is shut out")
 	}
 }
 
