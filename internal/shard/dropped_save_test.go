@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -168,5 +170,57 @@ func TestAReadWorksThoughItsHookForWakingHasNoRoom(t *testing.T) {
 			t.Fatalf("read %d fails: %v", i, err)
 		}
 		s.run(3 * time.Second)
+	}
+}
+
+// Each repeated read saves a fence, which lasts 30 s.
+func TestRepeatedReadsWorkOnAFullDiskHoweverMany(t *testing.T) {
+	knownbug.Expect(t, "repeated-read-needs-room")
+	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Hour})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	s.handle = func(*hosting.Call) []byte { return nil }
+	var routes []*wire.Answer
+	for i := range 40 {
+		routes = append(routes, s.route(fmt.Sprint(i)))
+	}
+	routes = slices.Repeat(routes, 10)
+	space.GrowRoom, space.WriteRoom = 0, 0
+	began := s.now
+	for s.now-began < 30*time.Second {
+		for _, route := range routes {
+			s.seq++
+			s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Request{
+				Seq: s.seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation,
+				Method: "get", IdempotencyKey: wire.NewID(s.leaders[0].t.Random), Repeat: true,
+			}})
+		}
+		s.run(20 * tick)
+		for _, reply := range s.replies {
+			if reply.Error != nil {
+				t.Fatalf("after %d repeated reads in %v, one fails: %v", s.seq, s.now-began, reply.Error)
+			}
+		}
+		clear(s.replies)
+	}
+}
+
+// The hook replaces one entry, so the actor does not grow. Hosts do not limit hooks by their rate, and the home does.
+func TestAReadWorksThoughItsHookForWakingIsOverTheRate(t *testing.T) {
+	knownbug.Expect(t, "wake-hook-needs-room")
+	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	s.handle = func(c *hosting.Call) []byte {
+		if c.Request.Method == hosting.HookWake {
+			c.Put("index", bytes.Repeat([]byte{byte(c.Request.Generation)}, 1<<20))
+		}
+		return nil
+	}
+	s.invoke("k", "get")
+	space.GrowRoom, space.WriteRoom = 0, 1
+	for i := range 10 {
+		s.run(3 * time.Second)
+		if err := s.invoke("k", "get"); err != nil {
+			t.Fatalf("read %d fails: %v", i, err)
+		}
 	}
 }
