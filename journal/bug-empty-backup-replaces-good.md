@@ -16,4 +16,4 @@ The folder of a real cluster needs `--dc`. The guide no longer pipes a backup in
 A shard now lists such losses in its answers until they are released. A file from between the disks' time and the finding of the loss is kept, the new one gets `.after-loss` added to its name, and the command fails.
 `TestABackupKnowsWhichEarlierOnesHaveWritesThatItLacks` and `TestABackupAfterARollbackKeepsTheFileThatHasTheLostWrites` show it. It costs a new field in `BackedUp`, and failed backups until the release.
 
-**Limit.** That compares two wall clocks. And until a [late witness](../docs/guarantees.md#p6-no-lost-edits) has shown a loss, nothing keeps the file.
+**Limit.** That compares two wall clocks. And until a [late witness](../docs/guarantees.md#p6-no-lost-edits) has shown a loss, [nothing keeps the file](bug-backup-precedes-witness.md).

@@ -29,5 +29,5 @@ A shard that is about to report a loss in a released life now takes another life
 **Cost.** Availability: an actor that has lost everything answers `held_for_restore` until an operator acts, even if it never had state, or its hook could rebuild it. A release needs a majority that serves.
 Bindings, `Progress` and `Hold` have new fields.
 
-**Limits.** A release covers every datacenter's losses so far. It covers that of a shard which is still rejoining only if the shard is cut off at the time, and hears of the release only after its rejoin.
+**Limits.** A release covers every datacenter's losses so far. It covers that of a shard which is still rejoining only if the shard is cut off at the time, and hears of the release only after its rejoin. That is [still open](bug-release-covers-unseen-loss.md).
 An actor that has no state because its home's disks went back to before it was made is not held.

@@ -14,4 +14,4 @@ Nothing is lost. Actors that are awake, inspections, backups, moves and destroys
 - Skip the hook. The handler then sees state that the hook was meant to prepare or migrate.
 - Keep its writes in memory, as for a destroy. A caller is then shown a value, such as a token that the hook drew, which the next generation does not have. Watching the keys that a handler reads is not enough, since the hook can pass the value on in memory.
 
-**The test.** `TestAReadWorksThoughItsHookForWakingHasNoRoom` in `internal/shard` is expected to fail.
+**The tests.** `TestAReadWorksThoughItsHookForWakingHasNoRoom` and `TestAReadWorksThoughItsHookForWakingIsOverTheRate` in `internal/shard` are expected to fail.
