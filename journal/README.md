@@ -15,6 +15,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [The host: receipts, late frames, and the cost of an idle actor](host.md)
 - The store: [its log](store-log.md), and [old and empty disks](store-rejoin.md)
 - [One rule for old disks](vouching.md), which replaced that
+- [Only an operator leaves a voter out](missing-voters.md), which corrects it
 - [Connections](transport.md)
 - [A request must not start after its deadline](deadlines.md)
 - [An idempotency key names one request of one subject](idempotency-keys.md)
@@ -50,9 +51,11 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 - [Bugs, and what found them](bugs.md)
 - [The simulator](simulator.md), [with the real store](simulator-store.md), and [fuzzing](fuzzing.md)
+- [What the simulator could not see](simulator-links.md), and [tests that failed by chance](tests-that-failed-by-chance.md)
 - [Checking a record against the promises](checking-the-record.md)
 - [Faults on real processes, and real losses of power](real-faults.md)
 - [An audit from the outside](audit.md), [a second with sockets, alarms and streams](audit-second.md), [that on separate machines](audit-machines.md), and [one of old disks and dead nodes](audit-old-disks.md)
+- [Holding the cluster to its promises](audit-promises.md)
 - [Reading the core as a newcomer](reading-the-core.md)
 
 **Speed**
@@ -80,7 +83,6 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Backing up a large actor](large-backups.md)
 - [What a large write costs](heavy-writes.md), and [heavy writes on separate machines](heavy-writes-on-machines.md)
 - [Catching up, and flow control between replicas](catching-up.md)
-- [What grows in a node and a host](memory-bounds.md)
 - [What grows in a node and a host](memory-bounds.md), and [one memory budget for each](memory-budget.md)
 - [Waking without a commit](waking.md)
 - [The TypeScript client on Node.js](typescript-frames.md)
@@ -89,3 +91,105 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Both sides of two trade-offs](trade-offs.md)
 - [What the later features cost the main job](winning-back.md)
 - [Tidewell's whole peak](full-size.md), and [ten times that](ten-times.md)
+
+**Bugs that are open**
+
+These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
+
+- [backup-precedes-witness](bug-backup-precedes-witness.md): A backup can replace the only file with writes whose loss is not yet known
+- [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
+- [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets keep memory that is not counted
+- [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` is taken for an empty one
+- [exception-text-leaks](bug-exception-text-leaks.md): The text of an unexpected exception reaches the caller
+- [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
+- [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
+- [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor
+- [ignored-writes-spin](bug-ignored-writes-spin.md): A loop that empties a queue can hang its host
+- [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
+- [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant can use up a shard's limits
+- [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
+- [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost is not woken
+- [method-list-full](bug-method-list-full.md): One bad host can fill its namespace's list of methods
+- [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that leads to two running machines can let both act as one node
+- [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that is repeated after 16 later ones destroys the key's actor
+- [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard takes a datacenter out of its load balancer
+- [overload-not-refused](bug-overload-not-refused.md): Overload is not always refused in time
+- [partial-declaration](bug-partial-declaration.md): A declaration of loss can fail after some shards have saved it
+- [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
+- [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherits are not counted
+- [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release can cover a loss that nobody has seen
+- [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads makes some fail
+- [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica may never end
+- [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject is still served
+- [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage reads nothing from a store that lacks a file
+- [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
+- [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
+- [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasts its authority
+- [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant can make a datacenter look down
+- [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
+- [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state can still lose fields with no error
+- [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
+- [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` can report a loss that did not happen
+- [wake-hook-needs-room](bug-wake-hook-needs-room.md): A read fails if its actor's hook for waking has no room
+
+**Bugs that are fixed**
+
+- [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
+- [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
+- [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
+- [client-loses-its-nodes](bug-client-loses-its-nodes.md): The TypeScript client lost its nodes
+- [client-reuses-buffer](bug-client-reuses-buffer.md): The TypeScript client sent other bytes than it was given
+- [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
+- [commands-mislead](bug-commands-mislead.md): Two commands misled
+- [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
+- [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
+- [deposed-leader-state](bug-deposed-leader-state.md): A deposed leader gave a host old state
+- [destroy-skips-hook](bug-destroy-skips-hook.md): Destroys skipped their hook
+- [dropped-save-hangs](bug-dropped-save-hangs.md): A home dropped an honest host's Save for ever
+- [empty-backup-replaces-good](bug-empty-backup-replaces-good.md): The next scheduled backup replaced the only good file
+- [evicted-handler-sees-nothing](bug-evicted-handler-sees-nothing.md): A TypeScript handler that outlived its generation saw an empty actor
+- [examples-lose-edits](bug-examples-lose-edits.md): The examples lost edits
+- [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
+- [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
+- [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
+- [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
+- [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
+- [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
+- [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
+- [host-fills-log](bug-host-fills-log.md): A host filled a node's log
+- [inner-call-wrong-receipt](bug-inner-call-wrong-receipt.md): A call by an actor succeeded on the receipt of another body
+- [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
+- [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
+- [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
+- [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
+- [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
+- [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
+- [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
+- [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
+- [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
+- [only-copy-erased](bug-only-copy-erased.md): The only copy of acknowledged writes was erased
+- [only-replica-erases-itself](bug-only-replica-erases-itself.md): An only replica erased its intact data if one small file was missing
+- [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
+- [proposed-life-completes-epoch](bug-proposed-life-completes-epoch.md): A life that was never committed let a vouch serve disks that lacked commits
+- [prototype-pollution](bug-prototype-pollution.md): A dictionary with no prototype came back with one
+- [read-blocks-restore](bug-read-blocks-restore.md): One read made an actor's backup unrestorable
+- [read-erases-fields](bug-read-erases-fields.md): In Go, a read erased the fields that its program did not know
+- [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
+- [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
+- [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
+- [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
+- [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
+- [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
+- [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
+- [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
+- [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
+- [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
+- [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
+- [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
+- [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
+- [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
+- [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
+- [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
+- [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
