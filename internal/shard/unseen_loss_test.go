@@ -18,7 +18,7 @@ func TestAReleaseCoversNoLossOfAShardThatIsCutOffInItsRejoin(t *testing.T) {
 	s.wipe()
 	if s.leaders[dcA].dir.Waiting() == nil {
 		t.Log("the shard does not wait")
-		return
+		return // a failure here would pass for the known one
 	}
 	s.cut[dcA] = true
 	s.hold(false)

@@ -58,7 +58,7 @@ func TestFoundersWaitToHearOfAddedNodes(t *testing.T) {
 	}
 }
 
-// The same in a cluster of one datacenter, where only d itself can tell them.
+// The same if the other datacenters have forgotten d too, so that only d itself can tell them.
 func TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain(t *testing.T) {
 	knownbug.Expect(t, "founded-twice")
 	s, l := withSpares(t, 4)

@@ -14,7 +14,7 @@ func TestDiskThatHasShownALossDoesNotReportItAgain(t *testing.T) {
 	old := s.copyDisk(a)
 	if s.converge(); l.losses != 1 {
 		t.Logf("the first report is missing: %d", l.losses)
-		return
+		return // a failure here would pass for the known one
 	}
 	l.write(5)
 	s.replaceDisk(a, old)
