@@ -70,6 +70,12 @@ paths:
               additionalProperties: false
               properties:
                 home: {type: string, description: Where to create it. The default is this node's datacenter., examples: [eu-west]}
+                tombstone:
+                  type: string
+                  pattern: "^[0-9]+$"
+                  description: |
+                    For a caller that may try again while an earlier try is still on its way. Send "0" first. If the key's last actor has been destroyed,
+                    the answer is 409 `confirm_actor` with the value to send next. A try that comes late then cannot bring the key back after a destroy.
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         "201": {$ref: "#/components/responses/Actor"}
@@ -726,6 +732,7 @@ components:
         | 404 | `unknown_route` | no | The path is none of those on this page. |
         | 405 | `method_not_allowed` | no | See the `Allow` header. |
         | 409 | `stale_actor` | yes | That actor has been destroyed. Resolve the key again; do not repeat the pin. |
+        | 409 | `confirm_actor` | yes | Only for a get-or-create that has `tombstone`. Repeat it with the one in this answer. |
         | 409 | `conflict` | no | Somebody else has made or changed the namespace. |
         | 409 | `idempotency_key_reused` | no | The `Idempotency-Key` was already used for a different request to this actor. |
         | 409 | `still_heard` | no | The datacenter is not lost: someone still hears it. |
@@ -1029,6 +1036,9 @@ components:
         fence:
           type: string
           description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing. If you never had its answer, try again at once with this as `Berth-Fence`.
+        tombstone:
+          type: string
+          description: With `confirm_actor`, what the get-or-create must name in order to create the key's next actor.
         stream_opened:
           type: boolean
           description: The call streams, and failed after its handler could start but before its first part. A retry would be a second run.

@@ -89,7 +89,10 @@ func (h *Home) recordLoss() {
 	for _, key := range slices.Sorted(maps.Keys(h.remains)) {
 		h.t.Timers.Set(&h.remains[key].expiry, h.t.Now)
 	}
-	h.outboxes.Clear()
+	// An actor that came after a late loss keeps its connections, and only a sweep of its outbox runs their close hooks.
+	if loss.Life >= loss.FoundIn {
+		h.outboxes.Clear()
+	}
 }
 
 // changeLosses changes a copy, since other threads read the present one.

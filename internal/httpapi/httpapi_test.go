@@ -98,6 +98,8 @@ func TestRequests(t *testing.T) {
 	}{
 		{"PUT k", "", nil, &wire.Request{Op: wire.Op_GET_OR_CREATE}},
 		{"PUT k", `{"home": "eu-west"}` + "\n", nil, &wire.Request{Op: wire.Op_GET_OR_CREATE, Home: "eu-west"}},
+		{"PUT k", `{"tombstone": "0"}`, nil, &wire.Request{Op: wire.Op_GET_OR_CREATE, FailsOver: true}},
+		{"PUT k", `{"tombstone": "2"}`, nil, &wire.Request{Op: wire.Op_GET_OR_CREATE, FailsOver: true, Tombstone: 2}},
 		{"GET k", "", pin, &wire.Request{Op: wire.Op_LOOKUP}},
 		{"GET k?consistent=false", "", nil, &wire.Request{Op: wire.Op_LOOKUP}},
 		{"GET k?consistent=true", "", nil, &wire.Request{Op: wire.Op_LOOKUP_AUTHORITATIVE}},
@@ -163,6 +165,8 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		{"PUT " + actors + "k", `{"home":`, nil, 400},
 		{"PUT " + actors + "k", `{"home":1}`, nil, 400},
 		{"PUT " + actors + "k", `{"hom":"x"}`, nil, 400},
+		{"PUT " + actors + "k", `{"tombstone":"-1"}`, nil, 400},
+		{"POST " + actors + "k/move", `{"home":"x","tombstone":"2"}`, nil, 400},
 		{"PUT " + actors + "k", `{}}`, nil, 400},
 		{"PUT " + actors + "k", `null`, nil, 400},
 		{"PUT " + actors + "k", "", []string{"Berth-Actor-Id: " + id}, 400},
@@ -242,6 +246,14 @@ func TestErrorsAreAsDocumented(t *testing.T) {
 		if !strings.Contains(string(doc), row) {
 			t.Errorf("openapi.yaml has no row %s", row)
 		}
+	}
+}
+
+func TestACreateIsToldWhichTombstoneToName(t *testing.T) {
+	b := &backend{reply: &wire.Reply{Binding: &wire.Binding{Version: 2, Destroyed: true}, Error: &wire.Error{Code: wire.CodeConfirmActor}}}
+	w := b.do(t, "PUT "+actors+"k", `{"tombstone":"0"}`)
+	if w.Code != http.StatusConflict || !strings.Contains(w.Body.String(), `"tombstone":"2"`) {
+		t.Fatalf("it does not name the tombstone: %d %s", w.Code, w.Body)
 	}
 }
 

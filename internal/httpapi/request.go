@@ -140,14 +140,26 @@ func parseBody(w http.ResponseWriter, r *http.Request, req *wire.Request) (err *
 	case wire.Op_CALL:
 		req.Body, err = readBody(w, r, wire.MaxBody)
 		return err
-	case wire.Op_GET_OR_CREATE, wire.Op_MOVE:
+	case wire.Op_GET_OR_CREATE:
+		var options struct {
+			Home      string  `json:"home"`
+			Tombstone *uint64 `json:"tombstone,string"`
+		}
+		if err := readOptions(w, r, &options); err != nil {
+			return err
+		}
+		if req.Home = options.Home; options.Tombstone != nil {
+			req.FailsOver, req.Tombstone = true, *options.Tombstone
+		}
+		return nil
+	case wire.Op_MOVE:
 		var options struct {
 			Home string `json:"home"`
 		}
 		if err := readOptions(w, r, &options); err != nil {
 			return err
 		}
-		if req.Home = options.Home; req.Home == "" && req.Op == wire.Op_MOVE {
+		if req.Home = options.Home; req.Home == "" {
 			return badRequest(`a move needs a body such as {"home": "eu-west"}`)
 		}
 		return nil

@@ -43,6 +43,7 @@ var statuses = map[string]int{
 	wire.CodeStreamBroken:     http.StatusServiceUnavailable,
 	wire.CodePartsLost:        http.StatusConflict,
 	wire.CodeStaleActor:       http.StatusConflict,
+	wire.CodeConfirmActor:     http.StatusConflict,
 	wire.CodeUnavailable:      http.StatusServiceUnavailable,
 	wire.CodeNoMajority:       http.StatusServiceUnavailable,
 	wire.CodeNoHost:           http.StatusServiceUnavailable,
@@ -63,6 +64,7 @@ type problem struct {
 	Executed  string `json:"executed"`
 	CutOff    bool   `json:"cut_off,omitempty"`
 	Fence     uint64 `json:"fence,omitempty,string"`
+	Tombstone uint64 `json:"tombstone,omitempty,string"`
 	// StreamOpened tells a client that a retry would be a second run of a stream's handler.
 	StreamOpened bool `json:"stream_opened,omitempty"`
 }
@@ -86,6 +88,10 @@ func setActorHeaders(w http.ResponseWriter, reply *wire.Reply) {
 func respond(w http.ResponseWriter, op wire.Op, reply *wire.Reply) {
 	setActorHeaders(w, reply)
 	switch {
+	case reply.Error.GetCode() == wire.CodeConfirmActor:
+		p := problemOf(reply.Error)
+		p.Tombstone = reply.Binding.GetVersion()
+		refuseWith(w, p)
 	case reply.Error != nil:
 		refuse(w, reply.Error)
 	case op == wire.Op_CALL && looksLikeJSON(reply.Body):

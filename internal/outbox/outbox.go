@@ -344,6 +344,10 @@ func (o *Outboxes) review(x *box) {
 // sweep has this node's gateway close the connections of absent parties, since only a gateway can call an actor.
 // Doing so wrongly costs their clients a reconnect, and nothing else.
 func (o *Outboxes) sweep(x *box) {
+	if b := o.dir.Binding(x.key); o.dir.Owns(b) && o.outdated(b) {
+		o.end(x, nil) // its connections are erased when it next wakes, and a sweep must not wake it for that
+		return
+	}
 	o.t.Timers.Set(&x.sweeping, o.t.Now+sweepEvery)
 	left := maxSwept
 	for _, party := range x.stored.Parties {
@@ -395,7 +399,7 @@ func (o *Outboxes) Erase(b *wire.Binding) {
 	o.t.Write(kv.Delete, lead.States, prefix, []byte{wire.OutboxKey}, nil)
 }
 
-// Clear ends every actor's sockets, after a loss of data.
+// Clear ends every actor's sockets, after a loss of data that affects them all.
 func (o *Outboxes) Clear() {
 	o.t.Clear(lead.Audiences) // one write, however many actors have sockets
 	for _, key := range slices.Sorted(maps.Keys(o.boxes)) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -189,5 +190,44 @@ func TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss(t *testing.T)
 	s.run(2 * prologue)
 	if markOf(s.call(dcB).woken.Entries) == 0 {
 		t.Fatal("the actor was never told of the first loss")
+	}
+}
+
+// The rejoin closes every socket. Only an actor that is told of the loss has its connections erased, so any other needs a sweep.
+func TestALateLossLeavesNoConnectionBehind(t *testing.T) {
+	for name, meanwhile := range map[string]func(*backupStage){
+		"one leader":  func(*backupStage) {},
+		"two leaders": func(s *backupStage) { s.electOn(dcA, s.diskOf(dcA)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLateWitness(t, func(s *backupStage, _ disk, show func()) {
+				const spared = kind + "later"
+				for _, key := range []string{savedKey, spared} {
+					h := s.create(key)
+					h.saves++
+					s.say(h, &wire.Save{
+						Term: h.term, Key: key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
+						Outbox: &wire.Outbox{Epoch: h.woken.Generation, Parties: []string{party}},
+					})
+					s.run(10 * tick)
+				}
+				show()
+				meanwhile(s)
+				swept, l := map[string]bool{}, s.leaders[dcA]
+				transmit := l.t.Transmit
+				l.t.Transmit = func(f wire.Frame) {
+					if m, ok := f.Body.(*wire.Sweep); ok {
+						swept[m.Key] = true
+					}
+					transmit(f)
+				}
+				if s.run(15 * time.Second); !swept[spared] {
+					s.Fatal("nobody closes the connection of the actor that lost nothing")
+				}
+				if swept[savedKey] || l.t.Stored(lead.Audiences, savedKey, new(wire.Audience)) {
+					s.Fatal("the connections of the actor that lost state are still listed")
+				}
+			})
+		})
 	}
 }

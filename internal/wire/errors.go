@@ -54,7 +54,7 @@ const (
 	CodeDiskFull    = "disk_full" // see Space
 )
 
-// Berth's own processes act on these, and users never see them.
+// Berth's own processes act on these. Users see only confirm_actor, and only over HTTP, if they ask for it.
 const (
 	CodeStaleRoute   = "stale_route"   // that generation does not run here, or that binding was replaced
 	CodeConfirmActor = "confirm_actor" // see Request.FailsOver

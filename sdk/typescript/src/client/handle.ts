@@ -90,7 +90,9 @@ export class ActorHandle<D> {
 
   /** Opens a WebSocket that reconnects by itself. */
   connect(options: SocketOptions = {}): Socket {
-    return new Socket(this.#shared.nodes, `${this.#path}/connect`, this.#options, options);
+    const creates = this.#creates && !this.#options.id;
+    const create = creates ? (signal: AbortSignal) => this.getOrCreate({ signal }) : undefined;
+    return new Socket(this.#shared.nodes, `${this.#path}/connect`, { ...this.#options, create }, options);
   }
 
   /** Returns the key's actor, creating it if there is none. Callers that race, anywhere, get the same. */
@@ -235,10 +237,33 @@ export class ActorHandle<D> {
   }
 
   #find(how: "create" | "consistent" | "routine", left: number, signal: AbortSignal | undefined) {
-    const request: Request =
-      how === "create"
-        ? { method: "PUT", path: this.#path, body: JSON.stringify({ home: this.#options.home }) }
-        : { method: "GET", path: `${this.#path}?consistent=${how === "consistent"}` };
+    if (how === "create") return this.#create(left, signal);
+    return this.#ask({ method: "GET", path: `${this.#path}?consistent=${how === "consistent"}` }, left, signal);
+  }
+
+  /** It creates only after a tombstone that it names, so that an attempt which comes late cannot bring a key back. */
+  async #create(left: number, signal: AbortSignal | undefined) {
+    const deadline = performance.now() + left;
+    let doubt = false;
+    for (let tombstone = "0"; ; left = deadline - performance.now()) {
+      const body = JSON.stringify({ home: this.#options.home, tombstone });
+      try {
+        return await this.#ask({ method: "PUT", path: this.#path, body }, left, signal);
+      } catch (error) {
+        if (!(error instanceof BerthError)) throw error;
+        doubt ||= error.executed === "maybe";
+        const executed = doubt ? "maybe" : "no";
+        if (error.code !== "confirm_actor") throw Object.assign(error, { executed });
+        const shown = (error as { tombstone?: string }).tombstone;
+        if (!shown || shown === tombstone || performance.now() >= deadline) {
+          throw new BerthError("unavailable", error.detail, { executed });
+        }
+        tombstone = shown;
+      }
+    }
+  }
+
+  #ask(request: Request, left: number, signal: AbortSignal | undefined) {
     return this.#shared.nodes.send({ ...request, left, signal }, async (response) => ({
       ...(await readInfo(response)),
       created: response.status === 201,

@@ -185,12 +185,9 @@ export class Nodes {
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
         return await read(response);
       }
-      const refusal = problem(
-        await response.text(),
-        `HTTP status ${response.status}`,
-        response.status,
-        attempt.streams,
-      );
+      const text = await response.text();
+      const refusal = problem(text, `HTTP status ${response.status}`, response.status, attempt.streams);
+      if (refusal.code === "confirm_actor") throw Object.assign(refusal, { tombstone: JSON.parse(text).tombstone });
       if (refusal.code !== "idempotency_key_reused") throw refusal;
       throw Object.assign(refusal, { actorId: response.headers.get("Berth-Actor-Id") ?? undefined });
     } catch (error) {

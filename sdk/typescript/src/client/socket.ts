@@ -1,7 +1,7 @@
 import type { Message, SocketClose } from "../context.js";
+import { BerthError } from "../errors.js";
 import { copyMessage } from "../input.js";
 import { backoff, pause } from "../retry/wait.js";
-import type { ActorOptions } from "./handle.js";
 import { Heartbeats } from "./heartbeat.js";
 import type { Nodes } from "./nodes.js";
 
@@ -21,6 +21,8 @@ const ACCEPTED = "berth.accepted";
 const REFUSED = "berth.refused";
 /** A node that stops, a connection that breaks, a message that may be lost, and "try again later". */
 const RETRYABLE = new Set([1001, 1006, 1012, 1013]);
+const CLOSE_TRY_LATER = 1013;
+const CLOSE_REFUSED = 1008;
 /** A browser can give a WebSocket no header, so the token is offered as a subprotocol. The next ones go as messages for the node. */
 const TOKEN = "berth.token.";
 const REFRESH = "\0berth-token ";
@@ -51,6 +53,14 @@ export interface SocketOptions {
   readonly onClose?: (close: SocketClose) => void;
 }
 
+/** The actor that a socket is for. */
+interface Target {
+  readonly id?: string;
+  readonly home?: string;
+  /** Gives the key an actor, if the socket may do that. */
+  readonly create: ((signal: AbortSignal) => Promise<unknown>) | undefined;
+}
+
 type Callback = "onOpen" | "onMessage" | "onInterrupt" | "onClose";
 
 /** The part of the standard WebSocket that is used here. */
@@ -74,6 +84,12 @@ type RawConstructor = new (url: string, protocols: string[]) => Raw;
 const loadWebSocket = async () =>
   ((globalThis as { WebSocket?: unknown }).WebSocket ?? (await import("ws")).WebSocket) as RawConstructor;
 
+/** The close with which a node would have refused a connect for the same reason. */
+function refusalOf(error: unknown): SocketClose {
+  if (!(error instanceof BerthError)) return { code: 1006, reason: `could not connect: ${error}` };
+  return { code: error.retryable ? CLOSE_TRY_LATER : CLOSE_REFUSED, reason: `${error.code}: ${error.detail}` };
+}
+
 /** A WebSocket to an actor. It stays open while that sleeps, moves or loses its host, and reconnects if it does break. */
 export class Socket {
   /** Resolves when the socket is over, with what `onClose` gets. */
@@ -90,7 +106,7 @@ export class Socket {
   #failure: SocketClose | undefined;
 
   /** @internal */
-  constructor(nodes: Nodes, path: string, target: ActorOptions, options: SocketOptions) {
+  constructor(nodes: Nodes, path: string, target: Target, options: SocketOptions) {
     this.#options = options;
     const close = () => this.close();
     if (options.signal?.aborted) close();
@@ -155,10 +171,11 @@ export class Socket {
     }
   }
 
-  async #keep(nodes: Nodes, path: string, target: ActorOptions): Promise<SocketClose> {
+  async #keep(nodes: Nodes, path: string, target: Target): Promise<SocketClose> {
     const { signal } = this.#closing;
     const { tokens } = nodes;
     const WebSocket = await loadWebSocket();
+    let created = false;
     for (let failures = 0; !signal.aborted; failures++) {
       const { url } = nodes;
       const began = performance.now();
@@ -172,6 +189,16 @@ export class Socket {
       } catch (error) {
         end = { code: 1006, reason: `could not connect: ${error}` }; // as when the function for the query throws
       }
+      // Reconnecting must not bring back an actor that was destroyed meanwhile.
+      if (target.create && this.#early && end.code === CLOSE_REFUSED && end.reason.startsWith("not_found:")) {
+        const failure = await target.create(signal).then(() => undefined, refusalOf);
+        if (signal.aborted) break;
+        if (!failure && !created) {
+          created = true;
+          continue;
+        }
+        end = failure ?? { code: CLOSE_TRY_LATER, reason: "unavailable: the actor was destroyed meanwhile" };
+      }
       const wantsToken = tokens?.renewable && end.reason.startsWith("unauthenticated:");
       if (wantsToken) tokens.doubt();
       if (signal.aborted || !(wantsToken || RETRYABLE.has(end.code))) return end;
@@ -183,14 +210,14 @@ export class Socket {
     return signal.reason;
   }
 
-  #query({ home, create = true, id }: ActorOptions): URLSearchParams {
+  #query({ id, home }: Target): URLSearchParams {
     const { query, heartbeat = true } = this.#options;
     return new URLSearchParams({
       ...(typeof query === "function" ? query() : query),
       ...(home && { "berth-home": home }),
       ...(id && { "berth-actor-id": id }),
-      // Reconnecting must not bring back an actor that was destroyed meanwhile.
-      "berth-create": String(create && this.#early !== undefined),
+      // Creating is left to a request of its own. A connect that was given up on could otherwise bring a key back.
+      "berth-create": "false",
       "berth-heartbeat": String(heartbeat),
       "berth-refusal": "close",
     });
