@@ -38,9 +38,9 @@ Two scenarios first missed their bugs. `deposed` needs one shard, little load, a
 
 At `050e338b`, each once:
 
-- **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again.
+- **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again. [Fixed](bug-late-attempt-creates.md).
 - **W5,** in the other audit's `late-disk`, seed 935072818. A socket was opened after `dc vouch --off`. The missing disk returned and showed a loss, so the shard rejoined, and closed that socket with 1012.
-  Its actor had lost nothing, and was not told. Its close hook never ran, and it still listed the connection two minutes later.
+  Its actor had lost nothing, and was not told. Its close hook never ran, and it still listed the connection two minutes later. [Fixed](bug-late-loss-skips-close-hook.md).
 - **D4 and X6,** in `vouch 4`, seed 132552004, after a false vouch. An actor that had moved away ran again in its old home. One write there was never reported as lost, and that copy's generation was above the true one's, which is what X6 saw.
 - An alarm of a busy actor was over 2 s late, in the other audit's `power-cut-of-4`, seed 866843569, at a load average of 147. The cause is not known.
 
