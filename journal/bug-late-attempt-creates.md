@@ -18,3 +18,5 @@ The TypeScript client always sends it. Its connects never create: after `not_fou
 As in Go, a connect that the actor refuses, or that its kind does not take, may have created it. HTTP has one more field and one more error code, and this client needs a node that knows them.
 
 A caller that uses plain HTTP and names no tombstone is as before: each try is a request of its own, and one that got no answer may yet create an actor until its deadline.
+
+**Rerun.** The audit's scenario passed with the same seed. Its timing varies, so the test is the proof.

@@ -13,3 +13,5 @@ One that awaits its mark is taken off the list, and is not woken. Any other has 
 The mutants are `home_forgets_connections_that_a_late_loss_spares` and `outbox_wakes_an_actor_that_lost_state`.
 
 **Cost.** A sweep reads the actor's binding. The hook runs about 12 s after the rejoin, as for any socket whose node has vanished.
+
+**Rerun.** The audit's scenario passed with the same seed. Its timing varies, so the test is the proof.
