@@ -45,3 +45,12 @@ The protocol has three more fields, and HTTP has `Berth-Attempt`, `Berth-Fence` 
   A try that names a fence is now copied only after half of its time, and the client stays with the node that refused. So a node that freezes just then costs up to 5 s. `fence.test.ts` shows it.
 
 The first three have mutants.
+
+## What a third check found
+
+Skipping the number that the call names was not enough, since every first fence was still number 1. An attempt that was held up could name 1 while the call had gone on to name a later fence.
+Or the attempt that named 1 could join only after the new fence had been saved. Either passed the fence of the key's next actor, or of one that had lost its state, and could write after the answer.
+
+In both hosts, an actor whose first slot has a fence now starts at an age that is drawn from its ID and generation. No receipt expires any sooner or later for it. Two such actors draw the same number once in a million times.
+`TestAnAttemptThatNamesAnEarlierFenceOfLostStateDoesNotPass`, `TestAnAttemptThatJoinsASavedFenceDoesNotKnowItsNumber` and `fence.test.ts` show it, and it has a mutant.
+The test of the skip in `fence.test.ts` named 1. It now names the number that its actor is about to draw, or it would pass without the skip.

@@ -2,8 +2,11 @@ package host
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"berth.dev/berth/internal/wire"
 )
 
 // A call that succeeds without writing leaves no receipt. If it has been repeated, another attempt at it could then arrive
@@ -31,9 +34,18 @@ func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
 	return uint64(found.expires-receiptLife[brief]-r.born) + 1
 }
 
+// firstAge returns the age at which an actor saves its first slot, which has these calls in it. If a fence could be saved at
+// age 0, every new or emptied actor would give out the same number, and an attempt that met it at one would pass it at the next.
+func (a *actor) firstAge(calls []*Call) time.Duration {
+	if !slices.ContainsFunc(calls, func(c *Call) bool { return c.fenced }) {
+		return 0
+	}
+	return time.Duration(wire.HashKey(a.id+strconv.FormatUint(a.generation, 10)) % uint64(time.Millisecond))
+}
+
 // ageToSave returns the age for a slot with these calls in it. Each of their fences gets a number that no attempt can know yet.
 // It is above that of the call's last fence, even if the clock has not moved. Nor is it the one that the call names, which
-// may be from an earlier actor of the key, or from state that was lost: every actor's age starts at 0.
+// may be from an earlier actor of the key, or from state that was lost.
 func (r *receipts) ageToSave(calls []*Call, now time.Duration) uint64 {
 	age := uint64(now - r.born)
 	for _, c := range calls {

@@ -139,7 +139,7 @@ func TestAnInnerReadThatWasGivenUpOnIsNoAnswer(t *testing.T) {
 	s.want()
 }
 
-// The first fence of any actor that has saved nothing has the same number. The call met one at an actor that has since
+// The two actors draw the same number for their first fences. The call met one at an actor that has since
 // been destroyed, or has lost its state, and both of its attempts here name that.
 func TestAFenceNeverHasTheNumberThatItsCallNames(t *testing.T) {
 	elsewhere := awakeStory(t).fenceOff("a", 0)
@@ -165,4 +165,43 @@ func TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor(t *testing.T) {
 	}
 	s.hear(nodeA, &wire.Reply{Seq: first, Body: []byte("busy")})
 	s.want()
+}
+
+// successorOf starts with a later generation that has found nothing saved, as after a loss of the actor's state.
+func successorOf(first *story) *story {
+	s := newStory(first.t)
+	s.generation = first.generation + 1
+	s.renew()
+	s.want("heartbeat")
+	s.wake()
+	return s
+}
+
+// The call met two fences before the state was lost. An attempt that names the first has been held up.
+func TestAnAttemptThatNamesAnEarlierFenceOfLostStateDoesNotPass(t *testing.T) {
+	lost := awakeStory(t)
+	first := lost.fenceOff("a", 0)
+	lost.pass(time.Millisecond)
+	second := lost.fenceOff("a", first)
+
+	s := successorOf(lost)
+	s.fenceOff("a", second)
+	s.again("a", first)
+	s.want("#3 unavailable")
+}
+
+// An attempt from before the call's first fence arrives first, so the host has not heard the number when it saves its own.
+func TestAnAttemptThatJoinsASavedFenceDoesNotKnowItsNumber(t *testing.T) {
+	lost := awakeStory(t)
+	met := lost.fenceOff("a", 0)
+
+	s := successorOf(lost)
+	s.again("a", 0)
+	s.finish("busy")
+	s.again("a", met)
+	s.skip()
+	s.ack()
+	s.want("#1 busy", "#2 busy")
+	s.again("a", met)
+	s.want("#3 unavailable")
 }

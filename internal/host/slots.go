@@ -71,7 +71,7 @@ func (s *Shard) loadReceipts(a *actor, entries []*wire.Entry) {
 // saveReceipts adds to a Save the backlog's receipts, and the deletion of expired ones.
 func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 	if a.receipts == nil {
-		a.receipts = &receipts{born: s.now}
+		a.receipts = &receipts{born: s.now - a.firstAge(a.work.backlog.writers[brief])}
 	}
 	r, backlog := a.receipts, &a.work.backlog
 	age := r.ageToSave(backlog.writers[brief], s.now)

@@ -37,9 +37,33 @@ test("a repeat that only reads saves a fence, which outlasts its host and lets o
   deepEqual(await next.call("take", { idempotencyKey: "a", fence }), ["reply 3: unavailable"]);
 });
 
+/** Takes a repeat that only reads all the way through, and returns the fence that the next attempt meets. */
+async function fenceOff(story: Story, fence = 0n): Promise<bigint> {
+  await story.call("take", { idempotencyKey: "a", repeat: true, fence });
+  await story.saved(story.saves.length);
+  await story.call("take", { idempotencyKey: "a" });
+  const met = story.replies.at(-1)?.error?.fence;
+  ok(met);
+  return met;
+}
+
+test("an attempt that names an earlier fence of lost state does not pass", async () => {
+  const lost = await Story.awake(lock);
+  const first = await fenceOff(lost);
+  await lost.wait(1);
+  const second = await fenceOff(lost, first);
+
+  const story = new Story(lock);
+  story.generation = lost.generation + 1n;
+  await story.lease();
+  await story.state();
+  await fenceOff(story, second);
+  deepEqual(await story.call("take", { idempotencyKey: "a", fence: first }), ["reply 3: unavailable"]);
+});
+
 test("a fence never has a number that its call names, though the clock stands still or the call met it elsewhere", async () => {
   const story = await Story.awake(lock);
-  let fence = 1n; // that of the first fence of any actor that has saved nothing
+  let fence = await fenceOff(await Story.awake(lock)); // this actor draws the same number
   for (const save of [1, 2]) {
     await story.call("take", { idempotencyKey: "a", repeat: true, fence });
     await story.saved(save);

@@ -86,7 +86,7 @@ export class Receipts {
   /**
    * Returns the age for a slot with these calls in it. Each of their fences gets a number that no attempt can know yet.
    * It is above that of the call's last fence, even if the clock has not moved. Nor is it the one that the call names,
-   * which may be from an earlier actor of the key, or from state that was lost: every actor's age starts at 0.
+   * which may be from an earlier actor of the key, or from state that was lost.
    */
   ageToSave(calls: readonly Pick<Call, "idempotencyKey" | "fence" | "fenced">[], now: number): bigint {
     const fenced = calls.filter((call) => call.fenced);

@@ -245,13 +245,24 @@ export class Storage {
   #addReceipts(save: Save, { writers, age }: Backlog): void {
     const now = this.#host.now();
     if (!age && writers[0].length + writers[1].length === 0) return;
-    this.receipts ??= new Receipts(this.#host.receipts, now);
+    this.receipts ??= new Receipts(this.#host.receipts, now - firstAge(this.#of, writers[0]));
     for (const receiptClass of [0, 1] as const) {
       if (writers[receiptClass].length > 0) addSlot(save, this.receipts, receiptClass, writers[receiptClass], now);
     }
     if (age) save.entries.push(create(EntrySchema, encodeAge(this.receipts.age(now))));
     for (const number of this.receipts.takeSurplus(age)) save.entries.push(entry(slotKey(number), null));
   }
+}
+
+/**
+ * Returns the age at which an actor saves its first slot, which has these calls in it. If a fence could be saved at age 0,
+ * every new or emptied actor would give out the same number, and an attempt that met it at one would pass it at the next.
+ */
+function firstAge({ id, generation }: Generation, calls: readonly Call[]): number {
+  if (!calls.some((call) => call.fenced)) return 0;
+  let hash = 0;
+  for (const character of id + generation) hash = Math.imul(hash ^ character.charCodeAt(0), 0x9e3779b1);
+  return (hash >>> 0) / 2 ** 32;
 }
 
 /**
