@@ -114,6 +114,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that is repeated after 16 later ones destroys the key's actor
 - [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard takes a datacenter out of its load balancer
 - [overload-not-refused](bug-overload-not-refused.md): Overload is not always refused in time
+- [overwrites-run-out](bug-overwrites-run-out.md): A shard lets only 1,000 intact actors be overwritten
 - [partial-declaration](bug-partial-declaration.md): A declaration of loss can fail after some shards have saved it
 - [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherits are not counted
@@ -163,6 +164,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
 - [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
+- [late-attempt-creates](bug-late-attempt-creates.md): An attempt that came late brought a destroyed key back
+- [late-loss-skips-close-hook](bug-late-loss-skips-close-hook.md): A late loss left a connection that was never closed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
