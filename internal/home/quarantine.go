@@ -185,7 +185,8 @@ func (h *Home) addSuspect(key string, generation uint64, limit int) *wire.Suspec
 		return record
 	}
 	h.t.Note("suspected an actor of killing its host")
-	record.Generation, record.Expires = generation, int64(h.t.Age()+suspectLife)
+	// An actor may run while its alarms still have hours to wait, and the record must outlast that.
+	record.Generation, record.Expires = generation, max(record.Expires, int64(h.t.Age()+suspectLife))
 	record.Crashes++
 	h.t.Put(lead.Suspects, key, record)
 	h.sweepSuspectsBy(h.t.Age() + sweepSuspectsEvery)
@@ -230,7 +231,7 @@ func (h *Home) setQuarantine(record *wire.Suspect, calls, alarms time.Duration) 
 	h.sweepSuspectsBy(now)
 }
 
-// noteReturn is called when a host gets a session. If it was taken for dead during a trial, it was only cut off or paused,
+// noteReturn is called when a host with no session speaks, if only to leave. If it was taken for dead during a trial, it was only cut off or paused,
 // and no longer counts: the quarantine that it caused ends, and a later one becomes a step shorter.
 func (h *Home) noteReturn(host wire.Addr) {
 	record := h.suspects.missing[host]

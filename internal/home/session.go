@@ -121,6 +121,9 @@ func (h *Home) recallCalls(s *session) {
 // onHeartbeat renews a host's lease. A host that is new, or was declared dead, gets a new session first.
 func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 	s := h.byHost[host]
+	if s == nil {
+		h.noteReturn(host)
+	}
 	if m.Gone {
 		if s != nil {
 			h.endSession(s)
@@ -137,7 +140,6 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion, Lease: m.Lease}
 		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
-		h.noteReturn(host)
 	}
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full

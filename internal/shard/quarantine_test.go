@@ -355,3 +355,44 @@ func TestAHostThatAnOperatorCutOffHasNotDied(t *testing.T) {
 	s.kill()
 	s.wantCode(neighbour, "")
 }
+
+// Its process was told to end while it was paused, so its first word is its last.
+func TestAHostThatComesBackOnlyToLeaveDoesNotCountAsKilled(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(neighbour)
+	s.kill()
+	away := &host{addr: s.host.addr, dc: s.host.dc}
+	s.killInTrial(neighbour, "add")
+	s.say(away, &wire.Heartbeat{Gone: true})
+	s.run(time.Second)
+	s.wantCode(neighbour, "")
+}
+
+func TestAHostThatDiesDuringACallDoesNotShortenTheWaitOfAnAlarm(t *testing.T) {
+	s := newPoisonStage(t)
+	rings := 0
+	s.onRing = func(*host, *wire.Ring) { rings++ }
+	s.route(poison, 0)
+	alarms := &alarmStage{stage: s.stage}
+	alarms.setAlarm(s.host, &wire.Ring{Key: poison, Id: s.host.woken.Id, Generation: s.host.woken.Generation}, s.now)
+	s.run(100 * time.Millisecond)
+	for step := range 5 { // the last of these puts the alarm off for 19 minutes
+		if step > 0 {
+			s.try(s.host.woken, "$alarm")
+		}
+		generation := s.host.woken.Generation
+		for s.kill(); step < 4 && s.host.woken.Generation == generation; {
+			s.run(100 * time.Millisecond)
+		}
+	}
+	rings = 0
+	s.run(20 * time.Second)
+	s.hang(poison)
+	s.kill()
+	if s.run(18 * time.Minute); rings > 0 {
+		t.Fatal("wrong verdict: the alarm was rung during its quarantine")
+	}
+	if s.run(time.Minute); rings == 0 {
+		t.Fatal("the alarm was lost")
+	}
+}

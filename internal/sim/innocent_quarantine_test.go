@@ -55,10 +55,14 @@ func (s *faultsHarmless) awaitHandler(t *testing.T) *host {
 	return h
 }
 
-func (s *faultsHarmless) requireService(t *testing.T) {
+func (s *faultsHarmless) requireService(t *testing.T, limit time.Duration) {
 	t.Helper()
 	healedAt := s.now
-	s.runFor(5 * time.Minute)
+	s.runFor(limit)
+	if s.servedAt < healedAt {
+		t.Errorf("the actor has not served within %v: %v", limit, s.refusal)
+	}
+	s.runFor(5*time.Minute - limit)
 	if s.final != nil {
 		t.Errorf("a call failed, and not as retryable: %v", s.final)
 	}
@@ -78,7 +82,7 @@ func TestCutsInsideADatacenterCostOnlyRetryableErrorsAndSeconds(t *testing.T) {
 				s.after(4*time.Second, func() { there(); back() })
 			}
 			s.runFor(4 * time.Second)
-			s.requireService(t)
+			s.requireService(t, 5*time.Second)
 		})
 	}
 }
@@ -94,7 +98,7 @@ func TestAnActorOutlivesTwoHostsThatAreKilledFromOutside(t *testing.T) {
 				s.after(time.Second, h.restart)
 			}
 			s.runFor(time.Second)
-			s.requireService(t)
+			s.requireService(t, recoveryTime)
 		})
 	}
 }

@@ -16,10 +16,10 @@ const (
 	pollEvery    = 250 * time.Millisecond
 )
 
-// await runs the world until nothing is lacking. The limit counts from the end of any quarantine that Berth is allowed.
+// await runs the world until nothing is lacking. The limit has room for a first quarantine, and grows only for a longer one.
 func (w *world) await(limit time.Duration, complaint string, lacking func() string) {
 	for deadline := w.now + limit; lacking() != ""; w.runFor(pollEvery) {
-		if deadline = max(deadline, w.quarantinesEnd()+limit); w.now >= deadline {
+		if deadline = max(deadline, w.longQuarantinesEnd()-firstQuarantine+limit); w.now >= deadline {
 			w.failf("%s: %s", complaint, lacking())
 		}
 	}
