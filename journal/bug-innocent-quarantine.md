@@ -32,5 +32,13 @@ A refusal that is not retryable, or a host that is blamed without a trial, fails
 | `TestOnlyTheActorOnTrialIsQuarantined`, `TestATrialWhoseEndWasLostIsNotBlamedForALaterDeath` | Their hosts die for good, since one that comes back now proves nothing. The second quarantine's code is `unavailable`. |
 | `TestPoison` | The repeated call must be refused as quarantined and retryable, and no longer for an hour. Still only two hosts may die. |
 
+The replacements were [checked independently](tests-that-failed-by-chance.md#independent-check).
+
+**Found by attacking the fix.**
+
+- A host that was taken for dead, and whose next word was that it was leaving, still counted as killed, since only a new session cleared it. Any heartbeat now does (`TestAHostThatComesBackOnlyToLeaveDoesNotCountAsKilled`).
+- If a host died during a call while the actor's alarm was put off for long, the record's life was cut to ten minutes. The alarm then rang early, and its count began again. The life is now never shortened (`TestAHostThatDiesDuringACallDoesNotShortenTheWaitOfAnAlarm`).
+- The guarantees understated what poison can cost. Its quarantines do not grow if harmless calls of the same method pass trials in between, or if it only freezes its host for a while. Both follow from the rule, and are now stated.
+
 **Cost.** Real poison that is sent again, or is an alarm, kills one more host at each step: seven in its first two hours, where it killed three. An alarm that freezes its host for over 3 s and then lets it go on does so every 18 s, where it was given up after the third time.
 A harmless actor that loses two hosts for good is still refused for 18 s. The record `Suspect` has changed.

@@ -10,7 +10,7 @@ Each entry says what was wrong with the test, and why its replacement is as stri
 | The store's `TestOldDisksAreNeverServedAsCurrent/seed=1797` | A leader froze just after its election, thawed after a takeover, and reported `Elected` from old acknowledgements. The ledger took its lines for current. | A term of an older epoch that is not suspect counts as disowned (`store/ledger_test.go: onElected`). | Any commit by such a term fails the test as "two histories". |
 | `TestRestores` 17592506044438, "not held" | A home recorded the size of a sleeping actor, which rewrites its placement. The checker took that for a wake. | `sim/backups.go: wakes` | It leaves out only a placement that repeats the generation and the session on the disk, when that session has ended. No host can run that. |
 | Agents with restores, "torn backup" and "restored in the wrong place" | The checks of backups knew only counters. | Agents' keys are known to `inspectRestoration`, and an agent's backup is not compared with a counter's echo. | No test had both before. The checks of counters are the same. |
-| `TestSurges` 2251800173685269, "no progress" | The model of a slow node went on charging its price after the surge, for as long as it had a backlog. Repeats then kept it slow for ever. | After the surge a frame waits for the backlog, and adds nothing to it (`sim/surge.go: serve`). | Throughput and recovery are judged while the node is still slow, as before. |
+| `TestSurges` 2251800173685269, "no progress" | The model of a slow node went on charging its price after the surge, for as long as it had a backlog. It charged that even for frames that were too old to be handled, so a backlog of 14 s took over 25 s to drain. | After the surge a frame waits for the backlog, and adds nothing to it (`sim/surge.go: serve`). | Throughput and recovery are judged while the node is still slow, as before. |
 | `TestSurges` 2251800153685299 and 2251800163685281, P5 | The same: the final sweep met a node that was still slow, though the checker had been told that the surge was over. | The same. Both seeds pass, and nothing is excused. | |
 | `TestSockets` 1000100051, "needless close" | About 90 sockets had one actor post more than 64 MiB at once, in the part of a run in which no socket may close. The guarantees say that sockets close beyond that. | In that part an actor's large posts stop at 63 MiB (`sim/deeds.go: promisedBurst`). | Every burst that Berth promises to carry is still made. |
 
@@ -50,3 +50,23 @@ What is no longer shown is that the very first range catches each mutant, which 
 | `TestRestores` 19791209300139 and 19792209300135, "no progress" | The operator walked away from a restore that had erased older state, and at the end repeated only its last three files. The guarantees hold such an actor until the restore is run again. | The operator first repeats each file that has such an actor (`sim/operator.go: hasHalfReplacedActor`). | Those restores must finish, and every actor must then serve, as before. |
 | `TestMixedFeatures` 18173831990496973, "restored over newer state" | A newer backup rightly replaced an agent's restored state, which it had not changed. The checker assumed that a hook for lost state always writes, as a counter's does. | `sim/backups.go: unchangedAgent` | The agent's count must still be the one that its hook found, and each of its writes raises that. |
 | `TestMixedFeatures` 107243069933375557, "in a surge, 122 calls were answered" | The node was busy with Saves, many of them alarms', and the floor counts only calls. | A surge has no alarms. | No test had both before. How an overloaded node divides its time between alarms and calls is still untested. |
+
+## Independent check
+
+Somebody who wrote none of these changes read each of them. Only the rows that say so rest on a run as well.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `await` waits for quarantines | For a second quarantine, yes: it rightly lasts 72 s. | **It was not.** Any quarantine of any key, even one long over, gave every wait 19 s more after each fault, the drills' 10 s too. Now a first quarantine earns no time, as before, and a longer one only what it has beyond the first. |
+| P5 excuses `quarantined` | Yes. The guarantees allow that refusal. | Yes, but for that. It needs a refusal of that very operation, and a dead host that held a trial of its key. While faults go on, the length is not judged, and the list of hosts is taken from the home's record. The tests in `shard/quarantine_test.go` check both. |
+| The two directed tests of a harmless actor | | They allowed five minutes. They now allow 5 s after cuts, and 25 s after two kills. |
+| A surge's cost after its end | Yes. In a replay of 2251800173685269 the host's repeats backed off to one in 3.2 s, and the backlog fell steadily from 14 s to 2 s. So no storm of repeats is hidden. | For a surge alone, yes. After a surge amid faults, recovery is now judged on a fast node only. |
+| A surge has no alarms | No old test had both. | Nothing was lost. The mixture stays untested. |
+| `promisedBurst` | Yes. The guarantees already had the limit of 64 MiB. | Yes. It applies only in the last, calm part. |
+| `unchangedAgent`, and agents left out of `inspectBackedUp` | No old test had agents with restores. | Counters are checked as before. Every write of an agent raises its count, so a restore over one is caught. Nothing checks that an agent's backup is whole or fresh. |
+| `wakes`, `refill`, and the store's ledger | Yes. | Yes. A disowned term's proposals are marked late, and the commit of one is fatal. |
+| `dismissOperator` repeats a restore | Yes. The guarantees hold such an actor until a restore has finished. | Yes. It had been added twice, and now runs once. |
+| `cover` and `TestRareBranches` | Yes. | Every old seed is still run and judged, and every note that was required still is. A note may now become six times rarer unnoticed. |
+| `neverReached` | | It gained only new notes and one new wording, and lost one. The simulator does not test those branches. |
+| `TestOneDiskThatFills…` and `TestGuides` | Yes. | Yes, apart from the demand for speed and the certain refusals that are named above. |
+| The tests of quarantine in `shard`, and `TestPoison` | Yes. They demanded the old rule. | Yes. `TestPoison` no longer reads the length, which `shard` checks to within 2 s. |

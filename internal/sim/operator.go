@@ -321,13 +321,5 @@ func (w *world) dismissOperator(alive []*datacenter) {
 		})
 		w.inspectRestored(file)
 	}
-	// A restore that had erased older state when the operator walked away must be run again. No release ends that hold.
-	for i, file := range slices.Backward(w.operator.files) {
-		if w.hasHalfReplaced(file) {
-			w.require(func(e errands) {
-				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
-			})
-		}
-	}
 	w.releaseForGood(alive)
 }

@@ -41,7 +41,7 @@ func (n *node) serve(from *process, f wire.Frame) {
 		handle()
 		return
 	}
-	// After the surge a frame waits for the backlog, and adds nothing to it. Otherwise the repeats of what is waiting could keep the node slow for ever.
+	// After the surge a frame waits for the backlog, and adds nothing to it. Otherwise the node would be slow well into the part of the run that has no faults.
 	cost := time.Nanosecond
 	if _, save := f.Body.(*wire.Save); w.surge.slow && save {
 		cost = serviceTime
