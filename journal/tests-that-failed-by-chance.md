@@ -49,7 +49,7 @@ What is no longer shown is that the very first range catches each mutant, which 
 | `TestSeeds` 1333, "held for a restore, with no hold in force" | An empty datacenter took a lost one's seat, and rightly held its actors. The checker dated the hold from when a disk showed it, a moment after the first refusal. | The hold is dated from when the seat is filled, as it is from a wipe (`sim/loss.go: refill`). | A call may still be held only between the loss of everything and the release. |
 | `TestRestores` 19791209300139 and 19792209300135, "no progress" | The operator walked away from a restore that had erased older state, and at the end repeated only its last three files. The guarantees hold such an actor until the restore is run again. | The operator first repeats each file that has such an actor (`sim/operator.go: hasHalfReplacedActor`). | Those restores must finish, and every actor must then serve, as before. |
 | `TestMixedFeatures` 18173831990496973, "restored over newer state" | A newer backup rightly replaced an agent's restored state, which it had not changed. The checker assumed that a hook for lost state always writes, as a counter's does. | `sim/backups.go: unchangedAgent` | The agent's count must still be the one that its hook found, and each of its writes raises that. |
-| `TestMixedFeatures` 107243069933375557, "in a surge, 122 calls were answered" | The node was busy with Saves, many of them alarms', and the floor counts only calls. | A surge has no alarms. | No test had both before. How an overloaded node divides its time between alarms and calls is still untested. |
+| `TestMixedFeatures` 107243069933375557, "in a surge, 122 calls were answered" | The node was busy with Saves, many of them alarms', and the floor counts only calls. | A surge has no alarms. | No test had both before. But this proved to be [a bug of Berth](bug-alarms-deepen-overload.md). |
 
 ## Independent check
 
@@ -61,7 +61,7 @@ Somebody who wrote none of these changes read each of them. Only the rows that s
 | P5 excuses `quarantined` | Yes. The guarantees allow that refusal. | Yes, but for that. It needs a refusal of that very operation, and a dead host that held a trial of its key. While faults go on, the length is not judged, and the list of hosts is taken from the home's record. The tests in `shard/quarantine_test.go` check both. |
 | The two directed tests of a harmless actor | | They allowed five minutes. They now allow 5 s after cuts, and 25 s after two kills. |
 | A surge's cost after its end | Yes. In a replay of 2251800173685269 the host's repeats backed off to one in 3.2 s, and the backlog fell steadily from 14 s to 2 s. So no storm of repeats is hidden. | For a surge alone, yes. After a surge amid faults, recovery is now judged on a fast node only. |
-| A surge has no alarms | No old test had both. | Nothing was lost. The mixture stays untested. |
+| A surge has no alarms | Only in part: its floor should count alarms too. | **No. It hid [a bug](bug-alarms-deepen-overload.md),** which a run with alarms now shows as an expected failure. |
 | `promisedBurst` | Yes. The guarantees already had the limit of 64 MiB. | Yes. It applies only in the last, calm part. |
 | `unchangedAgent`, and agents left out of `inspectBackedUp` | No old test had agents with restores. | Counters are checked as before. Every write of an agent raises its count, so a restore over one is caught. Nothing checks that an agent's backup is whole or fresh. |
 | `wakes`, `refill`, and the store's ledger | Yes. | Yes. A disowned term's proposals are marked late, and the commit of one is fatal. |

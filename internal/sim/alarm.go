@@ -35,6 +35,7 @@ type alarms struct {
 	on         bool
 	hostsWrong bool // it is the hosts' wall clocks that go wrong, and not the nodes'
 	settings   []*setting
+	runs       int
 }
 
 // setting is one alarm, as one execution set it. Its number is the payload, and the note.
@@ -114,6 +115,7 @@ func (w *world) setAlarm(shard *hosting.Shard, c *hosting.Call, name string) {
 func (h *host) runAlarm(shard *hosting.Shard, c *hosting.Call) (takes time.Duration, err *wire.Error) {
 	w := h.w
 	name, alarm := c.Ringing()
+	w.alarms.runs++
 	h.logf("runs the alarm %q of %s: {%v}", name, c.Request.Id, alarm)
 	if note, _ := c.Get(notePrefix + name); string(note) != string(alarm.Payload) {
 		w.failf("unwanted alarm: %s runs %q, which was cancelled or replaced, or has run", c.Request.Id, name)

@@ -29,7 +29,7 @@ type surge struct {
 
 func (w *world) planSurge() {
 	w.surge = new(surge)
-	w.alarms.on = false // their Saves would take much of the node, and its throughput is judged by calls alone
+	w.alarms.on = false // see TestASurgeWithAlarmsKeepsItsThroughput
 	w.plan.datacenters, w.plan.shards, w.plan.sleepAfter = 3, 1, 20*time.Second
 	w.plan.callTimeout, w.plan.bigState, w.plan.bigSurvey = wire.MaxTimeout, false, false
 }
@@ -106,10 +106,13 @@ func (w *world) runSurge() {
 			w.failf("in a surge, operation %d was neither answered nor refused: %v", op.Number, op.Code)
 		}
 	})
-	w.runFor(surgeLength)
+	w.runFor(surgeOnset)
+	rung := w.alarms.runs
+	w.runFor(surgeLength - surgeOnset)
+	answered += w.alarms.runs - rung // each costs a Save, as a call does
 	// Two calls in three write, and each has other frames too, so a call takes about serviceTime.
 	if carried := int((surgeLength - surgeOnset) / serviceTime); answered < carried*4/5 {
-		w.failf("in a surge, %d calls were answered of the %d that a node can carry", answered, carried)
+		w.failf("in a surge, %d calls and alarms were served of the %d that a node can carry", answered, carried)
 	}
 
 	w.offerCalls(0.3, surgeRecovery+2*time.Second, func(op *operation) {
