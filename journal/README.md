@@ -96,6 +96,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
+- [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms serves a third of what it could
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup can replace the only file with writes whose loss is not yet known
 - [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
 - [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets keep memory that is not counted
