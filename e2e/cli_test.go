@@ -93,12 +93,14 @@ func TestTheCommandLine(t *testing.T) {
 	w.run(0, "actor get counter far --dc ap-northeast")
 	w.run(5, "actor get counter far")
 
-	// Two nodes of three are down, and then only one.
+	// Two nodes of three are down, and then only one. If the second restarted before the first was suspended, the shards would wait for the first.
+	const onTwoVoters = "us-east-node-1 does not answer: it is down, frozen or cut off. Every shard of us-east runs on two voters"
 	w.must(w.Heal(w.ctx))
+	w.statusOnce(euWest, onTwoVoters)
 	w.must(w.Kill(w.ctx, "us-east-node-2"))
 	w.statusOnce(euWest, "No shard of us-east serves: each waits for us-east-node-1 and us-east-node-2")
 	w.must(w.Start(w.ctx, "us-east-node-2"))
-	w.statusOnce(euWest, "us-east-node-1 does not answer: it is down, frozen or cut off. Every shard of us-east runs on two voters")
+	w.statusOnce(euWest, onTwoVoters)
 	w.must(w.Start(w.ctx, "us-east-node-1"))
 	w.statusOnce(usEast)
 }

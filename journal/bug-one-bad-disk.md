@@ -14,3 +14,5 @@ The store's simulator no longer hides the other datacenters while a node is away
 The store's ledger now lets a thawed leader of an ended epoch be elected, where several disks are bad, and fails if it commits anything. These replacements were checked independently.
 
 **Cost.** [Several new waits](missing-voters.md#the-waits-that-it-adds). The store's packets and the request for a vouch have changed.
+
+`TestTheCommandLine`, in `e2e`, restarted a second node at about the time that the dead first one was suspended, and demanded service either way. It now waits for the suspension first. `TestAPowerCutAfterWhichOneMachineIsMissing` has the wait for a voter.

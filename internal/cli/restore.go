@@ -48,7 +48,7 @@ type Outcome struct {
 
 // Hold sets a hold by hand, or else ends that and releases the actors of every loss so far, or of only one datacenter's.
 func (s *Session) Hold(ctx context.Context, on bool, only string) error {
-	path, done := httpapi.ReleasePath, "The losses so far are accepted. Actors that were not restored go on with older state, or with none."
+	path, done := httpapi.ReleasePath, "The losses so far are accepted. Actors that were not restored go on with older state, or with none. One that has none needs a hook for lost state, or a destroy."
 	if on {
 		path, done = httpapi.HoldPath, "Actors that have older state wait for a restore too, until `berth restore release`. A datacenter that is cut off learns that only after the heal."
 	}
