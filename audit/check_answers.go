@@ -175,6 +175,9 @@ func (f *fault) stops() bool { return f.Kind == outage || f.Kind == dataLoss || 
 
 // holds reports whether the fault may have left an actor with no state, which no operator had released when o was sent.
 func (f *fault) holds(o *op) bool {
+	if home := residence(o.Key); home != "" && home != f.DC {
+		return false
+	}
 	if f.Kind == lost {
 		return f.Start < o.End && (f.Released == 0 || o.Start < f.Released+failover)
 	}

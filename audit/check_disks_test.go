@@ -105,6 +105,12 @@ var diskDoctorings = []doctoring{
 
 	{"older state is served untold", noLostEdits, func(t *tale) { first, _ := t.rollBack(); t.state = first.Run; t.call(get) }},
 	{"older state is served before it is accepted", noLostEdits, func(t *tale) { t.accept(bare).Accepted = never }},
+	{"another datacenter's loss was accepted", noLostEdits, func(t *tale) {
+		f := t.accept(bare)
+		other := *f
+		other.DC, f.Accepted = "west", 0
+		t.Faults = append(t.Faults, &other)
+	}},
 	{"a release skips the hook", noLostEdits, func(t *tale) { t.accept(hooked) }},
 	{"accepted state lacks what the disks kept", olderIsKept, func(t *tale) { f := t.accept(bare); f.Kept = f.Start }},
 	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += hostLag }},

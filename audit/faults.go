@@ -268,21 +268,20 @@ func (s *saboteur) expectHold(ctx context.Context, home, from string) {
 }
 
 // release requires that the actors of datacenters that were declared lost are held, and then lets them start afresh.
+// It takes one datacenter at a time, so the release of one must leave the next one's held.
 func (s *saboteur) release(ctx context.Context, gone ...string) {
 	for _, dc := range gone {
 		s.expectHold(ctx, dc, s.alive[0])
-	}
-	log.Printf("%.1f berth restore release", s.now().Seconds())
-	s.acceptLosses()
-	if err := eventually(ctx, func() error { return s.command("restore", "release", "--dc", s.alive[0]) }); err != nil {
-		s.complain(heals, err)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, f := range s.Faults {
-		if f.Kind == lost && slices.Contains(gone, f.DC) {
-			f.Released = s.now()
+		if err := eventually(ctx, func() error { return s.acceptLosses(dc, s.alive[0]) }); err != nil {
+			s.complain(heals, err)
 		}
+		s.mu.Lock()
+		for _, f := range s.Faults {
+			if f.Kind == lost && f.DC == dc {
+				f.Released = s.now()
+			}
+		}
+		s.mu.Unlock()
 	}
 }
 

@@ -215,7 +215,7 @@ type fault struct {
 	Down        moment `json:",omitempty"` // with that, by when the nodes had stopped
 	Witnessed   bool   `json:",omitempty"` // writes were lost for certain, and a witness is in reach
 	LateWitness bool   `json:",omitempty"` // nothing more is lost, but a disk returns that may show an earlier loss
-	Accepted    moment `json:",omitempty"` // when an operator first asked for a release, after which an actor with no hook serves its older state
+	Accepted    moment `json:",omitempty"` // when an operator first asked for the release of this datacenter, after which an actor with no hook serves its older state
 	Released    moment `json:",omitempty"` // when an operator had let the actors of a lost datacenter start afresh
 }
 

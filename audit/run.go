@@ -88,24 +88,38 @@ func (r *recorder) insist(ctx context.Context, request op) error {
 // held is the refusal of a call to an actor that has lost all its state, until a restore or a release.
 const held = "held_for_restore"
 
-// releaseIfHeld does what an operator with no backup does on seeing that refusal. The checker judges whether it had a cause.
+// releaseIfHeld does what an operator with no backup does on seeing that refusal, for a datacenter whose disks were emptied.
+// Any other hold stays, and the checker reports it.
 func (r *recorder) releaseIfHeld(o *op) {
-	if o.Code == held && r.releasing.TryLock() {
-		defer r.releasing.Unlock()
-		r.acceptLosses()
-		log.Printf("%.1f berth restore release: %v", r.now().Seconds(), r.command("restore", "release", "--dc", o.DC))
+	if o.Code != held || !r.releasing.TryLock() {
+		return
+	}
+	defer r.releasing.Unlock()
+	r.mu.Lock()
+	emptied := map[string]bool{}
+	for _, f := range r.Faults {
+		if f.Kind == dataLoss && f.holds(o) {
+			emptied[f.DC] = true
+		}
+	}
+	r.mu.Unlock()
+	for dc := range emptied {
+		_ = r.acceptLosses(dc, o.DC) // if it fails, the next refusal repeats it
 	}
 }
 
-// acceptLosses notes that a release is about to be asked for. It covers every loss so far, in every datacenter.
-func (r *recorder) acceptLosses() {
+// acceptLosses releases one datacenter's actors. That covers its losses so far, and no other datacenter's.
+func (r *recorder) acceptLosses(dc, from string) error {
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	for _, f := range r.Faults {
-		if f.Kind == dataLoss && f.Accepted == 0 {
+		if f.Kind == dataLoss && f.DC == dc && f.Accepted == 0 {
 			f.Accepted = r.now()
 		}
 	}
+	r.mu.Unlock()
+	err := r.command("restore", "release", dc, "--dc", from)
+	log.Printf("%.1f berth restore release %s: %v", r.now().Seconds(), dc, err)
+	return err
 }
 
 // readEverything asks about every key that was ever used, in each of the three ways.

@@ -293,7 +293,7 @@ func backup(r *run, d T) {
 		}
 		r.command("B3", "restore", "from", r.dir+"/"+from+".backup", "--dc", into, "--actors", "300")
 	}
-	r.phase(Phase{Name: "released"}, 2*sec, func() { r.command("B6", "restore", "release", "--dc", o[1]) })
+	r.phase(Phase{Name: "released"}, 2*sec, func() { r.command("B6", "restore", "release", dc, "--dc", o[1]) })
 	r.heal("restored", "R8", func() {
 		if into != dc {
 			r.replace(o[:1])

@@ -59,6 +59,10 @@ func (r *run) waitForWord(p Phase, dc, off string, d T, change func()) {
 // expectHeld requires, of a datacenter that has lost all its state, that its actors come to be refused as held. None may start afresh until letGo.
 func (r *run) expectHeld(dc, from string) {
 	r.rec.Held = [2]T{r.rec.Lost[dc], never}
+	r.findHeld(dc, from)
+}
+
+func (r *run) findHeld(dc, from string) {
 	each(upTo(ownKeys), func(i int) {
 		var a *Attempt
 		within(40*sec, func() bool {
@@ -71,11 +75,14 @@ func (r *run) expectHeld(dc, from string) {
 	})
 }
 
-// letGo releases the actors that are held, and requires that those of some datacenters are then served.
+// letGo releases the actors of some datacenters, one at a time. Each one's must stay held until its own release, and then be served.
 func (r *run) letGo(from string, homes ...string) {
 	r.rec.Held[1] = now()
-	r.command("B6", "restore", "release", "--dc", from)
-	for _, dc := range homes {
+	for n, dc := range homes {
+		if n > 0 {
+			r.findHeld(dc, from)
+		}
+		r.command("B6", "restore", "release", dc, "--dc", from)
 		each(upTo(ownKeys), func(i int) {
 			r.insist(map[bool]string{true: "L2", false: "R4"}[r.rec.Declared], 10*sec, Attempt{Kind: "get", Class: "held", Key: ownKey(dc, i), DC: from})
 		})
@@ -96,7 +103,7 @@ func (r *run) releasing(dc, from string) {
 	r.every(5, func() {
 		if r.send(Attempt{Kind: "get", Class: "held", Key: ownKey(dc, rand.N(ownKeys)), DC: dc}).Code == "held_for_restore" && r.operator.TryLock() {
 			defer r.operator.Unlock()
-			_, _ = r.cli("restore", "release", "--dc", from)
+			_, _ = r.cli("restore", "release", dc, "--dc", from)
 		}
 	})
 }

@@ -376,7 +376,7 @@ func lose(r *run, d T, n int) {
 	r.phase(Phase{Name: fmt.Sprint("lost ", gone), Owed: "C5", Grace: 6 * sec, Off: gone}, d/2, func() { r.destroyAll(gone) })
 	r.phase(Phase{Name: "declared lost", Owed: "L2", Grace: 6 * sec, Off: gone}, 0, func() { r.declare(gone, o[n:]) })
 	r.release(o[n], gone...)
-	time.Sleep(d / 3)
+	time.Sleep(d / 2)
 	r.phase(Phase{Name: "replaced"}, 5*sec, func() { r.replace(gone) })
 	r.heal("replaced", "L3", nil)
 }

@@ -53,7 +53,7 @@ var showsAs = map[string]string{
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
 var givenUp = map[string]string{
-	"D4": "`restored-actor-unusable`, if a kind has no hook for lost state: after a restore, or a `restore release` for any loss, it serves older state untold",
+	"D4": "`restored-actor-unusable`, if a kind has no hook for lost state: once an operator has restored the actor, or has released the datacenter that had the loss, it serves that older state untold",
 	"D6": "the same fix as D4, in the same case: such an actor no longer answers `state_lost`",
 	"R2": "`two-old-disks` and `rejecting-firewall`, if in a cut the second node is down for over 3 s: the shard waits for the heal or for `dc vouch`",
 	"R3": "`one-bad-disk`, if a voter stays off after a power cut, or dies as the third node returns: the shard waits for it or for `dc vouch --off`",
