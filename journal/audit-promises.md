@@ -56,12 +56,21 @@ Where promises conflict, a right answer wins. These are reported as given up, an
 | R3, and that part of R4 | `one-bad-disk` | A voter stays off after a power cut, or dies as the third node returns. | No call is served, each is refused at once, and the status prints `dc vouch --off`. After that, all that was owed before. |
 | R2, C1, C2 | `two-old-disks`, `rejecting-firewall`, `one-bad-disk` | In a cut, a second node is down for over 3 s, two restart together, or a voter is missing beside a restart. | The same, with `--cut-off` or the heal. |
 | R4, L2 | `read-blocks-restore`, `hold-comes-too-late` | A declaration, or a shard with only empty disks. | Every actor is held, and none starts afresh. After `restore release` each is served within 10 s. |
-| D4, D6 | `restored-actor-unusable` | A kind with no hook for lost state serves older state, untold, after a restore or a release. | Not before the release, and with every write that the disks kept. |
+| D4, D6 | `restored-actor-unusable` | A kind with no hook for lost state serves older state, untold, once an operator has restored it, or has released the datacenter that had the loss. | Not before that datacenter's release, and with every write that the disks kept. |
 | H1 | `inner-call-wrong-receipt` | Two runs of a handler send different bodies, and both take effect. | One body takes effect once, and none gets another's reply. |
 | H4 | `innocent-quarantine` | Real poison may kill one more host after each quarantine. | The refusal is retryable, and the actor serves its state within 24 s. |
 
-**A release accepts every loss so far, in every datacenter.** The scenario `declare-lost` of the other audit showed what that means. One datacenter was declared lost while another's disks had gone back.
-The release that the first needed also let the second's actors with no hook serve older state, where they used to answer `state_lost`. An operator who has two losses at once cannot accept only one.
+**A release used to accept every loss so far, in every datacenter.** In the other audit's `declare-lost`, the release that one datacenter's declaration needed also let another's actors with no hook serve older state.
+`restore release` now takes a datacenter's name, and both audits give it. So that scenario is again judged with no exemption, and where two datacenters are lost the second must stay held after the release of the first.
+
+## The replaced scenarios and rules
+
+Someone who wrote neither them nor the fixes compared each with what it replaced. The list of promises has only gained five items.
+
+- **As strict, or stricter:** `second`, `cutrestart`, `latedisk`, `vouch`, `zombie`, `rewind`, `losses` and `tenants`; and in the other audit the power cuts, bad disks, returns and vouches, and the rules for calls between actors.
+- **Made strict again:** the exemption for actors with no hook now needs the release of the very datacenter that had the loss. A resident may be held only for a loss of its own home. `lose1` and `lose2` again serve for half their time after the release, where they had a third.
+- **Still looser, all in the other audit.** The sockets and alarms of an actor with no hook are not judged once its own datacenter's loss was accepted, which needs a shard with only empty disks.
+  Where a missing node may not have been a voter, either service or a request for a vouch passes, and the 10 s then count from that request. A second restart in a cut that has taken over 1.5 s is stretched past the lease, so absences of 1.5 to 3 s are not tried.
 
 ## What cannot hold in full
 
