@@ -1,7 +1,7 @@
 import type { Message, SocketClose } from "../context.js";
+import { BerthError } from "../errors.js";
 import { copyMessage } from "../input.js";
 import { backoff, pause } from "../retry/wait.js";
-import type { ActorOptions } from "./handle.js";
 import { Heartbeats } from "./heartbeat.js";
 import type { Nodes } from "./nodes.js";
 
@@ -21,6 +21,8 @@ const ACCEPTED = "berth.accepted";
 const REFUSED = "berth.refused";
 /** A node that stops, a connection that breaks, a message that may be lost, and "try again later". */
 const RETRYABLE = new Set([1001, 1006, 1012, 1013]);
+const CLOSE_TRY_LATER = 1013;
+const CLOSE_REFUSED = 1008;
 /** A browser can give a WebSocket no header, so the token is offered as a subprotocol. The next ones go as messages for the node. */
 const TOKEN = "berth.token.";
 const REFRESH = "\0berth-token ";
@@ -46,9 +48,18 @@ export interface SocketOptions {
   readonly onInterrupt?: (close: SocketClose) => void;
   /**
    * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` the
-   * code is 1006 if a message that `send` took may not have reached a node. It is 1011 if `onOpen` or `onMessage` threw.
+   * code is 1006 if a message that `send` took may not have reached a node, unless `onOpen` has since said `missed`.
+   * It is 1011 if `onOpen` or `onMessage` threw.
    */
   readonly onClose?: (close: SocketClose) => void;
+}
+
+/** The actor that a socket is for. */
+interface Target {
+  readonly id?: string;
+  readonly home?: string;
+  /** Gives the key an actor, if the socket may do that. */
+  readonly create: ((signal: AbortSignal) => Promise<unknown>) | undefined;
 }
 
 type Callback = "onOpen" | "onMessage" | "onInterrupt" | "onClose";
@@ -74,6 +85,12 @@ type RawConstructor = new (url: string, protocols: string[]) => Raw;
 const loadWebSocket = async () =>
   ((globalThis as { WebSocket?: unknown }).WebSocket ?? (await import("ws")).WebSocket) as RawConstructor;
 
+/** The close with which a node would have refused a connect for the same reason. */
+function refusalOf(error: unknown): SocketClose {
+  if (!(error instanceof BerthError)) return { code: 1006, reason: `could not connect: ${error}` };
+  return { code: error.retryable ? CLOSE_TRY_LATER : CLOSE_REFUSED, reason: `${error.code}: ${error.detail}` };
+}
+
 /** A WebSocket to an actor. It stays open while that sleeps, moves or loses its host, and reconnects if it does break. */
 export class Socket {
   /** Resolves when the socket is over, with what `onClose` gets. */
@@ -85,19 +102,21 @@ export class Socket {
   #interrupt: ((reason: string) => void) | undefined;
   /** What was sent before the first connection. There is none after that. */
   #early: Message[] | undefined = [];
-  #hasSent = false;
+  /** It has taken a message, and no node has answered a close since. */
+  #unconfirmed = false;
   /** Why the socket ended itself. */
   #failure: SocketClose | undefined;
 
   /** @internal */
-  constructor(nodes: Nodes, path: string, target: ActorOptions, options: SocketOptions) {
+  constructor(nodes: Nodes, path: string, target: Target, options: SocketOptions) {
     this.#options = options;
     const close = () => this.close();
     if (options.signal?.aborted) close();
     options.signal?.addEventListener("abort", close);
     this.closed = this.#keep(nodes, path, target).then((ended) => {
-      const unsent = this.#closing.signal.aborted && this.#early?.length;
-      const end = this.#failure ?? (unsent ? { code: 1006, reason: "closed before its messages were sent" } : ended);
+      const { aborted, reason: asked } = this.#closing.signal;
+      const unsure = aborted && this.#unconfirmed && (this.#early !== undefined || ended.code === asked.code);
+      const end = this.#failure ?? (unsure ? { code: 1006, reason: "closed before a node had its messages" } : ended);
       options.signal?.removeEventListener("abort", close);
       this.#early = undefined;
       this.#notify("onClose", end);
@@ -123,7 +142,7 @@ export class Socket {
     if (this.#open) this.#open.send(message);
     else if (this.#early && this.#early.length < MAX_EARLY_MESSAGES) this.#early.push(message);
     else return false;
-    this.#hasSent = true;
+    this.#unconfirmed = true;
     return true;
   }
 
@@ -155,10 +174,11 @@ export class Socket {
     }
   }
 
-  async #keep(nodes: Nodes, path: string, target: ActorOptions): Promise<SocketClose> {
+  async #keep(nodes: Nodes, path: string, target: Target): Promise<SocketClose> {
     const { signal } = this.#closing;
     const { tokens } = nodes;
     const WebSocket = await loadWebSocket();
+    let created = false;
     for (let failures = 0; !signal.aborted; failures++) {
       const { url } = nodes;
       const began = performance.now();
@@ -172,6 +192,16 @@ export class Socket {
       } catch (error) {
         end = { code: 1006, reason: `could not connect: ${error}` }; // as when the function for the query throws
       }
+      // Reconnecting must not bring back an actor that was destroyed meanwhile.
+      if (target.create && this.#early && end.code === CLOSE_REFUSED && end.reason.startsWith("not_found:")) {
+        const failure = await target.create(signal).then(() => undefined, refusalOf);
+        if (signal.aborted) break;
+        if (!failure && !created) {
+          created = true;
+          continue;
+        }
+        end = failure ?? { code: CLOSE_TRY_LATER, reason: "unavailable: the actor was destroyed meanwhile" };
+      }
       const wantsToken = tokens?.renewable && end.reason.startsWith("unauthenticated:");
       if (wantsToken) tokens.doubt();
       if (signal.aborted || !(wantsToken || RETRYABLE.has(end.code))) return end;
@@ -183,14 +213,14 @@ export class Socket {
     return signal.reason;
   }
 
-  #query({ home, create = true, id }: ActorOptions): URLSearchParams {
+  #query({ id, home }: Target): URLSearchParams {
     const { query, heartbeat = true } = this.#options;
     return new URLSearchParams({
       ...(typeof query === "function" ? query() : query),
       ...(home && { "berth-home": home }),
       ...(id && { "berth-actor-id": id }),
-      // Reconnecting must not bring back an actor that was destroyed meanwhile.
-      "berth-create": String(create && this.#early !== undefined),
+      // Creating is left to a request of its own. A connect that was given up on could otherwise bring a key back.
+      "berth-create": "false",
       "berth-heartbeat": String(heartbeat),
       "berth-refusal": "close",
     });
@@ -213,13 +243,16 @@ export class Socket {
       };
       const close = () => {
         raw.close(signal.reason.code, signal.reason.reason);
-        if (!this.#open || !this.#hasSent) return finish(signal.reason);
+        if (!this.#open || !this.#unconfirmed) return finish(signal.reason);
         // Only the node's answer to the close shows that it has read the messages before it.
         stopRefreshing?.();
         heartbeats?.stop();
         this.#open = undefined;
         raw.onmessage = null;
-        raw.onclose = (event) => finish([1000, 1005, signal.reason.code].includes(event.code) ? signal.reason : event);
+        raw.onclose = (event) => {
+          this.#unconfirmed = ![1000, 1005, signal.reason.code].includes(event.code);
+          finish(this.#unconfirmed ? event : signal.reason);
+        };
         timer = setTimeout(() => this.#interrupt?.("the node did not answer the close"), OPEN_TIMEOUT);
       };
       this.#interrupt = (reason) => {
