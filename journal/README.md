@@ -129,6 +129,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasts its authority
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant can make a datacenter look down
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
+- [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state can still lose fields with no error
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` can report a loss that did not happen

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/check"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -101,4 +102,16 @@ func TestAnActorOutlivesTwoHostsThatAreKilledFromOutside(t *testing.T) {
 			s.requireService(t, recoveryTime)
 		})
 	}
+}
+
+// A host that dies should cost its actors a few seconds, however often that happens.
+func TestASecondKilledHostCostsAnActorNoMoreThanTheFirst(t *testing.T) {
+	knownbug.Expect(t, "two-kills-cost-a-quarantine")
+	s := faultsNewHarmless()
+	for range 2 {
+		h := s.awaitHandler(t)
+		h.kill()
+		s.after(time.Second, h.restart)
+	}
+	s.requireService(t, 5*time.Second)
 }
