@@ -70,3 +70,8 @@ Somebody who wrote none of these changes read each of them. Only the rows that s
 | `neverReached` | | It gained only new notes and one new wording, and lost one. The simulator does not test those branches. |
 | `TestOneDiskThatFills…` and `TestGuides` | Yes. | Yes, apart from the demand for speed and the certain refusals that are named above. |
 | The tests of quarantine in `shard`, and `TestPoison` | Yes. They demanded the old rule. | Yes. `TestPoison` no longer reads the length, which `shard` checks to within 2 s. |
+
+## Mutants that other fixes had come to hide
+
+Two tests were made stricter, since their mutants survived. `TestSilencePinsTheRetry` also sends a late error, since the gateway now names the actor in a reply by itself.
+`TestAHoldOutlastsTheDatacenterThatDecidedIt` drops surveys, since a shard now reads its peers' change logs while a feed is silent.

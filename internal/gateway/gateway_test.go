@@ -110,6 +110,8 @@ func TestSilencePinsTheRetry(t *testing.T) {
 			s.inquestFinds(&wire.Answer{SettledMs: 20_000})
 			s.leaderAnswers(runs(y, next, 1))
 			// It ran there as a read, but may be writing on y by now.
+			// The gateway names the actor in a reply by itself, so only an error would show that it had taken this one.
+			s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: first.Seq, Id: x, Error: wire.Errorf(wire.CodeActorError, "late")}})
 			s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: first.Seq, Id: x}})
 			s.hostReplies(next, nil)
 			s.callerGets(outcome{id: y})

@@ -296,6 +296,7 @@ func TestRestoredStateIsKeptFromOlderHostsThanWroteIt(t *testing.T) {
 
 func TestAHoldOutlastsTheDatacenterThatDecidedIt(t *testing.T) {
 	s := newBackupStage(t)
+	s.drops = func(f wire.Frame) bool { _, ok := f.Body.(*wire.Survey); return ok } // or c would find it in a change log, seconds later
 	for _, on := range []bool{true, false} {
 		s.cut = []bool{false, false, true}
 		s.hold(on) // in b
