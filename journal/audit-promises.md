@@ -47,6 +47,37 @@ At `050e338b`, each once:
 The audits made four mistakes of their own, in new rules and scenarios. One forbade reads under a lease from before the fault, and one did not know the error that TypeScript gives for `NaN`.
 One started a second copy of a running node to see it refuse an address. One demanded service in a cut of a node that a busy machine had kept down for about 3 s.
 
+## At `29d3799e`, with the fixes
+
+Someone who wrote none of the fixes ran the plan with `SEED=154364`, six clusters at once, at `499d2afa`, which differs from `29d3799e` only in the audits and this page. Other tests shared the 32 cores, and each run met a load average of 167 to 461.
+Time ran out after 81 of the 98 lines, which include every scenario. 55 of those passed, with 2,814,233 requests, 1,917,180 runs of handlers and 1,674 faults.
+There are [each run and the lines that did not run](results/promises-29d3799e.txt), and [the verdict for each promise](results/promises-29d3799e-verdicts.txt).
+
+| Verdict | Promises |
+|---|---|
+| Held, 60 | K2, K3, K5 to K7, K9, A2, A4, X9, D1 to D3, D5, D7 to D9, D11, E1, E2, E5 to E9, E11, E13, C3, C4, R5, L1, L3, L4, B1 to B8, T1 to T4, W1, W2, W4, W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 12 | K1, K4, K8, A1, A3, X2 to X8 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 5 | D6, R2, R4, H1, H4 |
+| Broken, 24 | The next table has them. D4, C1, C2, R3 and L2 are also given up in part. |
+
+| Broken | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md): all disks went back in a cut, and all processes died. |
+| D4 | `losses 1` | Two writes, each acknowledged within 40 ms of the death of every node and host, after which one disk went back and one was emptied. That fits the same bug, if the third disk did not have them yet. |
+| D4 | `vouch 4` | A false vouch, for the second time. An actor that had moved away ran in its old home too. That copy's writes were dropped at the heal, and the true copy was not told. |
+| E4, W3, W5, and so X1 | `blinks` | [`pause-counts-as-overrun`](bug-pause-counts-as-overrun.md) |
+| H5 | `mayhem`, `pauses`, `flushes`, `hostkills` | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), which this run found. Pauses cause it too. |
+| R9 | `hangs` | [`hung-handlers`](bug-hung-handlers.md) |
+| E12 | `overload` | [`overload-not-refused`](bug-overload-not-refused.md) |
+| R11 | `fulldisk` | One create was refused as `disk_full` with `"maybe"`, and not `"no"`, just after a rolling restart. Nothing was created. An earlier attempt was probably in doubt. |
+| C1, C2, C5, C6, R1, R3, R6, R7, R8, E3, W3 | `faults`, `cut`, `cutrestart`, `mayhem`, `onedisk 2`, `latedisk 1`, `vouch 5` | Refusals as `overloaded`, some slow answers, and ten sockets closed with 1012, at a load average of 330 to 461. Bounds on time are not promised on a starved machine, so this run neither confirms nor refutes them. |
+| E3, E10, D12, R10, L2, and more of the row above | Eight of the nine runs with TypeScript | Calls through the SDK took up to 14 s. D12 failed only by slow probes. |
+
+**The cause of that last row is not proven.** All calls of the TypeScript client pass through one process of the audit, and E3 and E10 count from before it. In `lose1`, only those calls were slow, and plain HTTP had a median of under 0.1 s.
+One repeat of that seed passed, at a load average of up to 241. That suggests a starved process, but at `5f53012a` only `mayhem` failed so, at up to 223. A slower client is not ruled out.
+
+**"Held" means in these runs.** The README's known issues break D12, T1, S3, S5, S8 and others, in ways that no scenario here tries. The bounds on time still need a run on a quiet machine.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
