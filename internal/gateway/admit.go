@@ -205,6 +205,11 @@ func (g *Gateway) onTimer(r *request) {
 		g.finish(r, &wire.Reply{Error: g.behind()})
 		return
 	}
+	// A host that is behind drops replies. Calls that nobody waits for would keep it behind if they were repeated,
+	// and would keep its way shut to the repeats of others if they stayed.
+	if r.to.IsHost() && r.abandoned() {
+		r.deadline = min(r.deadline, g.now)
+	}
 	if r.to != 0 && g.now < r.deadline && g.queued(r) {
 		g.Note("kept waiting behind a queue")
 		g.timers.Set(&r.timer, min(r.deadline, g.now+patience))

@@ -93,8 +93,9 @@ type Gateway struct {
 type request struct {
 	*wire.Request
 	done     func(*wire.Reply)
-	caller   *Caller // of a stream
-	span     Span    // nil unless it is traced here
+	gone     func() bool // see SubmitFor; it may be nil
+	caller   *Caller     // of a stream
+	span     Span        // nil unless it is traced here
 	tenant   *tenant
 	number   uint64
 	cost     int
@@ -162,6 +163,15 @@ func New(cfg Config) *Gateway {
 // Submit starts a caller's request. It calls done exactly once, now or from a later event, by the request's deadline.
 func (g *Gateway) Submit(now time.Duration, m *wire.Request, done func(*wire.Reply)) {
 	g.submit(now, m, nil, done)
+}
+
+// SubmitFor is Submit for a caller that may hang up. Once gone says that it has, a call is not repeated to a silent host.
+func (g *Gateway) SubmitFor(now time.Duration, m *wire.Request, gone func() bool, done func(*wire.Reply)) {
+	number := g.lastNumber + 1
+	g.Submit(now, m, done)
+	if r := g.pending.get(number); r != nil && r.Request == m {
+		r.gone = gone
+	}
 }
 
 // Stream is Submit for a call with Stream. If its reply says Opened, parts follow.
@@ -262,6 +272,8 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 		}
 	}
 }
+
+func (r *request) abandoned() bool { return r.gone != nil && r.gone() }
 
 func (r *request) awaits(seq uint64) bool { return r.seq == seq && r.to != 0 }
 

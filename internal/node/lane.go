@@ -38,6 +38,13 @@ func (l *lane) submit(request *wire.Request, done func(*wire.Reply)) {
 	l.gateway.Submit(now, request, done)
 }
 
+func (l *lane) submitFor(request *wire.Request, gone func() bool, done func(*wire.Reply)) {
+	now := clock.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.gateway.SubmitFor(now, request, gone, done)
+}
+
 func (l *lane) receive(f wire.Frame) {
 	now := clock.Now()
 	l.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/internal/auth"
@@ -78,6 +79,9 @@ func (n *node) serveClient(g *guest) {
 	defer n.clients.remove(conn)
 	n.welcomeAgain(conn)
 	caller := newCallerID()
+	var hungUp atomic.Bool
+	defer hungUp.Store(true)
+	gone := hungUp.Load
 	_ = conn.Run(func(f wire.Frame) { // clients come and go
 		shard := f.Shard
 		request, _ := f.Body.(*wire.Request)
@@ -99,7 +103,7 @@ func (n *node) serveClient(g *guest) {
 			parts := gateway.Caller{ID: caller, Send: func(part *wire.Part) { tell(conn, shard, part) }}
 			n.lanes[shard].stream(request, parts, func(reply *wire.Reply) { tell(conn, shard, reply) })
 		default:
-			n.lanes[shard].submit(request, func(reply *wire.Reply) { tell(conn, shard, reply) })
+			n.lanes[shard].submitFor(request, gone, func(reply *wire.Reply) { tell(conn, shard, reply) })
 		}
 	})
 	for _, l := range n.lanes {
