@@ -139,6 +139,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
+- [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
 - [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
 - [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
 - [client-loses-its-nodes](bug-client-loses-its-nodes.md): The TypeScript client lost its nodes
