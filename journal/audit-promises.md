@@ -11,7 +11,7 @@ Two results have no proven cause. After a false vouch, `vouch 4` broke A1 once. 
 ## Scenarios for the known bugs
 
 Most of the bugs that reviews found at `5f53012a` needed a request or a fault that the audit lacked. Fifteen scenarios were added, and five items, which are marked in the list.
-Each was run on `5f53012a`, and then on the fixes as they landed (from `4955d672` to `a7dd4794`). The load average was 43 to 270, on 32 cores. Each cell is one run, with the number of violations.
+Each was run on `5f53012a`, and then on the fixes as they landed (from `dac7aa6d` to `62f91a2a`). The load average was 43 to 270, on 32 cores. Each cell is one run, with the number of violations.
 
 | Scenario | Bug | At `5f53012a` | After the fixes |
 |---|---|---|---|
@@ -36,7 +36,7 @@ Two scenarios first missed their bugs. `deposed` needs one shard, little load, a
 
 ### What the runs on the fixes found
 
-At `050e338b`, each once:
+At `48d0b369`, each once:
 
 - **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again. [Fixed](bug-late-attempt-creates.md).
 - **W5,** in the other audit's `late-disk`, seed 935072818. A socket was opened after `dc vouch --off`. The missing disk returned and showed a loss, so the shard rejoined, and closed that socket with 1012.
@@ -47,11 +47,11 @@ At `050e338b`, each once:
 The audits made four mistakes of their own, in new rules and scenarios. One forbade reads under a lease from before the fault, and one did not know the error that TypeScript gives for `NaN`.
 One started a second copy of a running node to see it refuse an address. One demanded service in a cut of a node that a busy machine had kept down for about 3 s.
 
-## At `29d3799e`, with the fixes
+## At `bf51e61c`, with the fixes
 
-Someone who wrote none of the fixes ran the plan with `SEED=154364`, six clusters at once, at `499d2afa`, which differs from `29d3799e` only in the audits and this page. Other tests shared the 32 cores, and each run met a load average of 167 to 461.
+Someone who wrote none of the fixes ran the plan with `SEED=154364`, six clusters at once, at `becb1aea`, which differs from `bf51e61c` only in the audits and this page. Other tests shared the 32 cores, and each run met a load average of 167 to 461.
 Time ran out after 81 of the 98 lines, which include every scenario. 55 of those passed, with 2,814,233 requests, 1,917,180 runs of handlers and 1,674 faults.
-There are [each run and the lines that did not run](results/promises-29d3799e.txt), and [the verdict for each promise](results/promises-29d3799e-verdicts.txt).
+There are [each run and the lines that did not run](results/promises-bf51e61c.txt), and [the verdict for each promise](results/promises-bf51e61c-verdicts.txt).
 
 | Verdict | Promises |
 |---|---|

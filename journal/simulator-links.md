@@ -21,7 +21,7 @@ Still missing: the TypeScript host, quotas, nodes that are added or removed, and
 | Code | Seeds of `TestMixedFeatures` | Result |
 |---|---|---|
 | With the fixes of leaders and calls, early on | Two runs that were stopped before they had counted their seeds, about 35 minutes of one core | One destroy skipped its hook on a full disk, which was then still open. Four surges met calls that fail in some states, which surges no longer have. |
-| db5dae39 | 1,000 | 2 failed, both [faults of the checkers](tests-that-failed-by-chance.md#found-since) |
+| a818a217 | 1,000 | 2 failed, both [faults of the checkers](tests-that-failed-by-chance.md#found-since) |
 | A few merges later, with those mended | 2,250 | None failed |
 
 That is far fewer than the 50,000 that these features deserve. The ordinary seeds also found that [a late reply named no actor](bug-late-reply-names-no-actor.md).
