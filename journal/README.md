@@ -102,6 +102,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets keep memory that is not counted
 - [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` is taken for an empty one
 - [exception-text-leaks](bug-exception-text-leaks.md): The text of an unexpected exception reaches the caller
+- [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor loses writes and is not told
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
 - [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor

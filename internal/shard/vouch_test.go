@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -244,4 +245,23 @@ func TestNumbersRiseFromVouchToVouchThoughTheClockGoesBack(t *testing.T) {
 	s.run(prologue)
 	s.wantRejoined(dcA, false)
 	s.wantNumbersAbove(second, s.serveOnAVouch(s.diskOf(dcA)))
+}
+
+// The disks are from before a move, so the operator's word is false, and the actor runs in its old home too.
+func TestAnActorIsToldOfTheWritesThatASecondCopyLost(t *testing.T) {
+	knownbug.Expect(t, "false-vouch-loss-untold")
+	s := newBackupStage(t)
+	old := s.diskOf(dcA)
+	if err := s.moveTo(dcB); err != nil {
+		t.Fatal(err)
+	}
+	s.restartCutOff(old)
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	s.write(s.call(dcA), 2, 1)
+	s.cut[dcA] = false
+	s.run(prologue)
+	if !s.call(dcB).woken.Lost {
+		t.Fatal("not told: the old home's acknowledged write was dropped, and the actor goes on as if it had lost nothing")
+	}
 }
