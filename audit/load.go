@@ -22,9 +22,9 @@ const (
 
 func residentKey(dc string, i int) string { return fmt.Sprintf("%s/resident %s %d", hooked, dc, i) }
 
-// residence is the fixed home of a resident's key, and "" for other keys.
+// residence is the fixed home of a resident's key, and "" for other keys. The answer to an inner call is judged with no key.
 func residence(key string) string {
-	if words := strings.Fields(key); words[0] == hooked+"/resident" {
+	if words := strings.Fields(key); len(words) > 1 && words[0] == hooked+"/resident" {
 		return words[1]
 	}
 	return ""
