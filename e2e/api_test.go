@@ -154,6 +154,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 	a.expect(200, node, "DELETE "+notesAt+"k", "")
 	a.expect(404, node, "DELETE "+notesAt+"k", "")
 	a.expect(409, node, "GET "+inspection+"notes/k?cursor="+first.Cursor, "")
+	a.expect(409, node, "PUT "+notesAt+"k", `{"tombstone": "0"}`) // a try from before the destroy
 
 	// A node on an empty disk, which waits for a datacenter that is lost. Then an actor of that datacenter.
 	wiped := w.processes("node", euCentral)[0]
