@@ -14,7 +14,6 @@ var knownScope = auth.Scope{Role: auth.RoleClient, Namespace: "default", Actor: 
 // docs/operations/limits.md: a revocation "takes effect within 5 s in each [datacenter] that can be reached", and "survives
 // restarts". This node was down when the subject was revoked, and keeps its disk.
 func TestARevokedSubjectIsRefusedByANodeThatWasDown(t *testing.T) {
-	knownBug(t, "revoked-subject-served")
 	w := start(t, 3)
 	for round, subject := range []string{"mallory", "trudy", "oscar"} {
 		token, node := w.sign(w.cluster.Manifest(), subject, knownScope, time.Hour), w.processes("node", euCentral)[round]
@@ -38,6 +37,32 @@ func TestARevokedSubjectIsRefusedByANodeThatWasDown(t *testing.T) {
 		}
 		w.ready(w.processes("node", euCentral)...)
 	}
+}
+
+// The datacenter's shard 0 was down too, so it starts with the same old records as its node.
+func TestADatacenterThatWasDownHonoursARevocation(t *testing.T) {
+	soak(t)
+	w := start(t, 1)
+	token, node := w.sign(w.cluster.Manifest(), "mallory", knownScope, time.Hour), w.processes("node", euCentral)[0]
+	add := func() answer {
+		return fetch("POST", node.URL+"/v1/namespaces/default/actors/counter/ann.1/call/add", "", bearing(token)...)
+	}
+	w.until("the subject is served", func() bool { return add().Status == http.StatusOK })
+	w.each(w.Kill, node)
+	w.succeed("namespace", "revoke", "default", "mallory", "--dc", usEast)
+
+	started := make(chan error, 1)
+	go func() { started <- w.Start(w.ctx, node.Name) }()
+	for a, deadline := add(), time.Now().Add(30*time.Second); a.Code != "subject_revoked"; a = add() {
+		if a.Status != 0 && (a.Code != "unavailable" || !a.Retryable) || time.Now().After(deadline) {
+			t.Errorf("the revoked subject gets %d %s", a.Status, a.Body)
+			break
+		}
+	}
+	w.must(<-started)
+	w.until("others are served", func() bool {
+		return fetch("POST", node.URL+"/v1/namespaces/default/actors/counter/ann.1/call/add", "").Status == http.StatusOK
+	})
 }
 
 // Small gaps in access control.

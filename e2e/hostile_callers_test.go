@@ -114,10 +114,10 @@ func securityLeaveMessages(t *testing.T, closes bool) {
 // docs/security.md: "Within a second of its expiry, or of its key's leaving the node's file, the node closes whatever the token opened".
 // `berth namespace revoke --help`: "Refuse a namespace's tokens that have a given subject, and close what they have opened."
 //
-// An HTTP connection counts against the namespace of the last good token that it showed, and nothing ever takes that back.
-// Asking for /healthz, with no token, keeps it open.
+// An HTTP connection counts against the namespace of the last good token that it showed.
+// Asking for /healthz, with no token, keeps it open, and must not keep it counted.
 func TestARevokedSubjectGivesUpItsConnections(t *testing.T) {
-	knownBugInSoak(t, "revoked-subject-served")
+	soak(t)
 	const limit = 50
 	p := securityStart(t, 1024)
 	p.tenant("acme", fmt.Sprintf("--limit connections=%d", limit))
@@ -180,10 +180,8 @@ func TestARevokedSubjectGivesUpItsConnections(t *testing.T) {
 // docs/operations/certificates.md, on replacing the authority: "This is also how to shut out a stolen key. [...] At step 3 each
 // node closes the links that were made under the old root".
 //
-// A certificate is checked in the TLS handshake, and again only for the links that exist at a reload. A connection has 4 s between
-// its handshake and its Hello. One that is in between at the reload is checked by neither, and becomes a link.
+// A connection has 4 s between its handshake and its Hello. One that is in between at the reload is not a link yet, and must not become one.
 func TestReplacingTheAuthorityShutsOutAStolenKey(t *testing.T) {
-	knownBug(t, "stolen-key-outlives-authority")
 	p := securityStart(t, 1024)
 	p.tenant("acme", "")
 	config, err := cluster.LoadConfig(provision.ConfigPath(filepath.Join(p.dir, "cluster"), "c-node-1"))
@@ -195,6 +193,7 @@ func TestReplacingTheAuthorityShutsOutAStolenKey(t *testing.T) {
 		settings.VerifyConnection = nil // the thief does not care whom it meets
 		return tls.Dial("tcp", p.manifest.Processes[0].Address, settings)
 	}
+	process := p.processOf("c-node-1", "b-node-1")
 	p.kill(2) // its machine has been stolen
 	reloaded := func(times int) {
 		p.until("a-node-1 has reloaded", func() bool {
@@ -206,8 +205,6 @@ func TestReplacingTheAuthorityShutsOutAStolenKey(t *testing.T) {
 	p.trust()
 	p.sh("for n in a b c; do berth cert issue $n-node-1 --ca-cert next/ca.pem --ca-key next/ca-key.pem; done")
 	reloaded(2)
-
-	process := p.processOf("c-node-1", "b-node-1")
 
 	// A thief who shakes hands once a second always has such a connection. It needs no knowledge of when step 3 comes.
 	early, err := handshake()

@@ -17,12 +17,11 @@ import (
 	"berth.dev/berth/internal/provision"
 )
 
-// docs/operations/limits.md, of a revocation: it "takes effect within 5 s in each [datacenter] that can be reached. [...] Only a node
-// that starts on an empty disk does not know of it at once".
+// docs/operations/limits.md, of a revocation: it "takes effect within 5 s in each [datacenter] that can be reached".
 //
-// A node that was down at the time does not know either. It admits requests before its first census, and they then run.
+// A node that was down at the time must admit no request before it has heard, or those would wait for a leader and then run.
 func TestANodeThatWasDownHonoursARevocation(t *testing.T) {
-	knownBugInSoak(t, "revoked-subject-served")
+	soak(t)
 	w := startWith(t, dev.Options{NodesPerDC: 3, HostsPerDC: 1})
 	w.succeed("namespace", "create", "acme")
 	w.hostRooms(usEast)

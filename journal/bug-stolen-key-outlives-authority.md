@@ -1,9 +1,13 @@
-# A stolen node key outlasts its authority
+# A stolen node key outlasted its authority
 
-**Open.** A connection that was opened with a stolen node key can still write after the certificate authority has been replaced.
+**How it showed.** Ten seconds after the old root had been withdrawn by the documented steps, a certificate under it still had a link to a node, and wrote to an actor with no token.
 
-**Cause.** A certificate is checked only at the handshake.
+**Cause.** A certificate was checked in the handshake, and at a reload for the links that existed then. A dialler has 4 s between its handshake and its Hello. One that was in between at the reload was checked by neither.
 
-**Fix.** None has been tried yet.
+**Fix.** The certificate is checked against the present roots whenever a node begins to believe a peer: at its Hello (`admitNode`), at the answer to a swap of rosters, and once its connection is in its link's slot (`serveNode`).
+That last check follows the installation, so every reload either comes before it or finds the connection.
 
-**Tests,** which are expected to fail. `TestReplacingTheAuthorityShutsOutAStolenKey` in `e2e`.
+**Tests.** `TestReplacingTheAuthorityShutsOutAStolenKey` in `e2e`, and `TestACertificateIsCheckedAgainAtTheHello` in `internal/node`.
+The first had been failing for a wrong reason: it asked the stolen node for its process number after it had killed it. It now asks before.
+
+**Cost.** Two more checks of a certificate for each connection between nodes.

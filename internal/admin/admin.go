@@ -43,6 +43,8 @@ type Config struct {
 	Submit func(*wire.Request, func(*wire.Reply))
 	// Report describes the node. It may take a moment.
 	Report func() *wire.Report
+	// Sweep closes what is open to callers that an operator has stopped.
+	Sweep func()
 	// Vouch gives the node's store and leaders an operator's word. It does not block.
 	Vouch func(*wire.Vouch)
 }
@@ -73,7 +75,7 @@ func New(cfg Config) *Admin {
 func Takes(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Listed, *wire.Inspected, *wire.Poll, *wire.Vouch, *wire.Report, *wire.BackedUp, *wire.Restored, *wire.Held, *wire.Defined, *wire.Namespaces,
-		*wire.Amended:
+		*wire.Amended, *wire.Canvass:
 		return true
 	}
 	return false
@@ -85,6 +87,8 @@ func (a *Admin) Receive(f wire.Frame) {
 		offer(a.polls, f)
 	} else if v, ok := f.Body.(*wire.Vouch); ok {
 		a.onVouch(f, v)
+	} else if m, ok := f.Body.(*wire.Canvass); ok {
+		a.onCanvass(f, m)
 	} else if m, ok := f.Body.(*wire.Namespaces); ok && m.Seq == 0 {
 		a.cfg.Namespaces.Learn(m.Namespaces...)
 	} else if answers, ok := a.asked.Load(f.Body.(answer).GetSeq()); ok {

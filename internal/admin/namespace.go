@@ -16,13 +16,20 @@ const censusEvery = time.Second
 
 // FollowNamespaces keeps the node's namespaces as its datacenter has them, until ctx ends.
 func (a *Admin) FollowNamespaces(ctx context.Context) {
+	var canvassing sync.WaitGroup
+	defer canvassing.Wait()
+	canvassing.Go(func() { a.keepCurrent(ctx) })
 	for sum := uint64(0); ctx.Err() == nil; {
+		began := time.Now()
 		all := ask[*wire.Namespaces](ctx, a, wire.LeaderAddr(a.cfg.Self.DC()), wire.NamespaceShard,
 			func(seq uint64) wire.Message { return &wire.Census{Seq: seq, Sum: sum} })
 		if all != nil && all.Error == nil {
 			a.cfg.Namespaces.Learn(all.Namespaces...)
 			a.cfg.Namespaces.MarkComplete()
 			sum = all.Sum
+			if a.cfg.Namespaces.Current() { // otherwise the shard may have been away for as long as this node
+				a.cfg.Namespaces.ExpireAt(began.Add(currentFor))
+			}
 		}
 		select {
 		case <-ctx.Done():

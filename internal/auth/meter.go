@@ -46,15 +46,15 @@ func (p *Pass) rate(limits *wire.Limits) (uint32, string) {
 
 // charge refuses a request that its token allows, if an operator has stopped its caller or its subject is over its rate.
 func (g *Gate) charge(p *Pass, right Right, record *wire.Namespace) *wire.Error {
-	if p.namespace == Everywhere && right != Call {
-		return nil // the cluster's admin must be able to examine a suspended namespace, and to clean up
+	if p.unstoppable(right) {
+		return nil
 	}
 	if err := p.blockedBy(record); err != nil {
 		g.countRefusalOf(p, record.Name)
 		return err
 	}
-	if p.chargedTo.Name == "" {
-		return nil
+	if err := g.needCurrent(p, right); err != nil || p.chargedTo.Name == "" {
+		return err
 	}
 	m := g.meter(record.Name)
 	rate, name := p.rate(record.Limits)
@@ -67,6 +67,20 @@ func (g *Gate) charge(p *Pass, right Right, record *wire.Namespace) *wire.Error 
 	err.Full = true // any key would get the same answer
 	return err
 }
+
+// unstoppable is true of the cluster's admin, who must be able to examine a suspended namespace, and to clean up.
+func (p *Pass) unstoppable(right Right) bool { return p.namespace == Everywhere && right != Call }
+
+// needCurrent refuses a caller whom an operator may have stopped without this node's knowing.
+func (g *Gate) needCurrent(p *Pass, right Right) *wire.Error {
+	if p.unstoppable(right) || g.Current() {
+		return nil
+	}
+	return wire.Errorf(wire.CodeUnavailable, "this node has just started or been out of reach, and has yet to hear whom operators have stopped")
+}
+
+// Current reports whether the node knows whom operators have stopped.
+func (g *Gate) Current() bool { return g.namespaces.Current() }
 
 // Pace counts a WebSocket's message against its subject's rate, and returns how long to hold it back.
 func (g *Gate) Pace(p *Pass, namespace string) time.Duration {

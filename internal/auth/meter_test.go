@@ -42,6 +42,28 @@ func TestWhomAnOperatorHasStopped(t *testing.T) {
 	}
 }
 
+func TestANodeThatMayHaveMissedARevocationLetsNoTenantIn(t *testing.T) {
+	o := newOffice(t)
+	o.namespaces.ExpireAt(time.Now())
+	for _, name := range []string{"acme", "unheard-of"} {
+		for _, scope := range []Scope{{Role: RoleClient, Namespace: name}, {Role: RoleHost, Namespace: name}, operator} {
+			if err := o.Admit(o.pass(o.sign(o.operator, "", scope, time.Hour)), Call, name, "doc", "k"); err.GetCode() != wire.CodeUnavailable {
+				t.Errorf("%v is not refused as unavailable in %s: %v", scope, name, err)
+			}
+		}
+	}
+	admin := o.pass(o.sign(o.operator, "", operator, time.Hour))
+	for _, right := range []Right{Inspect, Destroy, Operate} {
+		if err := o.Admit(admin, right, "acme", "doc", "k"); err != nil {
+			t.Errorf("the cluster's admin is refused: %v", err)
+		}
+	}
+	o.namespaces.ExpireAt(time.Now().Add(time.Hour))
+	if err := o.Admit(o.pass(o.sign(o.operator, "ann", backend, time.Hour)), Call, "acme", "doc", "k"); err != nil {
+		t.Errorf("a node that is current refuses: %v", err)
+	}
+}
+
 func TestWhichTokensHaveARate(t *testing.T) {
 	o := newOffice(t)
 	limited := func(subject string, scope Scope) bool {

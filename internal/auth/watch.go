@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -23,7 +24,7 @@ type Watch struct {
 }
 
 // Watch calls end at most once, from any goroutine, and perhaps just after Stop. It must not block.
-// The namespace is the one whose suspension ends it, if there is one.
+// The namespace is the one whose suspension ends it. If it is empty, that is the token's.
 func (g *Gate) Watch(p *Pass, namespace string, end func(why *wire.Error)) *Watch {
 	w := &Watch{gate: g, namespace: namespace, end: end}
 	w.pass.Store(p)
@@ -49,6 +50,9 @@ func (w *Watch) Refresh(token string) *wire.Error {
 	w.pass.Store(next)
 	return nil
 }
+
+// Follow puts any other Pass in the first one's place. It is for what allows nothing by itself.
+func (w *Watch) Follow(p *Pass) { w.pass.Store(p) }
 
 // Stop is called when what is watched has ended.
 func (w *Watch) Stop() { w.remove() }
@@ -83,29 +87,35 @@ func (g *Gate) Run(ctx context.Context, log *slog.Logger) {
 			log.Error("the keys for tokens cannot be read, so the last ones stay in force", "error", err)
 		}
 		failing = err != nil
-		g.sweep()
+		g.Sweep()
 	}
 }
 
-func (g *Gate) sweep() {
+// Sweep ends all that is watched and should end.
+func (g *Gate) Sweep() {
 	over := map[*Watch]*wire.Error{}
 	g.mu.Lock()
-	now, keys := time.Now(), g.trust.Load().byID
+	now := time.Now()
 	for w := range g.watches {
-		p := w.pass.Load()
-		blocked := g.Blocked(p, w.namespace)
-		switch {
-		case blocked != nil:
-			over[w] = blocked
-		case p.Anonymous():
-		case !now.Before(p.expires):
-			over[w] = expired()
-		case keys[p.signer.ID] != p.signer:
-			over[w] = unauthenticated("is signed by a key that has been withdrawn")
+		if why := g.Lapsed(w.pass.Load(), w.namespace, now); why != nil {
+			over[w] = why
 		}
 	}
 	g.mu.Unlock()
 	for w, why := range over {
 		w.expel(why)
 	}
+}
+
+// Lapsed says why a Pass that was once admitted is no longer good, if it is not. The namespace is as for Watch.
+func (g *Gate) Lapsed(p *Pass, namespace string, now time.Time) *wire.Error {
+	switch blocked := g.Blocked(p, cmp.Or(namespace, p.namespace)); {
+	case blocked != nil, p.Anonymous():
+		return blocked
+	case !now.Before(p.expires):
+		return expired()
+	case g.trust.Load().byID[p.signer.ID] != p.signer:
+		return unauthenticated("is signed by a key that has been withdrawn")
+	}
+	return nil
 }

@@ -77,7 +77,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 		})
 		defer watch.Stop()
 		pace := func() time.Duration { return h.gate.Pace(t.pass, t.namespace) }
-		client.run(conn, &paced{&refreshable{actor, client, watch}, client, pace})
+		client.run(conn, &paced{&refreshable{actor, client, watch}, client, pace, h.gate})
 	}
 }
 
@@ -86,11 +86,21 @@ type paced struct {
 	Socket
 	client *socket
 	pace   func() time.Duration
+	gate   *auth.Gate
 }
+
+// currentPoll is how often a socket that has a message looks whether its node knows again whom operators have stopped.
+const currentPoll = 50 * time.Millisecond
 
 func (s *paced) Say(data []byte, text bool) {
 	if wait := s.pace(); wait > 0 {
 		s.client.pause(wait)
+	}
+	for !s.gate.Current() {
+		if open := s.client.pause(currentPoll); !open {
+			s.client.Handled(len(data))
+			return
+		}
 	}
 	s.Socket.Say(data, text)
 }

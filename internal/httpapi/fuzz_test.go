@@ -144,7 +144,7 @@ func FuzzHandler(f *testing.F) {
 	})
 }
 
-func guarded(f *testing.F) (*auth.Gate, *namespace.Set, *auth.Signer) {
+func guarded(f testing.TB) (*auth.Gate, *namespace.Set, *auth.Signer) {
 	dir, namespaces := f.TempDir(), namespace.NewSet([]string{"default", "other"})
 	namespaces.MarkComplete()
 	signer, err := auth.NewSigner(dir + "/key")

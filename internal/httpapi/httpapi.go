@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/limit"
@@ -107,6 +108,9 @@ func submits(op wire.Op) serveFunc {
 
 func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, op wire.Op) {
 	req, err := parseRequest(w, r, t, op)
+	if err == nil && r.ContentLength != 0 { // its caller may have held the body back until it was shut out
+		err = h.gate.Lapsed(t.pass, "", time.Now())
+	}
 	if err != nil {
 		refuse(w, err)
 		return

@@ -33,7 +33,7 @@ const (
 // A nil meter, for a handler that is not under NewServer, charges nothing.
 type meter struct {
 	net.Conn
-	stranger *limit.Stranger
+	stranger atomic.Pointer[limit.Stranger]
 	tenant   atomic.Pointer[limit.Account] // nil for a stranger
 	waste    atomic.Int64
 	upgraded atomic.Bool     // to a WebSocket
@@ -46,7 +46,8 @@ func newMeter(raw net.Conn, secure bool) *meter {
 	if secure {
 		handshake = limit.HandshakePrice
 	}
-	m := &meter{Conn: raw, stranger: limit.Strangers().Enter(raw, handshake, maxWait)}
+	m := &meter{Conn: raw}
+	m.stranger.Store(limit.Strangers().Enter(raw, handshake, maxWait))
 	m.open, m.closed = context.WithCancel(context.Background())
 	return m
 }
@@ -105,7 +106,7 @@ func (m *meter) pay(price time.Duration) bool {
 	}
 	var err error
 	if tenant := m.tenant.Load(); tenant == nil {
-		err = m.stranger.Pay(price)
+		err = m.stranger.Load().Pay(price)
 	} else if !tenant.TryPay(price) {
 		err = m.wait(func(ctx context.Context) error { return tenant.Pay(ctx, price) })
 	}
@@ -144,7 +145,7 @@ func (m *meter) account() *limit.Account {
 	if tenant := m.tenant.Load(); tenant != nil {
 		return tenant
 	}
-	return m.stranger.Account()
+	return m.stranger.Load().Account()
 }
 
 // payload reads a body or a message, whose bytes are no waste.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/arrival"
+	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/loop"
@@ -51,7 +52,7 @@ func NewServer(h http.Handler) *http.Server {
 	return server
 }
 
-// Guard counts a listener's connections: as strangers' at first, and then as those of whoever last used them.
+// Guard counts a listener's connections: as strangers' at first, and then as those of whoever last used them, while that token is good.
 // It puts them under TLS if there is a config, and notes when each request reached this machine.
 func Guard(l net.Listener, config *tls.Config, tenants *limit.Tenants) net.Listener {
 	if tcp, ok := l.(*net.TCPListener); ok {
@@ -93,10 +94,13 @@ type conn struct {
 	socket    timedSocket  // nil if the listener's connections cannot tell
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
 
-	mu      sync.Mutex
-	caller  atomic.Pointer[limit.Caller] // written under mu
-	headers headers                      // of the current request
-	closed  bool
+	mu        sync.Mutex
+	caller    atomic.Pointer[limit.Caller] // written under mu
+	token     atomic.Pointer[auth.Pass]    // written under mu: the last that it was admitted with
+	watch     *auth.Watch                  // of that, while it counts as a caller's and is no WebSocket
+	upgrading bool                         // the current request may make it one
+	headers   headers                      // of the current request
+	closed    bool
 
 	direct      direct
 	calling     bool        // under mu: a call is being served directly
@@ -117,6 +121,9 @@ func (c *conn) enter(state http.ConnState) {
 	}
 	if state == http.StateHijacked {
 		c.meter.upgraded.Store(true)
+		c.mu.Lock()
+		c.unwatch() // a WebSocket has a watch of its own, which follows its new tokens
+		c.mu.Unlock()
 	}
 	if socket, ok := c.socket.(*arrival.Conn); ok && state == http.StateHijacked {
 		socket.Unwatch() // a WebSocket's messages have no deadlines
@@ -127,6 +134,10 @@ func (c *conn) betweenRequests() {
 	c.handling.Store(false)
 	c.firstByte.Store(0)
 	c.mu.Lock()
+	c.upgrading = false
+	if c.caller.Load() == nil { // see lapse; no sooner, since a request gives memory back to the account that it took it from
+		c.meter.tenant.Store(nil)
+	}
 	c.headers.release()
 	c.mu.Unlock()
 }
@@ -153,43 +164,85 @@ func abandoned(r *http.Request) bool {
 }
 
 // charge counts a request's connection as a caller's, or else refuses the request.
-func charge(w http.ResponseWriter, r *http.Request, caller limit.Caller) *wire.Error {
+func charge(w http.ResponseWriter, r *http.Request, gate *auth.Gate, token *auth.Pass, upgrading bool) *wire.Error {
 	c := connOf(r)
 	if c == nil { // the handler is not under NewServer
 		return nil
 	}
-	if last := c.caller.Load(); last != nil && *last == caller {
+	if c.token.Load() == token && !upgrading {
 		return nil
 	}
-	err := c.pass(caller)
+	err := c.pass(gate, token, upgrading)
 	if err != nil {
 		setHeader(w, "Connection", "close")
 	}
 	return err
 }
 
-func (c *conn) pass(to limit.Caller) *wire.Error {
+func (c *conn) pass(gate *auth.Gate, token *auth.Pass, upgrading bool) *wire.Error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return wire.Errorf(wire.CodeUnavailable, "the connection has closed")
 	}
-	if err := c.tenants.Connect(to, c.caller.Load()); err != nil {
-		return err
+	if to, last := token.Caller(false), c.caller.Load(); last == nil || *last != to {
+		if err := c.tenants.Connect(to, last); err != nil {
+			return err
+		}
+		c.caller.Store(&to)
+		c.meter.tenant.Store(limit.AccountOf(to.Party))
+		if last == nil {
+			c.meter.stranger.Load().Leave()
+		}
 	}
-	last := c.caller.Swap(&to)
-	if last == nil {
-		c.meter.stranger.Leave()
+	c.token.Store(token)
+	c.upgrading = upgrading
+	if c.watch == nil {
+		c.startWatch(gate)
+	} else {
+		c.watch.Follow(token)
 	}
-	c.meter.tenant.Store(limit.AccountOf(to.Party))
 	return nil
 }
 
+// startWatch needs c.mu.
+func (c *conn) startWatch(gate *auth.Gate) {
+	c.watch = gate.Watch(c.token.Load(), "", func(*wire.Error) { go c.lapse(gate) })
+}
+
+// unwatch needs c.mu.
+func (c *conn) unwatch() {
+	if c.watch != nil {
+		c.watch.Stop()
+		c.watch = nil
+	}
+}
+
+// lapse makes a connection a stranger's again, because its last token is no longer good. Otherwise a revoked subject could keep
+// all its namespace's connections. It is not closed, since a proxy or a client with a new token may be sending on it just now.
+func (c *conn) lapse(gate *auth.Gate) {
+	stranger := limit.Strangers().Enter(c.meter.Conn, 0, maxWait) // which may sleep
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.watch == nil: // it has closed, or become a WebSocket
+		stranger.Leave()
+	case c.upgrading || gate.Lapsed(c.token.Load(), "", time.Now()) == nil: // or it has shown another token meanwhile
+		stranger.Leave()
+		c.startWatch(gate)
+	default:
+		c.release()
+		c.meter.stranger.Store(stranger)
+	}
+}
+
 func (c *conn) release() {
+	c.unwatch()
+	c.token.Store(nil)
 	if last := c.caller.Swap(nil); last != nil {
 		c.tenants.Disconnect(*last)
 	} else {
-		c.meter.stranger.Leave()
+		c.meter.stranger.Load().Leave()
 	}
 }
 

@@ -194,7 +194,7 @@ func (s *socket) read(ctx context.Context, hangUp func(), conn *websocket.Conn, 
 }
 
 // pause blocks the reader for some time, or until the socket is closed.
-func (s *socket) pause(wait time.Duration) {
+func (s *socket) pause(wait time.Duration) (open bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	over := false
@@ -208,6 +208,7 @@ func (s *socket) pause(wait time.Duration) {
 	for !over && !s.closed {
 		s.readable.Wait()
 	}
+	return !s.closed
 }
 
 // readMessage waits for as long as it takes a message to begin, and hangs up if that is not finished in time.

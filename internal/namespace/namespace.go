@@ -8,8 +8,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -18,7 +20,9 @@ import (
 type Set struct {
 	mu       sync.Mutex // orders writers
 	records  atomic.Pointer[map[string]*wire.Namespace]
+	blocks   atomic.Uint64 // see BlocksSum
 	complete atomic.Bool
+	expiry   atomic.Pointer[time.Time] // see Current
 	founding []string
 	learned  chan struct{}
 }
@@ -57,18 +61,32 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	records := maps.Clone(*s.records.Load())
+	records, blocks := maps.Clone(*s.records.Load()), s.blocks.Load()
 	for _, r := range decided {
-		if r.Version > records[r.Name].GetVersion() {
-			records[r.Name] = r
+		if old := records[r.Name]; r.Version > old.GetVersion() {
+			records[r.Name], blocks = r, blocks-blockHash(old)+blockHash(r)
 		}
 	}
 	s.records.Store(&records)
+	s.blocks.Store(blocks)
 	select {
 	case s.learned <- struct{}{}:
 	default:
 	}
 }
+
+// Blocks reports whether a record, which may be nil, suspends its namespace or revokes any subject.
+func Blocks(r *wire.Namespace) bool { return r.GetSuspended() || len(r.GetRevokedSubjects()) > 0 }
+
+func blockHash(r *wire.Namespace) uint64 {
+	if !Blocks(r) {
+		return 0
+	}
+	return wire.HashKey(r.Name + "/" + strconv.FormatUint(r.Version, 10))
+}
+
+// BlocksSum is equal in two Sets that have the same suspensions and revocations.
+func (s *Set) BlocksSum() uint64 { return s.blocks.Load() }
 
 // Learned signals to a single receiver that records may have changed.
 func (s *Set) Learned() <-chan struct{} { return s.learned }
@@ -78,3 +96,21 @@ func (s *Set) MarkComplete() { s.complete.Store(true) }
 
 // Complete reports whether MarkComplete has been called.
 func (s *Set) Complete() bool { return s.complete.Load() }
+
+// Current reports whether the Set is recent enough to let a tenant in by. One that was never given an expiry always is.
+func (s *Set) Current() bool {
+	expiry := s.expiry.Load()
+	return expiry == nil || time.Until(*expiry) > 0
+}
+
+// Expiry is when the Set stops being Current, or the zero time if it has been given none.
+func (s *Set) Expiry() time.Time { return *cmp.Or(s.expiry.Load(), new(time.Time)) }
+
+// ExpireAt sets the expiry, unless the Set has a later one.
+func (s *Set) ExpireAt(at time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if expiry := s.expiry.Load(); expiry == nil || at.After(*expiry) {
+		s.expiry.Store(&at)
+	}
+}

@@ -8,11 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
 )
 
-// blocksFile has the records of the namespaces that are suspended or have revoked subjects. A node serves before shard 0
-// has told it of the namespaces, so without the file a restart would let those callers in for a while.
+// blocksFile has the records of the namespaces that are suspended or have revoked subjects. A node may serve before shard 0
+// has told it of the namespaces (see admin/canvass.go), so without the file a restart of all could let those callers in for a while.
 const blocksFile = "blocked.json"
 
 const saveBlocksAgainAfter = time.Second
@@ -39,7 +40,7 @@ func (n *node) keepBlocks(ctx context.Context, dir string) {
 		}
 		blocks := new(wire.Namespaces)
 		for _, record := range n.namespaces.All() {
-			if record.Suspended || len(record.RevokedSubjects) > 0 {
+			if namespace.Blocks(record) {
 				blocks.Namespaces = append(blocks.Namespaces, record)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 func (n *node) transmit(f wire.Frame) bool {
 	if f.To.IsHost() {
 		conn := n.host(f.To)
-		return conn != nil && conn.Send(f)
+		return conn != nil && n.namespaces.Current() && conn.Send(f) // an operator may have stopped the host
 	}
 	switch next := n.view.Load().Next(f); next {
 	case 0:

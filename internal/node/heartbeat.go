@@ -60,9 +60,14 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
+	current := n.namespaces.Current()
 	for _, l := range n.leaders {
-		if n.view.Load().Leader(n.self.DC(), l.shard) == n.self {
+		switch {
+		case n.view.Load().Leader(n.self.DC(), l.shard) != n.self:
+		case current:
 			l.post(h.from, f)
+		default: // an operator may have stopped the host, so it gets no lease; but it may know that the shard's disks have gone back
+			h.guest.Send(wire.Frame{From: n.self, Shard: l.shard, Body: new(wire.Witness)})
 		}
 	}
 }

@@ -85,6 +85,8 @@ func (n *node) serveNode(conn *transport.Conn, other wire.Addr, process uint64, 
 	if !n.openLink(l, conn, other, process, bulk) {
 		return
 	}
+	// A reload of the roots since the handshake did not find this connection in its slot. Any later one will.
+	n.recheckLink(other, conn)
 	compared, compatible := false, false
 	err := conn.Run(func(f wire.Frame) {
 		switch m := f.Body.(type) {

@@ -109,6 +109,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.self, _ = n.cluster.Find(cfg.Name)
 	n.process = rand.Uint64() | 1
 	n.namespaces = namespace.NewSet(n.cluster.Namespaces)
+	n.namespaces.ExpireAt(time.Now()) // it may have missed a revocation
 	n.tenants = limit.NewTenants(cfg.MaxConnections, n.limitsOf)
 	n.memory = newBudget(max(cfg.Memory, memory.MinNode))
 	n.tenants.OutOfMemory = n.memory.refuses
@@ -121,7 +122,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.view.Store(n.mesh.View())
 	n.started, n.admin = time.Now(), admin.New(admin.Config{
 		Cluster: n.cluster, Self: n.self, View: n.view.Load, Transmit: n.transmit, Submit: n.Submit, Report: n.report,
-		Namespaces: n.namespaces, Vouch: n.takeVouch,
+		Namespaces: n.namespaces, Vouch: n.takeVouch, Sweep: func() { n.gate.Sweep() },
 	})
 	n.senders = newSenders(n.cluster.Shards)
 	n.senders.methods.Resize(n.memory.Hosts)
@@ -160,7 +161,7 @@ func (n *node) Ready() error {
 			return fmt.Errorf("shard %d: %w", shard, *err)
 		}
 	}
-	if !n.namespaces.Complete() {
+	if !n.namespaces.Complete() || !n.namespaces.Current() {
 		return errors.New("the node has yet to hear which namespaces there are")
 	}
 	if !n.store.Settled() {

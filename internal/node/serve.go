@@ -149,7 +149,7 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 				n.deliverFor(from, f)
 			}
 		case *wire.Load, *wire.Save, *wire.Recall, *wire.Stopped, *wire.Trial:
-			if g.hosts(m.(interface{ GetKey() string }).GetKey()) && int(f.Shard) < len(n.lanes) {
+			if g.hosts(m.(interface{ GetKey() string }).GetKey()) && int(f.Shard) < len(n.lanes) && n.namespaces.Current() {
 				n.deliverFor(from, f)
 			}
 		default:

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/pki"
+	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -29,11 +30,17 @@ func identity(c *cluster.Cluster, node wire.Addr) pki.Identity {
 func (n *node) recheckLinks() {
 	for other, l := range n.links() {
 		for _, bulk := range []bool{false, true} {
-			if conn := l.slot(bulk).Load(); conn != nil && n.credentials.Check(conn.TLS()) != nil {
-				n.log.Warn("closed a link whose certificate is no longer trusted", "peer", n.name(other))
-				conn.Close()
+			if conn := l.slot(bulk).Load(); conn != nil {
+				n.recheckLink(other, conn)
 			}
 		}
+	}
+}
+
+func (n *node) recheckLink(other wire.Addr, conn *transport.Conn) {
+	if n.credentials.Check(conn.TLS()) != nil {
+		n.log.Warn("closed a link whose certificate is no longer trusted", "peer", n.name(other))
+		conn.Close()
 	}
 }
 

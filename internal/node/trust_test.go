@@ -1,6 +1,9 @@
 package node
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -80,5 +83,22 @@ func TestASealedQuestionTakesTheTranslatedDeadline(t *testing.T) {
 	f, err = believe(world, sender, 1, 2, f)
 	if ask, _ := f.Body.(*wire.Ask); err != nil || ask.GetDeadline() != 7 {
 		t.Errorf("the question arrives with the wrong deadline: %v, %v", f.Body, err)
+	}
+}
+
+// The roots may be replaced between a dialler's handshake and its Hello.
+func TestACertificateIsCheckedAgainAtTheHello(t *testing.T) {
+	world := &cluster.Cluster{ID: "test", Shards: 1}
+	for _, name := range []string{"a", "b", "c"} {
+		world.Datacenters = append(world.Datacenters, cluster.Datacenter{Name: name, Nodes: []cluster.Node{{Name: name + "1"}}})
+	}
+	present := pkitest.New(t)
+	n := newNode(&cluster.Config{Cluster: *world, Name: "a1"}, present.Credentials("a", "a1"), slog.New(slog.DiscardHandler))
+	for ca, trusted := range map[*pkitest.Authority]bool{present: true, pkitest.New(t): false} {
+		cert, _ := ca.Node("b", "b1").GetClientCertificate(nil)
+		hello := &wire.Hello{Role: wire.Hello_NODE, Addr: uint64(wire.NodeAddr(1, 0)), Cluster: world.ID}
+		if _, err := n.admit(hello, tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert.Leaf}}); (err == nil) != trusted {
+			t.Errorf("a certificate whose root is trusted=%v gets %v", trusted, err)
+		}
 	}
 }

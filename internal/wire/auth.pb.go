@@ -245,7 +245,61 @@ func (x *Census) GetSum() uint64 {
 	return 0
 }
 
-// Namespaces answers a Census. With a seq of 0 it comes unasked, and has only one that has just changed.
+// Canvass asks another node for the namespaces that it has in memory, unless it knows of the same suspensions and revocations.
+type Canvass struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Of a hash of the name and version of each of the asker's records that has any of those.
+	Sum           uint64 `protobuf:"varint,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Canvass) Reset() {
+	*x = Canvass{}
+	mi := &file_berth_v1_auth_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Canvass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Canvass) ProtoMessage() {}
+
+func (x *Canvass) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_auth_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
+func (*Canvass) Descriptor() ([]byte, []int) {
+	return file_berth_v1_auth_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Canvass) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Canvass) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+// Namespaces answers a Census or a Canvass. With a seq of 0 it comes unasked, and has only one that has just changed.
 type Namespaces struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -253,14 +307,16 @@ type Namespaces struct {
 	// None, if the asker's sum is right.
 	Namespaces []*Namespace `protobuf:"bytes,3,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// Of a hash of each one's name and version.
-	Sum           uint64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum uint64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	// In the answer to a Canvass: the node is up to date itself.
+	Current       bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespaces) Reset() {
 	*x = Namespaces{}
-	mi := &file_berth_v1_auth_proto_msgTypes[4]
+	mi := &file_berth_v1_auth_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +328,7 @@ func (x *Namespaces) String() string {
 func (*Namespaces) ProtoMessage() {}
 
 func (x *Namespaces) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_auth_proto_msgTypes[4]
+	mi := &file_berth_v1_auth_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +341,7 @@ func (x *Namespaces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespaces.ProtoReflect.Descriptor instead.
 func (*Namespaces) Descriptor() ([]byte, []int) {
-	return file_berth_v1_auth_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_auth_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Namespaces) GetSeq() uint64 {
@@ -316,6 +372,13 @@ func (x *Namespaces) GetSum() uint64 {
 	return 0
 }
 
+func (x *Namespaces) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
 var File_berth_v1_auth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_auth_proto_rawDesc = "" +
@@ -333,7 +396,10 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\abinding\x18\x03 \x01(\v2\x11.berth.v1.BindingR\abinding\",\n" +
 	"\x06Census\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\x8c\x01\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\"-\n" +
+	"\aCanvass\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xa6\x01\n" +
 	"\n" +
 	"Namespaces\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
@@ -341,7 +407,8 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x03 \x03(\v2\x13.berth.v1.NamespaceR\n" +
 	"namespaces\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x04R\x03sumB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x03sum\x18\x04 \x01(\x04R\x03sum\x12\x18\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrentB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_auth_proto_rawDescOnce sync.Once
@@ -355,23 +422,24 @@ func file_berth_v1_auth_proto_rawDescGZIP() []byte {
 	return file_berth_v1_auth_proto_rawDescData
 }
 
-var file_berth_v1_auth_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_berth_v1_auth_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_berth_v1_auth_proto_goTypes = []any{
 	(*Refresh)(nil),    // 0: berth.v1.Refresh
 	(*Define)(nil),     // 1: berth.v1.Define
 	(*Defined)(nil),    // 2: berth.v1.Defined
 	(*Census)(nil),     // 3: berth.v1.Census
-	(*Namespaces)(nil), // 4: berth.v1.Namespaces
-	(*Binding)(nil),    // 5: berth.v1.Binding
-	(*Error)(nil),      // 6: berth.v1.Error
-	(*Namespace)(nil),  // 7: berth.v1.Namespace
+	(*Canvass)(nil),    // 4: berth.v1.Canvass
+	(*Namespaces)(nil), // 5: berth.v1.Namespaces
+	(*Binding)(nil),    // 6: berth.v1.Binding
+	(*Error)(nil),      // 7: berth.v1.Error
+	(*Namespace)(nil),  // 8: berth.v1.Namespace
 }
 var file_berth_v1_auth_proto_depIdxs = []int32{
-	5, // 0: berth.v1.Define.binding:type_name -> berth.v1.Binding
-	6, // 1: berth.v1.Defined.error:type_name -> berth.v1.Error
-	5, // 2: berth.v1.Defined.binding:type_name -> berth.v1.Binding
-	6, // 3: berth.v1.Namespaces.error:type_name -> berth.v1.Error
-	7, // 4: berth.v1.Namespaces.namespaces:type_name -> berth.v1.Namespace
+	6, // 0: berth.v1.Define.binding:type_name -> berth.v1.Binding
+	7, // 1: berth.v1.Defined.error:type_name -> berth.v1.Error
+	6, // 2: berth.v1.Defined.binding:type_name -> berth.v1.Binding
+	7, // 3: berth.v1.Namespaces.error:type_name -> berth.v1.Error
+	8, // 4: berth.v1.Namespaces.namespaces:type_name -> berth.v1.Namespace
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -393,7 +461,7 @@ func file_berth_v1_auth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_auth_proto_rawDesc), len(file_berth_v1_auth_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

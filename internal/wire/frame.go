@@ -69,7 +69,7 @@ var kinds = [...]func() Message{
 	90: of[List], 91: of[Listed], 92: of[Inspect], 93: of[Inspected], 94: of[Poll], 95: of[Report], 96: of[Vouch],
 	120: of[Roster], 121: of[Amend], 122: of[Amended],
 	110: of[Sealed],
-	100: of[Refresh], 101: of[Define], 102: of[Defined], 103: of[Census], 104: of[Namespaces],
+	100: of[Refresh], 101: of[Define], 102: of[Defined], 103: of[Census], 104: of[Namespaces], 105: of[Canvass],
 	140: of[Backup], 141: of[BackedUp], 142: of[Restore], 143: of[Restored], 144: of[Hold], 145: of[Held],
 	150: of[UsageReport],
 	170: of[Trial],
@@ -152,8 +152,10 @@ func parseFrame(buf []byte, unmarshal func(Message, []byte) error) (Frame, error
 // Bulk reports whether the frame should keep off the connection that carries votes and calls.
 func (f Frame) Bulk() bool {
 	switch m := f.Body.(type) {
-	case *Copy, *Surveyed, *Listed, *Inspected, *BackedUp, *Restore, *Namespaces:
+	case *Copy, *Surveyed, *Listed, *Inspected, *BackedUp, *Restore:
 		return true
+	case *Namespaces:
+		return len(m.Namespaces) > 0
 	case *Feed:
 		return m.Pulled
 	case *Replication:

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/wire"
+)
+
+// A node that was down, frozen or out of reach may have missed a revocation, and so may its datacenter's shard 0. So it lets
+// tenants in only while its namespaces are current. Shard 0's answers keep them so, but cannot make them so.
+//
+// For that, and whenever shard 0 is silent, the node canvasses: it asks all other nodes what they know. That needs no shard,
+// and ends after a fixed time, so neither a cut nor the loss of shard 0 keeps a datacenter from serving its own actors.
+
+const (
+	// currentFor is how long an answer is good for, from when the question was asked.
+	currentFor = 5 * time.Second
+	// canvassBefore is how long before the expiry a node stops waiting for shard 0.
+	canvassBefore = 3 * time.Second
+	// canvassPatience is how long a node waits for answers. One that has been away must first get its links back.
+	canvassPatience, returningPatience = time.Second, 3 * time.Second
+)
+
+// keepCurrent canvasses whenever the namespaces are near their expiry or past it, until ctx ends.
+func (a *Admin) keepCurrent(ctx context.Context) {
+	for ctx.Err() == nil {
+		wait := time.Until(a.cfg.Namespaces.Expiry().Add(-canvassBefore))
+		if wait <= 0 {
+			a.canvass(ctx)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (a *Admin) canvass(ctx context.Context) {
+	set, c, began := a.cfg.Namespaces, a.cfg.View().Cluster(), time.Now()
+	returning, patience := !set.Current(), canvassPatience
+	if returning {
+		patience = returningPatience
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+
+	var mu sync.Mutex
+	heard := canvassed{a.cfg.Self: false}
+	for _, node := range c.Nodes() {
+		if node == a.cfg.Self {
+			continue
+		}
+		asking.Go(func() {
+			m := ask[*wire.Namespaces](ctx, a, node, 0, func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} })
+			if m == nil {
+				return
+			}
+			set.Learn(m.Namespaces...)
+			mu.Lock()
+			defer mu.Unlock()
+			// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
+			if heard[node] = m.Current; returning && heard.enough(c, a.cfg.Self.DC()) {
+				cancel()
+			}
+		})
+	}
+	<-ctx.Done()
+	asking.Wait()
+
+	// A node that has heard nobody and leads nothing is not a datacenter that goes on by itself. It has only lost its links.
+	if len(heard) == 1 && !a.leadsAnyShard() {
+		return
+	}
+	if !set.Current() {
+		a.cfg.Sweep() // or the connections that it has kept would be served until the next one
+	}
+	set.ExpireAt(began.Add(currentFor))
+}
+
+// canvassed has the nodes that have answered, and whether each was current.
+type canvassed map[wire.Addr]bool
+
+// enough reports whether there is no need to wait for more. A neighbour that is current knows what the datacenter does. Failing
+// that, a change needs a majority of the datacenters, and their running nodes are told of it.
+func (heard canvassed) enough(c *cluster.Cluster, here wire.DC) bool {
+	datacenters := 0
+	for i := range c.Datacenters {
+		nodes := c.NodesOf(wire.DC(i))
+		current, answered := slices.ContainsFunc(nodes, func(node wire.Addr) bool { return heard[node] }), 0
+		for _, node := range nodes {
+			if _, ok := heard[node]; ok {
+				answered++
+			}
+		}
+		switch own := wire.DC(i) == here; {
+		case own && current:
+			return true
+		case current, answered > len(nodes)/2:
+			datacenters++
+		}
+	}
+	return datacenters >= c.Majority()
+}
+
+func (a *Admin) leadsAnyShard() bool {
+	view := a.cfg.View()
+	for shard := range a.cfg.Cluster.Shards {
+		if view.Leader(a.cfg.Self.DC(), wire.Shard(shard)) == a.cfg.Self {
+			return true
+		}
+	}
+	return false
+}
+
+// onCanvass sends every record if any differ, since the asker may also have missed the end of a suspension.
+func (a *Admin) onCanvass(f wire.Frame, m *wire.Canvass) {
+	answer := &wire.Namespaces{Seq: m.Seq, Current: a.cfg.Namespaces.Current()} // before the records are read
+	if m.Sum != a.cfg.Namespaces.BlocksSum() {
+		answer.Namespaces = a.cfg.Namespaces.All()
+	}
+	a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: f.From, Via: f.Via, Body: answer})
+}

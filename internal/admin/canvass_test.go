@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/namespace"
+	"berth.dev/berth/internal/wire"
+)
+
+// town is three datacenters of three nodes. One node is real, and has just started with old news. The others answer from Sets.
+type town struct {
+	*namespace.Set
+	self   wire.Addr
+	others map[wire.Addr]*namespace.Set
+	swept  atomic.Bool
+
+	mu      sync.Mutex
+	inReach []wire.Addr
+}
+
+var revocation = &wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"mallory"}}
+
+// newTown has a shard 0 that knows of no revocation, and answers if shardAnswers. The nodes that know of it are current.
+func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Addr) *town {
+	c := &cluster.Cluster{Shards: 1}
+	for _, name := range []string{"a", "b", "c"} {
+		c.Datacenters = append(c.Datacenters, cluster.Datacenter{Name: name, Nodes: []cluster.Node{{Name: name + "1"}, {Name: name + "2"}, {Name: name + "3"}}})
+	}
+	w := &town{self: wire.NodeAddr(0, 0), others: map[wire.Addr]*namespace.Set{}, inReach: inReach}
+	for _, node := range c.Nodes() {
+		set := namespace.NewSet(nil)
+		if set.Learn(&wire.Namespace{Name: "acme", Version: 1}); slices.Contains(knowing, node) {
+			set.Learn(revocation)
+		} else {
+			set.ExpireAt(time.Now())
+		}
+		w.others[node] = set
+	}
+	w.Set = w.others[w.self]
+	m := mesh.New(c, w.self, 0)
+	if leads {
+		m.Lead(0, 1)
+	}
+	m.Settle(0)
+
+	var a *Admin
+	deliver := func(f wire.Frame) bool {
+		time.AfterFunc(time.Duration(1+100*int(f.From.DC()))*time.Millisecond, func() { a.Receive(f) })
+		return true
+	}
+	transmit := func(f wire.Frame) bool {
+		if census, ok := f.Body.(*wire.Census); ok {
+			return shardAnswers && deliver(wire.Frame{From: w.self, Body: &wire.Namespaces{Seq: census.Seq}})
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if !slices.Contains(w.inReach, f.To) {
+			return false
+		}
+		(&Admin{cfg: Config{Self: f.To, Namespaces: w.others[f.To], Transmit: deliver}}).Receive(f)
+		return true
+	}
+	a = New(Config{Cluster: c, Self: w.self, Namespaces: w.Set, View: m.View, Transmit: transmit, Sweep: func() { w.swept.Store(true) }})
+	ctx, cancel := context.WithCancel(t.Context())
+	var following sync.WaitGroup
+	following.Go(func() { a.FollowNamespaces(ctx) })
+	t.Cleanup(func() { cancel(); following.Wait() })
+	return w
+}
+
+func (w *town) reach(nodes ...wire.Addr) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.inReach = nodes
+}
+
+// await says when the node begins to let tenants in, and what it knows then.
+func (w *town) await() string {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		if synctest.Wait(); w.Current() {
+			return fmt.Sprint(time.Since(began), " ", w.Get("acme").RevokedSubjects, " swept=", w.swept.Load())
+		}
+	}
+	return "never"
+}
+
+func TestWhenANodeThatHasStartedLetsTenantsIn(t *testing.T) {
+	type nodes = []wire.Addr
+	a2, a3, b1, c1 := wire.NodeAddr(0, 1), wire.NodeAddr(0, 2), wire.NodeAddr(1, 0), wire.NodeAddr(2, 0)
+	for story, s := range map[string]struct {
+		shardAnswers, leads bool
+		inReach, knowing    nodes
+		want                string
+	}{
+		"a neighbour knows, and shard 0 is down":     {false, false, nodes{a2}, nodes{a2}, "10ms [mallory] swept=true"},
+		"the whole datacenter was down":              {true, true, nodes{a2, a3, b1, c1}, nodes{c1}, "210ms [mallory] swept=true"},
+		"it was, and a majority answers":             {true, true, nodes{a2, a3, b1}, nodes{b1}, "110ms [mallory] swept=true"},
+		"it has restarted in a cut":                  {false, false, nodes{a2, a3}, nil, "3s [] swept=true"},
+		"it is alone in a cut, and leads a shard":    {false, true, nil, nil, "3s [] swept=true"},
+		"it has no links, and nothing that it leads": {false, false, nil, nil, "never"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := newTown(t, s.shardAnswers, s.leads, s.inReach, s.knowing).await(); got != s.want {
+				t.Errorf("%s: tenants are let in at %s; want %s", story, got, s.want)
+			}
+		})
+	}
+}
+
+func TestANodeKeepsUpWithoutShardZero(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, c1 := wire.NodeAddr(0, 1), wire.NodeAddr(2, 0)
+		w := newTown(t, false, false, []wire.Addr{a2, c1}, []wire.Addr{a2, c1})
+		w.await()
+		stays := func(span time.Duration) {
+			for began := time.Now(); time.Since(began) < span; time.Sleep(10 * time.Millisecond) {
+				if !w.Current() {
+					t.Fatalf("a node that hears its neighbour refuses tenants after %v", time.Since(began))
+				}
+			}
+		}
+		stays(time.Minute)
+		w.others[c1].Learn(&wire.Namespace{Name: "acme", Version: 3, Suspended: true})
+		if stays(currentFor); !w.Get("acme").Suspended {
+			t.Fatal("a suspension that only another datacenter knows has not taken effect")
+		}
+
+		w.reach()
+		if time.Sleep(currentFor); w.Current() {
+			t.Fatal("a node that has lost its links goes on letting tenants in")
+		}
+		w.others[a2].Learn(&wire.Namespace{Name: "acme", Version: 4, RevokedSubjects: []string{"eve"}})
+		w.reach(a2)
+		if w.await(); !w.Current() || w.Get("acme").Version != 4 {
+			t.Errorf("with its links back, the node has %v", w.Get("acme"))
+		}
+	})
+}
