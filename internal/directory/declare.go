@@ -36,7 +36,7 @@ func (d *Directory) DeclareLost(dc wire.DC, checkOnly bool) *wire.Error {
 	if err == nil {
 		return nil
 	}
-	poll := &wire.LossPoll{Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()}
+	poll := &wire.LossPoll{Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), FirstLives: d.declarations(), Seats: d.lives()}
 	for _, p := range d.peers {
 		d.t.Send(p.addr(), poll)
 	}
@@ -52,7 +52,7 @@ func (d *Directory) declare(dc wire.DC, checkOnly bool) *wire.Error {
 	// Others may have met a replacement that this shard has not. Then it is the replacement that the operator means.
 	latest := d.t.Life(dc)
 	for _, r := range reports {
-		latest = max(latest, r.Lives[dc])
+		latest = max(latest, r.Seats[dc].Life)
 	}
 	if latest >= d.firstLife[dc] {
 		d.t.Note("declared a loss")
@@ -118,16 +118,13 @@ func (d *Directory) onLossPoll(from *peer, m *wire.LossPoll) {
 	if !d.hasListened() {
 		return // the poll is repeated
 	}
-	report := &wire.LossReport{Term: m.Term, AskedAt: m.AskedAt, FirstLives: d.declarations(), Hears: d.hearing()}
-	for _, seat := range d.t.Progress.Seats {
-		report.Lives = append(report.Lives, seat.Life)
-	}
+	report := &wire.LossReport{Term: m.Term, AskedAt: m.AskedAt, FirstLives: d.declarations(), Seats: d.lives(), Hears: d.hearing()}
 	f := d.t.Frame(from.addr(), report)
 	d.t.Confirm(func() { d.t.Transmit(f) })
 }
 
 func (d *Directory) onLossReport(from *peer, life uint32, m *wire.LossReport) {
-	wellFormed := len(m.Lives) == len(d.firstLife) && len(m.FirstLives) == len(d.firstLife)
+	wellFormed := len(m.Seats) == len(d.firstLife) && len(m.FirstLives) == len(d.firstLife)
 	if wellFormed && life >= d.firstLife[from.dc] && m.Term == d.t.NumberInLife() && m.AskedAt >= from.report.GetAskedAt() {
 		from.report = m
 	}

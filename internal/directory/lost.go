@@ -24,24 +24,24 @@ func (d *Directory) loadLosses() {
 // declarations returns a copy of the first lives, for a message.
 func (d *Directory) declarations() []uint32 { return slices.Clone(d.firstLife) }
 
-// declarationsIn returns the first lives that a message carries, if any.
+// declarationsIn returns the first lives that a message carries, if any, and the lives that its sender has met.
 //
 // Every message by which a shard can meet a life carries them. Otherwise a shard could meet a replacement without knowing
 // of the declaration, take the lost datacenter's old disks for the replacement's next life, and drop the replacement.
-func declarationsIn(m wire.Message) []uint32 {
+func declarationsIn(m wire.Message) (firstLives []uint32, met []*wire.Seat) {
 	switch m := m.(type) {
 	case *wire.Renew:
-		return m.FirstLives
+		return m.FirstLives, m.Seats
 	case *wire.Survey:
-		return m.FirstLives
+		return m.FirstLives, m.Seats
 	case *wire.Surveyed:
-		return m.Progress.GetFirstLives()
+		return m.Progress.GetFirstLives(), m.Progress.GetSeats()
 	case *wire.LossPoll:
-		return m.FirstLives
+		return m.FirstLives, m.Seats
 	case *wire.LossReport:
-		return m.FirstLives
+		return m.FirstLives, m.Seats
 	}
-	return nil
+	return nil, nil
 }
 
 // fromLostLife reports whether a frame's sender has been declared lost. Its declarations are ignored: one that succeeded is on
@@ -51,13 +51,19 @@ func (d *Directory) fromLostLife(f wire.Frame) bool {
 	return f.FromLife < d.firstLife[f.From.DC()] || d.buried(f.From.DC(), survey.GetBeat())
 }
 
-// learnLosses takes in the declarations that another datacenter knows of.
-func (d *Directory) learnLosses(firstLives []uint32) {
+// learnLosses takes in the declarations that another datacenter knows of, and the replacements that it has met.
+// Without those, a shard that has lost its data would take a running replacement for lost, and rejoin without asking it.
+func (d *Directory) learnLosses(firstLives []uint32, met []*wire.Seat) {
 	if len(firstLives) != len(d.firstLife) {
 		return
 	}
 	for dc, first := range firstLives {
 		d.learnLoss(wire.DC(dc), first)
+	}
+	for dc, seat := range met {
+		if p := d.peer(wire.DC(dc)); p != nil && d.lost(p) && seat.Life >= d.firstLife[p.dc] {
+			d.meet(p, seat.Life, seat.Nonce)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (d *Directory) askSurvey(p *peer) {
 	if s := p.survey; !s.done {
 		d.t.Send(p.addr(), &wire.Survey{
 			Nonce: d.own().Nonce, Round: s.round, From: s.from, Since: s.since, VotesFrom: s.votesFrom, Continued: s.first != nil,
-			Beat: d.own().Beat, FirstLives: d.declarations(),
+			Seats: d.lives(), Beat: d.own().Beat, FirstLives: d.declarations(),
 		})
 	} else {
 		d.t.Send(p.addr(), &wire.Survey{Nonce: d.own().Nonce, Seats: d.lives(), Beat: d.own().Beat, FirstLives: d.declarations()})

@@ -260,3 +260,39 @@ func TestAReplacementLeavesALifeThatWasDeclaredLost(t *testing.T) {
 	s.cut[dcC] = false
 	s.wantCToServe()
 }
+
+// b and c have each been lost and replaced. Then a loses its disks, and hears of both declarations before any survey is answered.
+func TestAnEmptyDatacenterDoesNotTakeReplacementsForLost(t *testing.T) {
+	for name, tell := range map[string]func(*backupStage){
+		"by a Renew": func(*backupStage) {},
+		"by a poll":  func(s *backupStage) { s.cut[dcC] = true; s.run(prologue); s.askToDeclare(dcB, dcC) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			for _, dc := range []wire.DC{dcB, dcC} {
+				s.cut[dc] = true
+				s.run(prologue)
+				s.declareLost(dcA, dc)
+				s.cut[dc] = false
+				s.lead(t, dc, true)
+				s.run(2 * prologue)
+			}
+			s.drops = func(f wire.Frame) bool {
+				_, surveyed := f.Body.(*wire.Surveyed)
+				_, renew := f.Body.(*wire.Renew)
+				return surveyed || renew && name == "by a poll"
+			}
+			s.lead(t, dcA, true)
+			tell(s)
+			s.run(2 * prologue)
+			if s.leaders[dcA].Waiting() == nil {
+				t.Fatal("a votes again, though nobody has told it what it has forgotten")
+			}
+			s.drops, s.cut[dcC] = nil, false
+			s.run(2 * prologue)
+			if err := s.leaders[dcA].Waiting(); err != nil || s.leaders[dcA].dir.Binding(savedKey) == nil {
+				t.Fatalf("a has not learned its bindings: %v", err)
+			}
+		})
+	}
+}

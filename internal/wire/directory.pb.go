@@ -932,7 +932,9 @@ type LossPoll struct {
 	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	AskedAt int64                  `protobuf:"varint,2,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	// As in Progress.
-	FirstLives    []uint32 `protobuf:"varint,3,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	FirstLives []uint32 `protobuf:"varint,3,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
+	// As in Renew.
+	Seats         []*Seat `protobuf:"bytes,4,rep,name=seats,proto3" json:"seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +990,13 @@ func (x *LossPoll) GetFirstLives() []uint32 {
 	return nil
 }
 
+func (x *LossPoll) GetSeats() []*Seat {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
 // LossReport answers a LossPoll, whose first two fields it repeats.
 type LossReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -997,8 +1006,8 @@ type LossReport struct {
 	FirstLives []uint32 `protobuf:"varint,3,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	// A bit for each datacenter that the sender has heard of late.
 	Hears uint32 `protobuf:"varint,4,opt,name=hears,proto3" json:"hears,omitempty"`
-	// The latest life of each datacenter that the sender has met.
-	Lives         []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	// As in Renew.
+	Seats         []*Seat `protobuf:"bytes,5,rep,name=seats,proto3" json:"seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,9 +1070,9 @@ func (x *LossReport) GetHears() uint32 {
 	return 0
 }
 
-func (x *LossReport) GetLives() []uint32 {
+func (x *LossReport) GetSeats() []*Seat {
 	if x != nil {
-		return x.Lives
+		return x.Seats
 	}
 	return nil
 }
@@ -1312,20 +1321,21 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"first_life\x18\t \x01(\rR\tfirstLife\x12\x12\n" +
 	"\x04beat\x18\n" +
 	" \x01(\x04R\x04beat\x12\x19\n" +
-	"\blog_head\x18\x14 \x01(\x04R\alogHead\"Z\n" +
+	"\blog_head\x18\x14 \x01(\x04R\alogHead\"\x80\x01\n" +
 	"\bLossPoll\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +
 	"\vfirst_lives\x18\x03 \x03(\rR\n" +
-	"firstLives\"\x88\x01\n" +
+	"firstLives\x12$\n" +
+	"\x05seats\x18\x04 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\x98\x01\n" +
 	"\n" +
 	"LossReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\basked_at\x18\x02 \x01(\x03R\aaskedAt\x12\x1f\n" +
 	"\vfirst_lives\x18\x03 \x03(\rR\n" +
 	"firstLives\x12\x14\n" +
-	"\x05hears\x18\x04 \x01(\rR\x05hears\x12\x14\n" +
-	"\x05lives\x18\x05 \x03(\rR\x05lives\"\x92\x01\n" +
+	"\x05hears\x18\x04 \x01(\rR\x05hears\x12$\n" +
+	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\x92\x01\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
@@ -1393,14 +1403,16 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 10: berth.v1.Renew.seats:type_name -> berth.v1.Seat
 	8,  // 11: berth.v1.Renew.newest:type_name -> berth.v1.Newest
 	18, // 12: berth.v1.Renew.late_losses:type_name -> berth.v1.Loss
-	14, // 13: berth.v1.Copy.binding:type_name -> berth.v1.Binding
-	19, // 14: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	20, // 15: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 13: berth.v1.LossPoll.seats:type_name -> berth.v1.Seat
+	15, // 14: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
+	14, // 15: berth.v1.Copy.binding:type_name -> berth.v1.Binding
+	19, // 16: berth.v1.Copy.entries:type_name -> berth.v1.Entry
+	20, // 17: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }
