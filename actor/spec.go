@@ -24,8 +24,10 @@ type Kind interface {
 //
 // The state is saved as JSON. A type with an unexported field, or an interface with methods, is refused unless that field is
 // tagged `json:"-"`. A call fails if its state would read back as another, as an int in an any or a string that is not UTF-8 would.
-// Fields of a saved state that S lacks are kept, except inside an element of a slice that the handler changes, or cannot be told from one
-// that it removed. They belong to their field or map key, so they stay if the handler puts another value there.
+//
+// Fields of a saved state that S lacks are kept, as after a deploy is rolled back. A struct inside S that has such fields, at any
+// depth, can be read and removed. A call fails if it changes, moves or replaces one, or removes one and adds or changes another of
+// its type, since nothing shows whose the fields then are. So keep a field in its type for as long as any saved state has it.
 type Spec[S any] struct {
 	// Name is the actor name by which callers know the kind.
 	Name string

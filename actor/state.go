@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // encoding/json drops or changes some values without an error. This file makes sure that the typed state which a handler
@@ -38,6 +40,9 @@ func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
 	changed := !bytes.Equal(before, after)
 	if changed {
 		after = keepUnknown(reflect.TypeFor[S](), saved, before, after)
+		if err := checkUnknown(reflect.TypeFor[S](), saved, before, after); err != nil {
+			return nil, err
+		}
 		found = new(S)
 		if err := json.Unmarshal(after, found); err != nil {
 			return nil, fmt.Errorf("no later call could decode it: %w", err)
@@ -184,21 +189,89 @@ func encodedDifference(left, found reflect.Value) (description string, differs b
 	if scalar || leftErr != nil || foundErr != nil || !bytes.Equal(want, got) {
 		return " would read back as another value", true
 	}
-	if left.Kind() != reflect.Struct {
-		return "", false
-	}
-	for i := range left.NumField() {
-		field := left.Type().Field(i)
-		switch {
-		case field.Anonymous && hasOwnEncoding(field.Type):
-			// A struct that embeds such a type, as it may a time.Time, is encoded as that type alone.
-			return fieldDifference(left, found)
-		case field.IsExported() && !isLeftOut(field) && !isEmpty(left.Field(i)) && isEmpty(found.Field(i)):
-			// This looks no deeper, since a type may have its own encoding because its fields form a cycle.
-			return "." + field.Name + " is left out by its type's own encoding: tag it `json:\"-\"` if it need not be saved", true
+	if left.Kind() == reflect.Struct && embedsEncoding(left.Type()) {
+		if description, differs := fieldDifference(left, found); differs {
+			return description, true
 		}
 	}
+	if path := omittedField(left, found, map[reference]bool{}); path != "" {
+		return path + " is left out by its type's own encoding: tag it `json:\"-\"` if it need not be saved", true
+	}
 	return "", false
+}
+
+// embedsEncoding reports whether a struct embeds a type with its own encoding, such as time.Time. It is then encoded as that type alone.
+func embedsEncoding(t reflect.Type) bool {
+	for field := range t.Fields() {
+		if field.Anonymous && hasOwnEncoding(field.Type) {
+			return true
+		}
+	}
+	return false
+}
+
+type reference struct {
+	to reflect.Type
+	at uintptr
+}
+
+// omittedField returns the path of a field, at any depth, that has a value in left and none in found.
+// It asks no more than that, since a type's own encoding may put a value into another form.
+func omittedField(left, found reflect.Value, seen map[reference]bool) (path string) {
+	if !left.IsValid() || !found.IsValid() || left.Type() != found.Type() {
+		return ""
+	}
+	if kind := left.Kind(); kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
+		at := reference{left.Type(), left.Pointer()}
+		if seen[at] { // a type may have its own encoding because its fields form a cycle
+			return ""
+		}
+		seen[at] = true
+	}
+	switch left.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		return omittedField(left.Elem(), found.Elem(), seen)
+	case reflect.Slice, reflect.Array:
+		for i := range min(left.Len(), found.Len()) {
+			if path := omittedField(left.Index(i), found.Index(i), seen); path != "" {
+				return fmt.Sprintf("[%d]%s", i, path)
+			}
+		}
+	case reflect.Map:
+		for entries := left.MapRange(); entries.Next(); {
+			if path := omittedField(entries.Value(), found.MapIndex(entries.Key()), seen); path != "" {
+				return "[…]" + path
+			}
+		}
+	case reflect.Struct:
+		for i := range left.NumField() {
+			field := left.Type().Field(i)
+			if isLeftOut(field) || belongsToLibrary(field) && !embedsEncoding(left.Type()) {
+				continue
+			}
+			if !isEmpty(left.Field(i)) && isEmpty(found.Field(i)) {
+				return "." + field.Name
+			}
+			if path := omittedField(left.Field(i), found.Field(i), seen); path != "" {
+				return "." + field.Name + path
+			}
+		}
+	}
+	return ""
+}
+
+var mainModule = sync.OnceValue(func() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Path
+	}
+	return ""
+})
+
+// belongsToLibrary reports whether a field is unexported, and of another module than the program's. The program can neither read
+// nor tag it, and it may be no part of its type's value, as a time.Time's monotonic reading is not.
+func belongsToLibrary(field reflect.StructField) bool {
+	path := strings.TrimSuffix(field.PkgPath, "_test")
+	return !field.IsExported() && path != "main" && !strings.HasPrefix(path+"/", mainModule()+"/")
 }
 
 func isEmpty(v reflect.Value) bool {
@@ -301,22 +374,26 @@ func decodeAlike(t reflect.Type, a, b json.RawMessage) bool {
 }
 
 // keepUnchangedElements finds elements by their values, since they may have moved. An element that has changed cannot be
-// told from a new one, which must not be given the fields of another. Nor can those that look alike be told apart, if some have gone.
+// told from a new one, so it is given nothing, and checkUnknown refuses the result if that loses a field.
 func keepUnchangedElements(saved, before, after json.RawMessage) json.RawMessage {
 	var old, known, merged []json.RawMessage
 	if json.Unmarshal(saved, &old) != nil || json.Unmarshal(before, &known) != nil || json.Unmarshal(after, &merged) != nil || len(old) != len(known) {
 		return after
 	}
-	originals, remaining := map[string][]json.RawMessage{}, map[string]int{}
+	originals, remaining, moved := map[string][]json.RawMessage{}, map[string]int{}, map[string]bool{}
 	for i, element := range known {
 		originals[string(element)] = append(originals[string(element)], old[i])
+		if i >= len(merged) || !bytes.Equal(element, merged[i]) {
+			moved[string(element)] = true
+		}
 	}
 	for _, element := range merged {
 		remaining[string(element)]++
 	}
-	for element, same := range originals {
-		if remaining[element] < len(same) && slices.ContainsFunc(same, func(other json.RawMessage) bool { return !bytes.Equal(other, same[0]) }) {
-			delete(originals, element)
+	for element := range moved {
+		same := originals[element]
+		if remaining[element] > len(same) || slices.ContainsFunc(same, func(other json.RawMessage) bool { return !bytes.Equal(other, same[0]) }) {
+			delete(originals, element) // nothing shows which of those that look alike is which
 		}
 	}
 	for i, element := range merged {

@@ -38,10 +38,13 @@ func TestAProgramKeepsTheFieldsThatItDoesNotKnow(t *testing.T) {
 		"a read":          {`{"Title":"t","New":1}`, func(*state) {}, nil, ""},
 		"another field":   {`{"Title":"t","New":1}`, func(s *state) { s.Title = "u" }, []string{`"New":1`, `"Title":"u"`}, ""},
 		"another case":    {`{"title":"t"}`, func(s *state) { s.Title = "u" }, []string{`"Title":"u"`}, `"t"`},
-		"inside a struct": {`{"Owner":` + ada + `}`, func(s *state) { s.Owner.Name = "" }, []string{`"Owner":{"email":"a"}`}, "Ada"},
+		"beside a struct": {`{"Owner":` + ada + `}`, func(s *state) { s.Title = "u" }, []string{`"Owner":` + ada}, ""},
 		"a deleted key":   {`{"ByID":{"a":` + ada + `,"b":` + bob + `}}`, func(s *state) { delete(s.ByID, "a") }, []string{bob}, `"a"`},
 		"a list that moves": {
-			`{"List":[` + ada + `,` + bob + `]}`, func(s *state) { s.List = append(s.List[1:], user{"Cy"}) }, []string{`[` + bob + `,{"name":"Cy"}]`}, `"a"`,
+			`{"List":[` + ada + `,` + bob + `]}`, func(s *state) { s.List = s.List[1:] }, []string{`[` + bob + `]`}, `"a"`,
+		},
+		"a list that grows": {
+			`{"List":[` + ada + `]}`, func(s *state) { s.List = []user{{"Cy"}, s.List[0]} }, []string{`[{"name":"Cy"},` + ada + `]`}, "",
 		},
 		"a large integer": {`{"Any":1152921504606846977}`, func(s *state) { s.Title = "u" }, []string{"1152921504606846977"}, ""},
 	} {
@@ -239,13 +242,14 @@ func TestUnknownFieldsStayWithTheirValues(t *testing.T) {
 	}
 	count := func(s *state) { s.N++ }
 	saves(t, `{"Owner":{"Age":1}}`, count, `{"N":1,"Owner":{"Age":1}}`)
-	saves(t, `{"Owner":{"Age":1}}`, func(s *state) { s.Owner.Name = "a" }, `{"Owner":{"Age":1,"Name":"a"}}`)
+	refuses(t, `{"Owner":{"Age":1}}`, func(s *state) { s.Owner.Name = "a" }, "state.Owner")
 	saves(t, `{"owner":{"Age":1,"Name":"a"}}`, count, `{"N":1,"Owner":{"Age":1,"Name":"a"}}`)
-	saves(t, `{"Own":{"Age":1,"Name":"a"}}`, func(s *state) { s.Own.Name = "b" }, `{"Own":{"Age":1,"Name":"b"}}`)
+	saves(t, `{"Own":{"Age":1,"Name":"a"}}`, count, `{"N":1,"Own":{"Age":1,"Name":"a"}}`)
+	refuses(t, `{"Own":{"Age":1,"Name":"a"}}`, func(s *state) { s.Own.Name = "b" }, "state.Own")
 	saves(t, `{"X":{"b":1,"a":1}}`, func(s *state) { s.Upper["a"]++ }, `{"X":{"a":2,"b":1}}`)
 	saves(t, `{"Any":{"id":1152921504606846977}}`, func(s *state) { s.Any.(map[string]any)["n"] = 1.0 }, `{"Any":{"id":1152921504606846977,"n":1}}`)
 	// Nothing shows which of the two was taken out.
-	saves(t, `{"Queue":[{"Name":"a","Age":1},{"Name":"a","Age":2}]}`, func(s *state) { s.Queue = s.Queue[1:] }, `{"Queue":[{"Name":"a"}]}`)
+	refuses(t, `{"Queue":[{"Name":"a","Age":1},{"Name":"a","Age":2}]}`, func(s *state) { s.Queue = s.Queue[1:] }, "state.Queue")
 	saves(t, `{"Queue":[{"Name":"a","Age":1},{"Name":"a","Age":1}]}`, func(s *state) { s.Queue = s.Queue[1:] }, `{"Queue":[{"Name":"a","Age":1}]}`)
 }
 

@@ -18,4 +18,4 @@ An element of a slice is found by its value, since it may have moved. One that t
 - Unknown fields were lost with a struct that `omitzero` left out, and under a name in another case. Two names that differed only in case made writes fail. A large integer in an `any` was rounded when its neighbour changed.
 - When one of several elements that looked alike was removed, a survivor got its unknown fields. Nothing shows which one went, so all of those now lose theirs.
 
-Unknown fields belong to a field or a map's key. They stay there if a handler puts another value in that place. That, and the loss inside slices, are [still open](bug-typed-state-loses-fields.md).
+A nested struct that had unknown fields could still lose them, or hand them to another. [Such a call now fails](bug-typed-state-loses-fields.md).

@@ -17,6 +17,6 @@ TypeScript throws a `RangeError` when it reads a saved integer that it would rou
 
 - Every call of a new actor failed if its type's `UnmarshalJSON` set defaults. Such an actor now starts with what the zero state decodes to.
 - Calls, even reads, failed if a type's encoding varied, as that of a set does which ranges over a map. Values that are deeply equal now pass, whatever their bytes.
-- An encoding that left out an exported field, or hid a string, lost it silently. That now fails the call. An unexported field of a type with its own encoding is still that type's business, even if it only has the encoding from a type that it embeds.
+- An encoding that left out an exported field, or hid a string, lost it silently. That now fails the call. [So does one that leaves out an unexported field](bug-typed-state-loses-fields.md).
 
 The replacement in `core.test.ts` was checked independently: the first test still fails if a read writes, and the second is stricter about the rounded integer.
