@@ -54,6 +54,7 @@ type Result struct {
 type Option func(*Request)
 
 // Home says where to create the actor, if there is none. The default is the client's datacenter.
+// The token must allow moves.
 func Home(datacenter string) Option { return func(r *Request) { r.Home = datacenter } }
 
 // NoCreate makes a call fail with [ErrNotFound] if the key has no actor.

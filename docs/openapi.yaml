@@ -69,7 +69,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                home: {type: string, description: Where to create it. The default is this node's datacenter., examples: [eu-west]}
+                home: {type: string, description: Where to create it. That needs the right to move. The default is this node's datacenter., examples: [eu-west]}
                 tombstone:
                   type: string
                   pattern: "^[0-9]+$"
@@ -142,7 +142,7 @@ paths:
           schema: {type: boolean, default: true}
         - name: home
           in: query
-          description: Where to create the actor, if there is none. The default is this node's datacenter.
+          description: Where to create the actor, if there is none. That needs the right to move. The default is this node's datacenter.
           schema: {type: string}
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
@@ -265,7 +265,7 @@ paths:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
-        - &berthHome {name: berth-home, in: query, schema: {type: string}, description: Where to create the actor.}
+        - &berthHome {name: berth-home, in: query, schema: {type: string}, description: Where to create the actor. That needs the right to move.}
         - &berthCreate {name: berth-create, in: query, schema: {type: boolean, default: true}}
         - &berthActorId {name: berth-actor-id, in: query, schema: {type: string}, description: "Pins it, as the header Berth-Actor-Id does, which a browser cannot send."}
         - &berthToken {name: berth-token, in: query, schema: {type: string}, description: "The token, for a client that can give neither a header nor a subprotocol. Berth logs no URL, but a proxy may."}

@@ -67,7 +67,6 @@ func TestADatacenterThatWasDownHonoursARevocation(t *testing.T) {
 
 // Small gaps in access control.
 func TestSmallGapsInAccessControlAreClosed(t *testing.T) {
-	knownBug(t, "small-security-gaps")
 	w := start(t, 1)
 	node := w.processes("node", usEast)[0]
 	w.add(usEast, "ann.0", 1)

@@ -188,9 +188,8 @@ func securityFolderMiB(dir, node string) (size int64) {
 
 // docs/operations.md: "When anything is wrong, run `berth status --dir cluster` first: it says what, and what to do."
 //
-// A node's Report lists the kinds of every connected host, up to 256 KiB for each. With 70 such hosts it exceeds a frame, and is never sent.
+// A host's kinds take up to 256 KiB. A Report that listed those of 70 such hosts would exceed a frame, and never be sent.
 func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
-	knownBug(t, "tenant-fakes-outage")
 	p := securityStart(t, 2048) // a smaller node has no room for so many methods
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create evil --dir cluster")

@@ -172,7 +172,7 @@ func TestAnOperatorFindsAndStopsACaller(t *testing.T) {
 
 // callWithoutCreating tries every route that can create, first on a key with no actor and then on one with an actor.
 func (w *world) callWithoutCreating() {
-	token := w.succeed("token", "client", "-n", "acme", "--actor", "room", "--no-create")
+	token := w.succeed("token", "client", "-n", "acme", "--actor", "room", "--subject", "visitor", "--no-create")
 	c, err := w.clientWith(func(context.Context) (string, error) { return token, nil })
 	w.must(err)
 	url, ref := w.roomURL(usEast, "reserved"), c.Actor("acme", "room", "reserved")

@@ -134,7 +134,7 @@ func bearing(token string) []string {
 }
 
 func (w *world) briefly(scope auth.Scope) func(context.Context) (string, error) {
-	return func(context.Context) (string, error) { return w.cluster.Manifest().Sign("", scope, brief) }
+	return func(context.Context) (string, error) { return w.cluster.Manifest().Sign("brief", scope, brief) }
 }
 
 // hostRooms runs a host whose tokens are all brief, and returns the file of its log.
@@ -231,7 +231,7 @@ func (w *world) outliveTokens() {
 	w.must(err)
 	defer kept.Close()
 
-	token := w.sign(w.cluster.Manifest(), "", alice, brief)
+	token := w.sign(w.cluster.Manifest(), "alice", alice, brief)
 	stale, err := w.clientWith(func(context.Context) (string, error) { return token, nil })
 	w.must(err)
 	socket, _, err := websocket.Dial(w.ctx, w.roomURL(usEast, "alice.left")+"/connect?berth-token="+token, nil) //nolint:bodyclose // there is none
@@ -274,7 +274,7 @@ func (w *world) rotateKeys() {
 	for i := range signers {
 		signers[i].Signer = filepath.Join(w.TempDir(), "key.pem")
 		ids = append(ids, w.succeed("token", "key", "new", signers[i].Signer, "-n", "acme"))
-		tokens = append(tokens, w.sign(signers[i], "", alice, time.Hour))
+		tokens = append(tokens, w.sign(signers[i], "alice", alice, time.Hour))
 	}
 	for _, node := range w.processes("node", usEast) {
 		w.until(node.Name+" trusts the keys", func() bool {

@@ -1,9 +1,21 @@
 # Small gaps in access control
 
-**Open.** A token without `move` can choose a new actor's home. Key files that anyone can read are accepted silently. Inspections lack `Cache-Control`, `/console/%ff` gives 500, and administrative actions leave no line in the log. Tokens with no subject share idempotency keys. `--url` with no scheme sends a token in the clear.
+**Cause.** Each was a check that had never been added.
 
-**Cause.** Each is a check that was never added.
+| How it showed | Fix | Test |
+|---|---|---|
+| A token without `move` chose a new actor's home. | A call, get-or-create or connect that names a home needs the right to move, over HTTP and in frames. Otherwise it gets `forbidden`. | `TestOnlyATokenThatMayMoveChoosesAHome` |
+| Key files of mode 0666 were used without a word. | A private key that any user can read or change is refused, and so is a node's `ca.pem` or a `token-keys.json` that any user can change. The error names the `chmod`. A running node keeps what it had. | `TestKeyFilesThatAreOpenToAllAreRefused` |
+| An inspection could be cached. | The answer to every GET that needs a right has `Cache-Control: no-store`. | `TestSmallGapsInAccessControlAreClosed` |
+| `/console/%ff` gave 500. | It gives 404. | The same |
+| Administrative actions left no line in the log. | The node that takes one logs it, with the token's subject and key. | `TestWhatAnAdminDoesIsLogged` |
+| Narrowed tokens with no `sub` shared their idempotency keys, so one user could read another's saved reply. | Such a token is neither made nor accepted. | `TestANarrowedTokenNeedsASubject` |
+| `--url host:port` sent the token in the clear. | A URL with no scheme is refused, as the TypeScript client already did. The Go client speaks only TLS. | `TestAURLWithNoSchemeIsRefused` |
 
-**Fix.** None has been tried yet.
+Tokens that are not narrowed may still have no `sub`, and are then one subject. Each of them can make every call in its namespace, and no handler can tell them apart, so they have nothing to keep from each other.
+Scoping keys to the token itself lost: a repeat under a refreshed token would run twice. Scoping them to its bounds lost too, since all visitors of one room would still share them.
 
-**Tests,** which are expected to fail. `TestSmallGapsInAccessControlAreClosed` in `e2e`.
+**Tests that changed.** Those that made narrowed tokens with no subject now give one. `TestWhichTokensHaveARate` lost its case of such a token, which `TestANarrowedTokenNeedsASubject` replaces.
+`TestACommandGoesToTheClusterThatIsNamed` gives its dead address a scheme.
+
+**Cost.** These were accepted and now fail, each with an error that says what to change: a narrowed token with no `sub`; a home from a host's token, or from a narrowed one without `move`; a key of mode 0644; a URL with no scheme.

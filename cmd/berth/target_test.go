@@ -40,7 +40,7 @@ func TestACommandGoesToTheClusterThatIsNamed(t *testing.T) {
 		"dc vouch eu-west --yes":        "eu-west-node-2",
 		"dc declare-lost us-east --yes": "eu-west-node-2",
 	} {
-		for url, want := range map[string]string{"": inFolder, elsewhere: "elsewhere", "127.0.0.1:1," + elsewhere: "elsewhere"} {
+		for url, want := range map[string]string{"": inFolder, elsewhere: "elsewhere", "http://127.0.0.1:1," + elsewhere: "elsewhere"} {
 			t.Setenv("BERTH_URL", url)
 			command, err := newParser(new(commands)).Parse(strings.Fields(line))
 			if err == nil {
@@ -57,5 +57,21 @@ func TestACommandGoesToTheClusterThatIsNamed(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAURLWithNoSchemeIsRefused(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		t.Errorf("the command sent %q in the clear", r.Header.Get("Authorization"))
+	}))
+	defer server.Close()
+	t.Setenv("BERTH_TOKEN", "secret")
+	command, err := newParser(new(commands)).Parse([]string{"namespace", "list", "--url", strings.TrimPrefix(server.URL, "http://")})
+	if err == nil {
+		command.BindTo(t.Context(), (*context.Context)(nil))
+		err = command.Run()
+	}
+	if err == nil || !strings.Contains(err.Error(), "starts with https://") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -26,7 +26,7 @@ type tokenCreateCmd struct {
 	Role      string        `arg:"" enum:"client,host,admin,monitor" help:"client, host, admin or monitor."`
 	Namespace string        `short:"n" required:"" help:"Its namespace, or '*' for the cluster's admin or a monitor."`
 	TTL       time.Duration `name:"ttl" default:"1h" help:"How long it lasts."`
-	Subject   string        `placeholder:"NAME" help:"Whose it is. Holders share idempotency keys only with the same subject."`
+	Subject   string        `placeholder:"NAME" help:"Whose it is, which a narrowed token must say. Holders share idempotency keys only with the same subject."`
 
 	Actor  *string  `group:"Narrowing a client's token" placeholder:"NAME" help:"Only this actor name. It then may not destroy or move."`
 	Prefix *string  `group:"Narrowing a client's token" placeholder:"TEXT" help:"Only the keys that start with this."`

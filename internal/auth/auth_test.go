@@ -2,7 +2,9 @@ package auth
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -76,7 +78,7 @@ func (o *office) pass(token string) *Pass {
 
 // handmade is a token as a customer's own library would make it, with some claims changed, or removed by a nil.
 func (o *office) handmade(method jwt.SigningMethod, key any, changes jwt.MapClaims) string {
-	c := jwt.MapClaims{"aud": clusterID, "exp": time.Now().Add(time.Hour).Unix(), "berth": browser, "theirs": "is ignored"}
+	c := jwt.MapClaims{"sub": "alice", "aud": clusterID, "exp": time.Now().Add(time.Hour).Unix(), "berth": browser, "theirs": "is ignored"}
 	maps.Copy(c, changes)
 	maps.DeleteFunc(c, func(_ string, value any) bool { return value == nil })
 	token := jwt.NewWithClaims(method, c)
@@ -135,8 +137,8 @@ func TestBadTokens(t *testing.T) {
 
 func TestANarrowedTokenStaysWithinItsBounds(t *testing.T) {
 	o := newOffice(t)
-	byPrefix := o.pass(o.sign(o.customer, "", browser, time.Hour))
-	byKey := o.pass(o.sign(o.customer, "", Scope{Role: RoleClient, Namespace: "acme", Actor: "doc", Key: "alice/1"}, time.Hour))
+	byPrefix := o.pass(o.sign(o.customer, "alice", browser, time.Hour))
+	byKey := o.pass(o.sign(o.customer, "alice", Scope{Role: RoleClient, Namespace: "acme", Actor: "doc", Key: "alice/1"}, time.Hour))
 	for key, want := range map[string][2]bool{
 		"acme/doc/alice/1": {true, true}, "acme/doc/alice/12": {true, false}, "acme/doc/alice/../bob": {true, false},
 		"acme/doc/alice": {}, "acme/doc/bob/alice/1": {}, "acme/docs/alice/1": {}, "acme2/doc/alice/1": {}, "/lost/us-east": {},
@@ -145,7 +147,7 @@ func TestANarrowedTokenStaysWithinItsBounds(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", key, got, want)
 		}
 	}
-	lister := o.pass(o.sign(o.customer, "", Scope{Role: RoleClient, Namespace: "acme", Actor: "doc", Allow: []string{"list"}}, time.Hour))
+	lister := o.pass(o.sign(o.customer, "alice", Scope{Role: RoleClient, Namespace: "acme", Actor: "doc", Allow: []string{"list"}}, time.Hour))
 	for prefix, want := range map[string]bool{"acme/doc/": true, "acme/doc/a": true, "acme/doc": false, "acme/": false, "": false} {
 		if got := o.AdmitListing(lister, prefix) == nil; got != want {
 			t.Errorf("listing %q: got %v", prefix, got)
@@ -307,5 +309,32 @@ func BenchmarkCheck(b *testing.B) {
 				check()
 			}
 		})
+	}
+}
+
+// All its holders would have the same idempotency keys.
+func TestANarrowedTokenNeedsASubject(t *testing.T) {
+	o := newOffice(t)
+	if _, err := o.customer.Sign(clusterID, "", browser, time.Now().Add(time.Hour)); err == nil {
+		t.Error("such a token was made")
+	}
+	signed := encode(`{"alg":"EdDSA","kid":"`+o.keys.Keys[1].ID+`"}`) + "." +
+		encode(`{"aud":"ours","exp":1e10,"berth":{"role":"client","namespace":"acme","actor":"doc"}}`)
+	if _, err := o.Check(signed + "." + encode(string(ed25519.Sign(o.customer.private, []byte(signed))))); !strings.Contains(err.GetDetail(), "needs a sub") {
+		t.Errorf("a narrowed token with no subject gets %v", err)
+	}
+}
+
+func TestKeyFilesThatAreOpenToAllAreRefused(t *testing.T) {
+	o := newOffice(t)
+	private := filepath.Join(t.TempDir(), "key.pem")
+	_, err := NewSigner(private)
+	o.must(err)
+	for mode, good := range map[os.FileMode][2]bool{0o600: {true, true}, 0o440: {true, true}, 0o644: {false, true}, 0o666: {false, false}} {
+		o.must(errors.Join(os.Chmod(private, mode), os.Chmod(o.file, mode)))
+		_, signerErr := ReadSigner(private)
+		if _, keysErr := ReadKeys(o.file); [2]bool{signerErr == nil, keysErr == nil} != good {
+			t.Errorf("with the mode %04o: %v, and %v", mode, signerErr, keysErr)
+		}
 	}
 }

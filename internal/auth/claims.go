@@ -63,6 +63,10 @@ var allowances = map[string]Right{"destroy": Destroy, "move": Move, "list": List
 
 const overActors = Call | Locate | Destroy | Move | List | Inspect
 
+// needsSubject is true of a narrowed token. Its holders do not trust each other, and with no subject would share their
+// idempotency keys, and so could read each other's saved replies. Nor could one of them be revoked.
+func (s *Scope) needsSubject() bool { return s.Actor != "" }
+
 // rights checks a Scope, and says what it may do within its bounds.
 func (s *Scope) rights() (Right, error) {
 	everywhere := s.Namespace == Everywhere

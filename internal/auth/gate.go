@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
 )
@@ -152,10 +153,13 @@ func (g *Gate) verify(t *trust, token string) (*Pass, *wire.Error) {
 		return nil, unauthenticated("has a bad claim \"berth\": %v", err)
 	case signer.Namespace != Everywhere && signer.Namespace != scope.Namespace:
 		return nil, unauthenticated("is signed by a key that may sign only for %s", signer.Namespace)
+	case scope.needsSubject() && c.Subject == "":
+		return nil, unauthenticated("is narrowed, and so needs a sub")
 	case len(c.Subject) > wire.MaxSubject:
 		return nil, unauthenticated("has a sub that is longer than %d bytes", wire.MaxSubject)
 	}
-	return &Pass{signer: signer, expires: c.ExpiresAt.Time, chargedTo: chargedTo(c.Subject, scope), bounds: bounds{
+	chargedTo := limit.Subject{Name: c.Subject, Narrowed: scope.Actor != ""}
+	return &Pass{signer: signer, expires: c.ExpiresAt.Time, chargedTo: chargedTo, bounds: bounds{
 		rights: rights, role: scope.Role, subject: c.Subject, noCreate: scope.NoCreate,
 		namespace: scope.Namespace, actor: scope.Actor, prefix: cmp.Or(scope.Key, scope.Prefix), exact: scope.Key != "",
 	}}, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"berth.dev/berth/internal/durable"
+	"berth.dev/berth/internal/pki"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -39,6 +40,9 @@ type Key struct {
 
 // ReadKeys reads and checks a file of Keys.
 func ReadKeys(path string) (*Keys, error) {
+	if err := pki.NeedProtected(path); err != nil {
+		return nil, err
+	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -147,6 +151,9 @@ func NewSigner(path string) (*Signer, error) {
 
 // ReadSigner reads what NewSigner or `openssl genpkey -algorithm ed25519` wrote.
 func ReadSigner(path string) (*Signer, error) {
+	if err := pki.NeedPrivate(path); err != nil {
+		return nil, err
+	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -163,10 +170,13 @@ func (s *Signer) Key(namespace string) Key {
 	return publicKey(s.private.Public().(ed25519.PublicKey), namespace)
 }
 
-// Sign makes a token for the cluster with an ID. The subject may be empty.
+// Sign makes a token for the cluster with an ID. The subject may be empty, unless the scope is narrowed.
 func (s *Signer) Sign(cluster, subject string, scope Scope, expires time.Time) (string, error) {
 	if _, err := scope.rights(); err != nil {
 		return "", err
+	}
+	if scope.needsSubject() && subject == "" {
+		return "", errors.New("a narrowed token needs a subject, or its holders could read each other's saved replies")
 	}
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{Audience: jwt.ClaimStrings{cluster}, Subject: subject, ExpiresAt: jwt.NewNumericDate(expires)},

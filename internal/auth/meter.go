@@ -21,17 +21,7 @@ type meter struct {
 	subjects limit.Subjects
 }
 
-// chargedTo names the subject whose rate a token uses. A narrowed token with no `sub` is known by its bounds,
-// so that it has a rate too, and does not share one with every other such token.
-func chargedTo(subject string, scope *Scope) limit.Subject {
-	narrowed := scope.Actor != ""
-	if subject == "" && narrowed {
-		subject = "(" + scope.Actor + "/" + cmp.Or(scope.Key, scope.Prefix) + ")"
-	}
-	return limit.Subject{Name: subject, Narrowed: narrowed}
-}
-
-// Caller is whose connections the Pass's count with. Tokens that are not narrowed and have no `sub` count together.
+// Caller is whose connections the Pass's count with. Tokens with no `sub` count together.
 func (p *Pass) Caller(host bool) limit.Caller {
 	return limit.Caller{Party: limit.Party{Namespace: p.namespace, Hosts: host}, Subject: p.chargedTo}
 }

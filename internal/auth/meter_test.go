@@ -75,7 +75,7 @@ func TestWhichTokensHaveARate(t *testing.T) {
 		}
 		return false
 	}
-	if !limited("mallory", browser) || !limited("", browser) {
+	if !limited("mallory", browser) {
 		t.Error("a narrowed token has no rate by default")
 	}
 	if limited("api", backend) {

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,24 @@ var rightNames = map[Right]string{
 // Anonymous reports whether there was no token.
 func (p *Pass) Anonymous() bool { return p.role == "" }
 
+// Admin reports whether the token is the cluster's admin's, or a namespace's.
+func (p *Pass) Admin() bool { return p.role == RoleAdmin }
+
+// LogAction logs what an admin has asked for, and who that is. It logs nothing for any other Pass.
+//
+// The log limits each message by itself. So the action, which must be a constant, is part of the message, and so is the kind of
+// admin: neither the pages of a backup nor a tenant can crowd out the line about something else.
+func (p *Pass) LogAction(log *slog.Logger, action string, details ...any) {
+	if !p.Admin() {
+		return
+	}
+	who := "a namespace's admin"
+	if p.namespace == Everywhere {
+		who = "the cluster's admin"
+	}
+	log.Info(who+" asked for "+action, append([]any{"subject", p.subject, "kid", p.signer.ID}, details...)...)
+}
+
 // Namespace is the token's, or Everywhere. It is empty if there was no token.
 func (p *Pass) Namespace() string { return p.namespace }
 
@@ -62,6 +81,14 @@ func (p *Pass) Need(right Right, namespace, name, key string) *wire.Error {
 func (p *Pass) NeedKey(right Right, joined string) *wire.Error {
 	namespace, name, key := wire.SplitKey(joined)
 	return p.Need(right, namespace, name, key)
+}
+
+// NeedHome returns an error if a request chooses a home, and the Pass may not move its actor. That is the same decision.
+func (p *Pass) NeedHome(m *wire.Request) *wire.Error {
+	if m.Home == "" || p.NeedKey(Move, m.Key) == nil {
+		return nil
+	}
+	return wire.Errorf(wire.CodeForbidden, "%v may not move actors, and so may not choose a home: leave that out", p)
 }
 
 func (p *Pass) covers(namespace, name, key string) bool {

@@ -42,8 +42,9 @@ func (t Target) manifest() (provision.Manifest, error) {
 func (t Target) nodes() (urls []string, _ error) {
 	if t.url() != "" {
 		for url := range strings.SplitSeq(t.url(), ",") {
-			if url = strings.TrimSuffix(strings.TrimSpace(url), "/"); !strings.Contains(url, "://") {
-				url = "http://" + url
+			url = strings.TrimSuffix(strings.TrimSpace(url), "/")
+			if !strings.HasPrefix(url, "https://") && !strings.HasPrefix(url, "http://") { // a guess could send the token in the clear
+				return nil, fmt.Errorf("a node's URL starts with https:// or http://, and %q does not", url)
 			}
 			urls = append(urls, url)
 		}

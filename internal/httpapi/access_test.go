@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +26,7 @@ type door struct {
 	namespaces *namespace.Set
 	signer     *auth.Signer
 	address    string
+	log        logBuffer
 }
 
 func newDoor(t *testing.T) *door {
@@ -42,6 +46,25 @@ func newDoor(t *testing.T) *door {
 }
 
 func (d *door) Gate() *auth.Gate { return d.gate }
+
+func (d *door) Log() *slog.Logger { return slog.New(slog.NewTextHandler(&d.log, nil)) }
+
+type logBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *logBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
+
+func (b *logBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
+}
 
 func (*door) Submit(_ *wire.Request, done func(*wire.Reply)) { done(new(wire.Reply)) }
 
@@ -66,11 +89,19 @@ func (d *door) dial() func(text string) int {
 }
 
 func (d *door) call(subject, headers string) string {
-	token, err := d.signer.Sign("test", subject, auth.Scope{Role: auth.RoleClient, Namespace: "default"}, time.Now().Add(time.Hour))
+	return d.head("POST "+actors+"k/call/add", subject, auth.Scope{Role: auth.RoleClient, Namespace: "default"}, headers)
+}
+
+func (d *door) head(line, subject string, scope auth.Scope, headers string) string {
+	token, err := d.signer.Sign("test", subject, scope, time.Now().Add(time.Hour))
 	if err != nil {
 		d.t.Fatal(err)
 	}
-	return fmt.Sprintf("POST %sk/call/add HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n", actors, token, headers)
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n", line, token, headers)
+}
+
+func (d *door) request(line, body string, scope auth.Scope) string {
+	return d.head(line, "eve", scope, fmt.Sprintf("Content-Length: %d\r\n", len(body))) + body
 }
 
 func (d *door) revoke(subject string) {
@@ -110,5 +141,45 @@ func TestABodyThatIsHeldBackDoesNotOutlastARevocation(t *testing.T) {
 	d.revoke("mallory")
 	if status := send("{}"); status != http.StatusForbidden {
 		t.Errorf("a call that was finished after its subject's revocation gets %d", status)
+	}
+}
+
+func TestOnlyATokenThatMayMoveChoosesAHome(t *testing.T) {
+	d := newDoor(t)
+	send := d.dial()
+	scope := auth.Scope{Role: auth.RoleClient, Namespace: "default", Actor: "counter"}
+	const upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
+	for _, request := range []string{
+		d.request("POST "+actors+"k/call/add?home=b", "", scope), d.request("PUT "+actors+"k", `{"home":"b"}`, scope),
+		d.head("GET "+actors+"k/connect?berth-home=b", "eve", scope, upgrade),
+	} {
+		if status := send(request); status != http.StatusForbidden {
+			t.Fatalf("a token that may not move chose a home, with %.60q: %d", request, status)
+		}
+	}
+	scope.Allow = []string{"move"}
+	if status := send(d.request("PUT "+actors+"k", `{"home":"b"}`, scope)); status != http.StatusOK {
+		t.Errorf("a token that may move gets %d", status)
+	}
+}
+
+func TestWhatAnAdminDoesIsLogged(t *testing.T) {
+	d := newDoor(t)
+	send, admin := d.dial(), auth.Scope{Role: auth.RoleAdmin, Namespace: auth.Everywhere}
+	send(d.request("POST "+DeclareLostPath, `{"name":"b"}`, admin))
+	send(d.request("POST "+actors+"k/move", `{"home":"c"}`, admin)) // which is served directly
+	send(d.request("POST "+RestorePath, "private", admin))
+	send(d.request("POST "+actors+"k/call/add", "private", admin))
+	log := d.log.String() // the last answer shows that the others' handlers have returned
+	for _, want := range []string{
+		`the cluster's admin asked for POST /v1/admin/declare-lost" subject=eve kid=`, `name\":\"b`, "status=200",
+		"path=" + actors + "k/move", `home\":\"c`, "path=" + RestorePath, "status=400",
+	} {
+		if !strings.Contains(log, want) {
+			t.Errorf("the log lacks %s:\n%s", want, log)
+		}
+	}
+	if strings.Contains(log, "private") || strings.Count(log, "\n") != 3 {
+		t.Errorf("the log has too much:\n%s", log)
 	}
 }

@@ -51,6 +51,9 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 		return
 	}
 	req, query, err := parseConnect(r, t)
+	if err == nil {
+		err = t.pass.NeedHome(req)
+	}
 	if err != nil {
 		refuseSocket(w, r, err)
 		return

@@ -100,7 +100,7 @@ func FuzzHandler(f *testing.F) {
 		{Role: auth.RoleAdmin, Namespace: auth.Everywhere},
 		{Role: auth.RoleClient, Namespace: "default", Actor: "counter", Prefix: "k", Allow: []string{"list", "move"}},
 	} {
-		token, _ := signer.Sign("test", "", scope, time.Now().Add(24*time.Hour))
+		token, _ := signer.Sign("test", "ann", scope, time.Now().Add(24*time.Hour))
 		tokens = append(tokens, token)
 	}
 	const stranger, admin = 0, 1

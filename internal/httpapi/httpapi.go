@@ -9,6 +9,7 @@ package httpapi
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type Backend interface {
 	// Stream is Submit for a call that streams. If the reply says Opened, receive then gets
 	// each part, and does not block; and flow, which neither of the two may call, answers them.
 	Stream(req *wire.Request, done func(reply *wire.Reply, flow func(*wire.Flow)), receive func(*wire.Part))
+	// Log is the node's.
+	Log() *slog.Logger
 	// Ready says why the node should get no traffic, if it should not.
 	Ready() error
 	// Slow reports whether callers would do better at another node of the datacenter.
@@ -95,7 +98,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) (admitted bool) 
 		refuse(w, wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it"))
 	default:
 		if t.pass = h.admit(w, r, route, t); t.pass != nil {
-			route.serve(h, w, r, t)
+			h.serveAdmitted(w, r, route, t)
 		}
 	}
 	return t.pass != nil
@@ -108,6 +111,9 @@ func submits(op wire.Op) serveFunc {
 
 func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, op wire.Op) {
 	req, err := parseRequest(w, r, t, op)
+	if err == nil {
+		err = t.pass.NeedHome(req)
+	}
 	if err == nil && r.ContentLength != 0 { // its caller may have held the body back until it was shut out
 		err = h.gate.Lapsed(t.pass, "", time.Now())
 	}

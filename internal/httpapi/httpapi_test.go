@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -49,6 +50,8 @@ func (*backend) Gate() *auth.Gate { return openGate }
 func (*backend) Namespaces() *namespace.Set { return nil }
 
 func (*backend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error) { return nil, nil }
+
+func (*backend) Log() *slog.Logger { return slog.New(slog.DiscardHandler) }
 
 func (b *backend) Ready() error { return b.notReady }
 

@@ -145,6 +145,9 @@ func refuseMethod(w http.ResponseWriter, r *http.Request, allowed string) {
 
 // setHeader takes a name in canonical form, and skips an empty value. No name may be set twice.
 func setHeader(w http.ResponseWriter, name, value string) {
+	if logged, ok := w.(*statusWriter); ok {
+		w = logged.ResponseWriter
+	}
 	switch direct, _ := w.(*directCall); {
 	case value == "":
 	case direct != nil:

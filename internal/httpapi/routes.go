@@ -7,7 +7,11 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-const actorPath = "/v1/namespaces/{namespace}/actors/{name}/{key}"
+const (
+	actorPath      = "/v1/namespaces/{namespace}/actors/{name}/{key}"
+	inspectPattern = "GET /v1/admin/namespaces/{namespace}/actors/{name}/{key}"
+	profilePattern = "GET /debug/pprof/{name}"
+)
 
 // routes is all that a node serves, each with the right that it demands. Nothing is reached in any other way.
 // A new one also needs a place in docs/openapi.yaml, and a row in the table of TestWhoMayDoWhat, in e2e.
@@ -19,7 +23,7 @@ var routes = slices.Concat([]route{
 	on("POST "+actorPath+"/reschedule", auth.Move, submits(wire.Op_RESCHEDULE)),
 	on("POST "+actorPath+"/move", auth.Move, submits(wire.Op_MOVE)),
 	on("GET /v1/namespaces/{namespace}/actors", auth.List, (*handler).serveList),
-	on("GET /v1/admin/namespaces/{namespace}/actors/{name}/{key}", auth.Inspect, (*handler).serveInspect),
+	on(inspectPattern, auth.Inspect, (*handler).serveInspect),
 
 	on("GET /healthz", auth.Public, (*handler).serveAlive),
 	on("GET /readyz", auth.Public, (*handler).serveReady),
@@ -42,7 +46,7 @@ var routes = slices.Concat([]route{
 	on("POST "+ReleasePath, auth.Operate, holds(false)),
 	on("POST "+NodesPath, auth.Operate, (*handler).serveAddNode),
 	on("DELETE "+NodesPath+"/{name}", auth.Operate, (*handler).serveRemoveNode),
-	on("GET /debug/pprof/{name}", auth.Operate, (*handler).serveProfile),
+	on(profilePattern, auth.Operate, (*handler).serveProfile),
 }, socketRoutes)
 
 var socketRoutes = []route{

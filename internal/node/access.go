@@ -127,10 +127,16 @@ func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 	} else {
 		err = wire.Errorf(wire.CodeForbidden, "%v is not taken on this connection", m.Op)
 	}
+	if err == nil {
+		err = g.pass.NeedHome(m)
+	}
 	if err != nil {
 		g.Charge(limit.RefusalPrice)
 		tell(g.Conn, shard, &wire.Reply{Seq: m.Seq, Error: err})
 		return false
+	}
+	if m.Op == wire.Op_DESTROY || m.Op == wire.Op_MOVE || m.Op == wire.Op_RESCHEDULE {
+		g.pass.LogAction(n.log, m.Op.String(), "key", m.Key, "home", m.Home)
 	}
 	if g.host {
 		// The caller is an actor, and the token only its host's. Its idempotency key stays as it is, because a repeat

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/gateway"
@@ -33,6 +34,9 @@ func (n *node) Stream(request *wire.Request, done func(*wire.Reply, func(*wire.F
 
 // Gate implements httpapi.Connector.
 func (n *node) Gate() *auth.Gate { return n.gate }
+
+// Log implements httpapi.Backend.
+func (n *node) Log() *slog.Logger { return n.log }
 
 // Namespaces implements httpapi.Backend.
 func (n *node) Namespaces() *namespace.Set { return n.namespaces }

@@ -28,6 +28,8 @@ type hostHeartbeats struct {
 	// These are set by the first heartbeat.
 	size       uint32
 	kept       int      // what it is charged for
+	kinds      []string // of its methods, in order
+	kindBytes  int      // what those take in a Report
 	namespaces []string // of its methods: only a host with no token can have several
 }
 
@@ -92,6 +94,12 @@ func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 		if !slices.Contains(h.namespaces, namespace) {
 			h.namespaces = append(h.namespaces, namespace)
 		}
+		h.kinds = append(h.kinds, wire.KindOf(method))
+	}
+	slices.Sort(h.kinds)
+	h.kinds = slices.Clone(slices.Compact(h.kinds))
+	for _, kind := range h.kinds {
+		h.kindBytes += len(kind) + fieldOverhead
 	}
 }
 

@@ -89,7 +89,7 @@ type node struct {
 	admin      *admin.Admin
 	aside      aside
 	started    time.Time
-	heartbeats sync.Map // *transport.Conn → *lastHeartbeat
+	heartbeats sync.Map // *transport.Conn → *hostHeartbeats
 
 	meshMu sync.Mutex
 	mesh   *mesh.Mesh

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -17,6 +19,14 @@ import (
 // silentAfter is three of a host's heartbeats, and half of its lease.
 const silentAfter = 1500 * time.Millisecond
 
+const (
+	// maxHostsBytes bounds the hosts in a Report. Tenants choose how many there are, and their names and kinds. A Report that
+	// exceeded a frame would be dropped, and its node be taken for dead.
+	maxHostsBytes = 1 << 20
+	// fieldOverhead is the most that a name, a kind or a host takes in a Report beside its own bytes.
+	fieldOverhead = 4
+)
+
 var version = sync.OnceValue(func() string {
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
 		return build.Main.Version
@@ -30,11 +40,12 @@ type lastHeartbeat = atomic.Pointer[wire.Heartbeat]
 // report is this node's part of the cluster's status.
 func (n *node) report() *wire.Report {
 	r := &wire.Report{
-		Version: version(), StartedUnixMs: n.started.UnixMilli(), DiskBytes: uint64(n.store.DiskBytes()), Hosts: n.reportHosts(),
+		Version: version(), StartedUnixMs: n.started.UnixMilli(), DiskBytes: uint64(n.store.DiskBytes()),
 		Members:       n.store.Members(),
 		FastDecisions: n.metrics.count(decidedFast), SlowDecisions: n.metrics.count(decidedSlowly), Omens: n.reportOmens(),
 	}
 	r.Memory = n.reportMemory()
+	r.Hosts, r.Abridged = listHosts(n.connectedHosts())
 	if err := n.Ready(); err != nil {
 		r.Waiting, r.StoreWaits, r.DiskFull = err.Error(), n.store.Ready() != nil && !n.stopping.Load(), errors.Is(err, store.ErrFull)
 		r.Slow, r.NoRoomForSnapshot = errors.Is(err, errSlow), errors.Is(err, store.ErrNoRoomForSnapshot)
@@ -69,29 +80,75 @@ func (n *node) report() *wire.Report {
 	return r
 }
 
-func (n *node) reportHosts() (hosts []*wire.HostReport) {
-	var beats []*wire.Heartbeat
+// listedHost is a host on its way into a Report.
+type listedHost struct {
+	*wire.HostReport
+	beat      *wire.Heartbeat
+	kinds     []string
+	kindBytes int
+}
+
+// connectedHosts returns them by namespace.
+func (n *node) connectedHosts() map[string][]listedHost {
+	byNamespace := map[string][]listedHost{}
 	for addr, conn := range n.hosts.Range {
-		last, ok := n.heartbeats.Load(conn)
+		entry, ok := n.heartbeats.Load(conn)
 		if !ok {
 			continue
 		}
-		beat := last.(*lastHeartbeat).Load()
+		beats := entry.(*hostHeartbeats)
+		beat := beats.last.Load() // before the kinds, which are set before the first is stored
 		if beat == nil || beat.Gone {
 			continue
 		}
 		h := &wire.HostReport{
 			Host: uint64(addr.(wire.Addr)), Name: beat.Name, HostVersion: beat.HostVersion, Awake: beat.Load, Draining: beat.Draining,
-			Silent: conn.(*transport.Conn).Silence() > silentAfter,
+			Silent: conn.(*transport.Conn).Silence() > silentAfter, Full: beat.Full,
 		}
-		h.Full = beat.Full
-		for _, method := range beat.Methods {
-			h.Kinds = append(h.Kinds, wire.KindOf(method))
+		namespace := cmp.Or(beats.guest.pass.Namespace(), cmp.Or(beats.namespaces...)) // a host with no token has only its methods'
+		byNamespace[namespace] = append(byNamespace[namespace], listedHost{h, beat, beats.kinds, beats.kindBytes})
+	}
+	return byNamespace
+}
+
+// listHosts shares maxHostsBytes equally among the namespaces. What one does not need goes to the others.
+func listHosts(byNamespace map[string][]listedHost) (hosts []*wire.HostReport, abridged []string) {
+	need := map[string]int{}
+	for namespace, all := range byNamespace {
+		for _, h := range all {
+			need[namespace] += h.SizeVT() + fieldOverhead + h.kindBytes
 		}
-		slices.Sort(h.Kinds)
-		h.Kinds = slices.Compact(h.Kinds)
-		hosts, beats = append(hosts, h), append(beats, beat)
+	}
+	modestFirst := slices.SortedFunc(maps.Keys(need), func(a, b string) int { return cmp.Or(cmp.Compare(need[a], need[b]), cmp.Compare(a, b)) })
+	var beats []*wire.Heartbeat
+	left := maxHostsBytes
+	for i, namespace := range modestFirst {
+		room := min(need[namespace], left/(len(modestFirst)-i))
+		if left -= room; room < need[namespace] {
+			abridged = append(abridged, namespace)
+		}
+		for _, h := range fitHosts(byNamespace[namespace], room) {
+			hosts, beats = append(hosts, h.HostReport), append(beats, h.beat)
+		}
 	}
 	markSlowHosts(hosts, beats)
+	return hosts, abridged
+}
+
+// fitHosts returns as many hosts as fit in so many bytes, and then gives them as many of their kinds as do.
+func fitHosts(hosts []listedHost, room int) []listedHost {
+	slices.SortFunc(hosts, func(a, b listedHost) int { return cmp.Compare(a.Host, b.Host) }) // so that all nodes list the same ones
+	for i, h := range hosts {
+		if room -= h.SizeVT() + fieldOverhead; room < 0 {
+			return hosts[:i]
+		}
+	}
+	for _, h := range hosts {
+		fit := 0
+		for ; fit < len(h.kinds) && len(h.kinds[fit])+fieldOverhead <= room; fit++ {
+			room -= len(h.kinds[fit]) + fieldOverhead
+		}
+		h.Kinds = h.kinds[:fit:fit]
+	}
 	return hosts
 }

@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -162,7 +164,9 @@ func (s scraper) replicas(p page) {
 func (s scraper) actors(p page) {
 	hosts := map[string]float64{}
 	var awake float64
-	for _, h := range s.reportHosts() {
+	byNamespace := s.connectedHosts()
+	listHosts(byNamespace) // which marks the slow ones
+	for _, h := range slices.Concat(slices.Collect(maps.Values(byNamespace))...) {
 		switch {
 		case h.Silent:
 			hosts["silent"]++

@@ -126,7 +126,7 @@ func (n *node) serveHost(g *guest, host wire.Addr) {
 	}
 	n.welcomeAgain(conn)
 	heartbeats := n.newHeartbeats(g, from)
-	n.heartbeats.Store(conn, &heartbeats.last)
+	n.heartbeats.Store(conn, heartbeats)
 	defer n.heartbeats.Delete(conn)
 	defer heartbeats.release()
 	err := conn.Run(func(f wire.Frame) {

@@ -32,7 +32,7 @@ type Credentials struct {
 	self    Identity
 	files   Files
 	current atomic.Pointer[reading]
-	seen    string // the files' content, good or bad
+	seen    string // the files' content and modes, good or bad
 }
 
 // reading is all the files at one time.
@@ -52,17 +52,20 @@ func Load(self Identity, files Files) (*Credentials, error) {
 func (c *Credentials) content() (all string) {
 	for _, path := range []string{c.files.CA, c.files.Cert, c.files.Key, c.files.HTTPSCert, c.files.HTTPSKey} {
 		text, _ := os.ReadFile(path) // read says what is wrong
-		all += string(text) + "\x00"
+		all += string(text) + modeOf(path).String()
 	}
 	return all
 }
 
 func (c *Credentials) read() (err error) {
 	r, f := &reading{roots: x509.NewCertPool()}, c.files
+	if err := NeedProtected(f.CA); err != nil {
+		return err
+	}
 	if err := addRoots(r.roots, f.CA); err != nil {
 		return err
 	}
-	if r.own, err = tls.LoadX509KeyPair(f.Cert, f.Key); err != nil {
+	if r.own, err = loadPair(f.Cert, f.Key); err != nil {
 		return fmt.Errorf("reading %s and %s: %w", f.Cert, f.Key, err)
 	}
 	switch _, id, err := r.parse(r.own.Certificate); {
@@ -72,7 +75,7 @@ func (c *Credentials) read() (err error) {
 		return fmt.Errorf("%s is for %v, and this node is %v", f.Cert, id, c.self)
 	}
 	if r.https = r.own; f.HTTPSCert != "" {
-		if r.https, err = tls.LoadX509KeyPair(f.HTTPSCert, f.HTTPSKey); err != nil {
+		if r.https, err = loadPair(f.HTTPSCert, f.HTTPSKey); err != nil {
 			return fmt.Errorf("reading %s and %s: %w", f.HTTPSCert, f.HTTPSKey, err)
 		}
 	}

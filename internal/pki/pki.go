@@ -10,7 +10,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -90,7 +89,7 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads one. If it is an intermediate, its file goes on with each issuer in turn, up to the root.
 func LoadAuthority(certFile, keyFile string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := loadPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("reading the authority in %s and %s: %w", certFile, keyFile, err)
 	}

@@ -30,8 +30,11 @@ var overloads = map[string]struct{ why, advice string }{
 
 func (a *assembly) diagnoseHosts(dc wire.DC) {
 	name, fit := a.dcName(dc), 0
-	vanished := map[string]bool{}
+	vanished, abridged := map[string]bool{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
+		for _, namespace := range a.reports[node].GetAbridged() {
+			abridged[namespace] = true
+		}
 		for _, host := range a.reports[node].GetOmens().GetVanishedHosts() {
 			vanished[host] = true
 		}
@@ -54,6 +57,10 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 	if hosts := slices.Sorted(maps.Keys(vanished)); len(hosts) > 0 {
 		a.report(Warning, name, fmt.Sprintf("%s went without draining in the last five minutes: a crash, a freeze or a cut.", list(hosts)),
 			"Find out why, and see that enough hosts are left. Actors wake on those by themselves, after some seconds.")
+	}
+	if namespaces := slices.Sorted(maps.Keys(abridged)); len(namespaces) > 0 {
+		a.report(Warning, name, fmt.Sprintf("The hosts of %s are too many, or have too many kinds, to be listed in full.", list(namespaces)),
+			"They serve all the same. If a tenant should not have so many, limit its `connections`, or suspend it.")
 	}
 	if fit == 0 {
 		a.report(Warning, name, fmt.Sprintf("%s has no host that takes actors, so none that is homed there can wake.", name), "Start a host there.")

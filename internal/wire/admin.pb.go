@@ -554,14 +554,16 @@ type Report struct {
 	// The reason is that one of its replicas needs a snapshot, and its disk has no room for that.
 	NoRoomForSnapshot bool `protobuf:"varint,14,opt,name=no_room_for_snapshot,json=noRoomForSnapshot,proto3" json:"no_room_for_snapshot,omitempty"`
 	// The reason is that it is much slower than the other nodes of its datacenter.
-	Slow          bool            `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
-	DiskBytes     uint64          `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Links         []*LinkReport   `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
-	Leaders       []*LeaderReport `protobuf:"bytes,9,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	Hosts         []*HostReport   `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	Tallies       []*Tally        `protobuf:"bytes,11,rep,name=tallies,proto3" json:"tallies,omitempty"`
-	FastDecisions uint64          `protobuf:"varint,12,opt,name=fast_decisions,json=fastDecisions,proto3" json:"fast_decisions,omitempty"`
-	SlowDecisions uint64          `protobuf:"varint,13,opt,name=slow_decisions,json=slowDecisions,proto3" json:"slow_decisions,omitempty"`
+	Slow      bool            `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
+	DiskBytes uint64          `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Links     []*LinkReport   `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
+	Leaders   []*LeaderReport `protobuf:"bytes,9,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	Hosts     []*HostReport   `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// The namespaces whose hosts, or whose hosts' kinds, were too many to list in full.
+	Abridged      []string `protobuf:"bytes,15,rep,name=abridged,proto3" json:"abridged,omitempty"`
+	Tallies       []*Tally `protobuf:"bytes,11,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	FastDecisions uint64   `protobuf:"varint,12,opt,name=fast_decisions,json=fastDecisions,proto3" json:"fast_decisions,omitempty"`
+	SlowDecisions uint64   `protobuf:"varint,13,opt,name=slow_decisions,json=slowDecisions,proto3" json:"slow_decisions,omitempty"`
 	// The busiest namespaces.
 	Traffic []*NamespaceTraffic `protobuf:"bytes,80,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// By shard, for the reporter's datacenter.
@@ -682,6 +684,13 @@ func (x *Report) GetLeaders() []*LeaderReport {
 func (x *Report) GetHosts() []*HostReport {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Report) GetAbridged() []string {
+	if x != nil {
+		return x.Abridged
 	}
 	return nil
 }
@@ -1501,7 +1510,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05Vouch\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03off\x18\x02 \x03(\rR\x03off\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xd5\x05\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xf1\x05\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1517,7 +1526,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05links\x18\b \x03(\v2\x14.berth.v1.LinkReportR\x05links\x120\n" +
 	"\aleaders\x18\t \x03(\v2\x16.berth.v1.LeaderReportR\aleaders\x12*\n" +
 	"\x05hosts\x18\n" +
-	" \x03(\v2\x14.berth.v1.HostReportR\x05hosts\x12)\n" +
+	" \x03(\v2\x14.berth.v1.HostReportR\x05hosts\x12\x1a\n" +
+	"\babridged\x18\x0f \x03(\tR\babridged\x12)\n" +
 	"\atallies\x18\v \x03(\v2\x0f.berth.v1.TallyR\atallies\x12%\n" +
 	"\x0efast_decisions\x18\f \x01(\x04R\rfastDecisions\x12%\n" +
 	"\x0eslow_decisions\x18\r \x01(\x04R\rslowDecisions\x124\n" +

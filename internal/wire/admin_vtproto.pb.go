@@ -235,6 +235,11 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.Hosts = tmpContainer
 	}
+	if rhs := m.Abridged; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Abridged = tmpContainer
+	}
 	if rhs := m.Tallies; rhs != nil {
 		tmpContainer := make([]*Tally, len(rhs))
 		for k, v := range rhs {
@@ -1066,6 +1071,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if len(m.Abridged) > 0 {
+		for iNdEx := len(m.Abridged) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Abridged[iNdEx])
+			copy(dAtA[i:], m.Abridged[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Abridged[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
 	}
 	if m.NoRoomForSnapshot {
 		i--
@@ -2100,6 +2114,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.NoRoomForSnapshot {
 		n += 2
+	}
+	if len(m.Abridged) > 0 {
+		for _, s := range m.Abridged {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Slow {
 		n += 3
@@ -4025,6 +4045,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoRoomForSnapshot = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Abridged = append(m.Abridged, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)

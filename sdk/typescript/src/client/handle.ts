@@ -11,7 +11,7 @@ import type { Operation, Outcome, Transport } from "./transport.js";
 const MAX_TIMEOUT = 10_000;
 
 export interface ActorOptions {
-  /** Where to create the actor, if it comes to that. If left out, in the client's datacenter. */
+  /** Where to create the actor, if it comes to that. If left out, in the client's datacenter. The token must allow moves. */
   readonly home?: string;
   /** False makes a call or socket fail with `not_found`, where it would have created the actor. */
   readonly create?: boolean;
