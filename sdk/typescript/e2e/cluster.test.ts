@@ -28,6 +28,13 @@ const nodesOf = (dc: string) => manifest.processes.filter((p) => p.dc === dc && 
 const clientIn = (dc: string) => new Client({ url: nodesOf(dc).map(({ url }) => url as string) });
 const fault = (...args: string[]) => promisify(execFile)(BERTH_BINARY, ["fault", "--dir", BERTH_DIR, ...args]);
 
+/** A client that cannot learn of other nodes, so that its sockets stay with this one. */
+const clientOfOnly = (url: string | undefined) =>
+  new Client({
+    url,
+    fetch: (to, init) => (String(to).endsWith("/v1/nodes") ? Promise.reject(new Error("hidden")) : fetch(to, init)),
+  });
+
 const handlers = new EventEmitter();
 const notes = actor({
   name: "notes",
@@ -145,11 +152,13 @@ test("a node answers a close that follows messages, and passes those on", async 
   listener.close();
 });
 
-test("calls count once while their node dies, and a socket says that it may have missed something", async () => {
+test("calls count once while their node dies, and a socket says that it may have missed something", async (t) => {
   const [first, ...others] = nodesOf("eu-west");
-  const only = new Client({ url: first?.url }).actor("notes", "socket", { home: "us-east" });
+  const only = clientOfOnly(first?.url).actor("notes", "socket", { home: "us-east" });
   const [options, next] = listen();
-  const socket = only.connect(options);
+  const socket = only.connect({ ...options, onInterrupt: () => handlers.emit("cut") });
+  t.after(() => socket.close());
+  t.after(() => fault("start", first?.name as string));
   socket.send("early");
   deepEqual([await next(), await next()], ["open", "early"]);
 
@@ -162,14 +171,15 @@ test("calls count once while their node dies, and a socket says that it may have
     while (!killed) counts.push(await handle.call.add());
     return [...counts, await handle.call.add()];
   });
-  await fault("kill", first?.name as string);
-  killed = true;
+  const cut = once(handlers, "cut");
+  await fault("kill", first?.name as string).finally(() => (killed = true));
   const counts = (await Promise.all(callers)).flat().sort((a, b) => a - b);
   deepEqual(
     counts,
     Array.from(counts, (_, i) => i + 1),
   );
 
+  await cut;
   equal(socket.send("lost"), false);
   await fault("start", first?.name as string);
   equal(await next(), "open, missed");
@@ -181,6 +191,9 @@ test("calls count once while their node dies, and a socket says that it may have
 
 test("a stream whose node dies before the first part is not run again", async (t) => {
   const [first, ...others] = nodesOf("eu-central");
+  t.after(() => fault("start", first?.name as string));
+  // After the last test's kill, its creation could be refused once, and the stream then go to another node.
+  await clientIn("eu-central").actor<typeof notes>("notes", "thinker", { home: "us-east" }).call.add();
   t.mock.method(Math, "random", () => 0, { times: 1 }); // so that the client starts at the first node
   const client = new Client({ url: [first, ...others].map((node) => node?.url as string) });
   const handle = client.actor<typeof notes>("notes", "thinker", { home: "us-east" });
@@ -196,7 +209,6 @@ test("a stream whose node dies before the first part is not run again", async (t
   await fault("kill", first?.name as string);
   await broken;
   equal(runs, 1);
-  await fault("start", first?.name as string);
 });
 
 test("a socket notices that its node has frozen, and a quiet one stays open", async (t) => {
@@ -208,11 +220,12 @@ test("a socket notices that its node has frozen, and a quiet one stays open", as
 
   const [options, next] = listen();
   const onInterrupt = (close: unknown) => handlers.emit("interrupted", close);
-  const handle = new Client({ url: node?.url }).actor("notes", "frozen", { home: "us-east" });
+  const handle = clientOfOnly(node?.url).actor("notes", "frozen", { home: "us-east" });
   const socket = handle.connect({ ...options, onInterrupt });
   t.after(() => socket.close());
   equal(await next(), "open");
   const interrupted = once(handlers, "interrupted");
+  t.after(() => fault("resume", node?.name as string));
   await fault("pause", node?.name as string);
   deepEqual(await interrupted, [{ code: 1006, reason: "the node is silent" }]);
   await fault("resume", node?.name as string);
