@@ -13,5 +13,5 @@ Retiring disks by an identity lost. A copy of a disk has the same one. And a nod
 
 **Tests that were replaced.** The thieves in `TestAnOperatorsOwnCluster` and `hostile_callers_test.go` are now given the number of the process that they pose as, so that they still get as far as the checks that they test. The replacement was checked independently.
 
-**Cost.** Every node must be able to dial every other, where the lower of each pair was enough. The first link from a new process takes three more round trips, and waits for any cache of its name to expire. A start takes up to 250 ms longer behind a firewall that drops.
+**Cost.** Every node must be able to dial every other, where the lower of each pair was enough. The first link from a new process takes three more round trips, and waits for any cache of its name to expire. A start takes up to 250 ms longer behind a firewall that drops, and up to 1.5 s longer if something at its address takes a connection and never answers.
 If a name leads to both machines for a while, both may be told to stop, and an operator must start the right one. `Hello`, `Welcome` and `Origins` have a new field.

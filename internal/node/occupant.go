@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -234,8 +235,12 @@ func (n *node) learnLinked(all []*wire.Process) {
 
 // checkAddress comes before this node listens or opens its store. Whoever answers with its certificate then is another process.
 func (n *node) checkAddress(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, selfDialTimeout)
-	defer cancel()
+	// Only the connection is hurried. On a busy machine a greeting takes longer, and this node would then open its store.
+	probe, err := (&net.Dialer{Timeout: selfDialTimeout}).DialContext(ctx, "tcp", n.nodes().Route(n.self.DC(), n.self))
+	if err != nil {
+		return nil //nolint:nilerr // nobody is there
+	}
+	probe.Close()
 	if _, err := n.swapRosters(ctx, n.self, 0); errors.Is(err, transport.ErrRefused) { // as a node refuses its own name
 		return errSuperseded
 	}
