@@ -3,10 +3,13 @@
 
 GENERATORS := bin/buf bin/protoc-gen-go bin/protoc-gen-go-vtproto
 
-SMALL := $(shell [ $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) -lt 8 ] && echo yes)
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+SMALL := $(shell [ $(CORES) -lt 8 ] && echo yes)
 # On Linux the race detector needs a C compiler. Under it, the 25 processes of one of e2e's clusters are more than two cores can run.
 RACE = $(if $(filter 1 darwin,$(shell go env CGO_ENABLED GOOS)),-race,$(warning no C compiler, so no race detector))
 E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$(RACE))
+# The deterministic tests of a few packages can each fill every core, and would starve those that run real processes beside them.
+SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
 .PHONY: build browser typescript test test-e2e test-sim test-typescript soak fuzz lint generate check-generated
@@ -22,7 +25,7 @@ TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
 # So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
 test: check-generated
 	$(MAKE) $(TOGETHER) lint browser test-typescript
-	$(TEST) $(RACE) $(SLOWEST) $$(go list ./... | grep -v -e /internal/sim$$ -e /e2e$$)
+	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(go list ./... | grep -v -e /internal/sim$$ -e /e2e$$)
 	$(MAKE) $(TOGETHER) test-e2e test-sim
 	$(TEST) -tags mutants ./mutants
 

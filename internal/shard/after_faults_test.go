@@ -176,6 +176,7 @@ func TestAMissedCreateIsLearnedWithinSecondsWhileItsMakerIsAway(t *testing.T) {
 // A host's token that has leaked, or a bad deploy, announces 256 KiB of names once. That host is then gone for good.
 // The namespace must be able to deploy a new method afterwards.
 func TestANamespaceCanAddAMethodAfterABadHostHasGone(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "method-list-full")
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}

@@ -46,6 +46,7 @@ func largestEntry() []*wire.Entry {
 
 // The tiny entries are a few bytes each in a message, and many more in a batch.
 func TestWhateverWasSavedMovesAndRestores(t *testing.T) {
+	t.Parallel()
 	s := newBackupStage(t)
 	s.boundBatches()
 	var tiny []*wire.Entry
@@ -77,6 +78,7 @@ func TestWhateverWasSavedMovesAndRestores(t *testing.T) {
 }
 
 func TestRestoresThatStartTogetherFitTheirBatches(t *testing.T) {
+	t.Parallel()
 	s := newBackupStage(t)
 	var questions []*wire.Restore
 	for i := range 3 {

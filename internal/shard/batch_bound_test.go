@@ -39,6 +39,7 @@ var storeCreateCounts = map[string]int{"control: 1,000 creates a second": 2000, 
 
 // P5: a cut-off datacenter goes on serving. Every ten seconds a leader writes all its undecided votes again, in one batch.
 func TestUndecidedCreatesNeverMakeABatchTooLarge(t *testing.T) {
+	t.Parallel()
 	for name, creates := range storeCreateCounts {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, 3)
@@ -54,6 +55,7 @@ func TestUndecidedCreatesNeverMakeABatchTooLarge(t *testing.T) {
 // A new leader takes up all the votes that it finds at the same moment, so their timers fire together, and write one batch.
 // Since that batch is never committed, each later leader does the same.
 func TestANewLeaderSurvivesTheUndecidedCreatesOfTheLast(t *testing.T) {
+	t.Parallel()
 	for name, creates := range storeCreateCounts {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, 3)
@@ -70,6 +72,7 @@ func TestANewLeaderSurvivesTheUndecidedCreatesOfTheLast(t *testing.T) {
 
 // After a power cut the shard rejoins, which writes every vote in flight again in one batch.
 func TestARejoinSurvivesManyUndecidedCreates(t *testing.T) {
+	t.Parallel()
 	for name, creates := range storeCreateCounts {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, 3)
@@ -86,6 +89,7 @@ func TestARejoinSurvivesManyUndecidedCreates(t *testing.T) {
 
 // A host dies while it owes answers for many actors. One event makes suspects of them all, and each record has its key twice.
 func TestTheDeathOfABusyHostNeverMakesABatchTooLarge(t *testing.T) {
+	t.Parallel()
 	for name, actors := range map[string]int{"control: 2,000 actors": 2000, "8,000 actors": 8000} {
 		t.Run(name, func(t *testing.T) {
 			s := newPoisonStage(t)

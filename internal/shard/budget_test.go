@@ -78,6 +78,7 @@ func TestSmallFramesCannotHaveALeaderReadWithoutEnd(t *testing.T) {
 }
 
 func TestAHostCannotHaveALeaderLookUpKeysWithoutEnd(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3)
 	evictions, _ := s.sentToHosts(func(f wire.Frame) bool { _, order := f.Body.(*wire.Order); return order })
 	for i := range 20_000 {
@@ -89,6 +90,7 @@ func TestAHostCannotHaveALeaderLookUpKeysWithoutEnd(t *testing.T) {
 }
 
 func TestAWholeFleetGetsSessionsAtOnceAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	s := newStageOfFive(t)
 	s.cutPower(dcA)
 	s.run(leasesLapse)
@@ -96,6 +98,7 @@ func TestAWholeFleetGetsSessionsAtOnceAfterAPowerCut(t *testing.T) {
 }
 
 func TestAFleetThatRestartsGetsSessionsAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3)
 	for restart := range uint64(3) {
 		s.run(6 * time.Second)

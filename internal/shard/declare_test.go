@@ -40,6 +40,7 @@ func (s *backupStage) declareLost(at, lost wire.DC) {
 
 // c is gone for good. Some of the others restart before anyone has declared that, and wait for c.
 func TestADeclarationPassesWhileSurvivorsRejoin(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]func(*backupStage){
 		"the one that is asked": func(s *backupStage) { s.restart(0) },
 		"the other":             func(s *backupStage) { s.restart(1) },

@@ -9,6 +9,7 @@ import (
 )
 
 func TestANewHostGetsEveryHandoverButOnlyItsShareOfWakes(t *testing.T) {
+	t.Parallel()
 	const old, actors = 20, 400
 	s := newStage(t, 3)
 	var newer *host

@@ -11,6 +11,7 @@ import (
 
 // A rejoin ends every session, and a host gets its next at its next heartbeat. It is alive all the while.
 func TestADestroyJustAfterARejoinRunsItsHook(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]time.Duration{"a second later": time.Second, "at once": 0} {
 		t.Run(name, func(t *testing.T) {
 			skipped, tries := 0, 0

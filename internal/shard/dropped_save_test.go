@@ -99,6 +99,7 @@ func TestAFullDiskStillServesActorsWhoseHooksWrite(t *testing.T) {
 
 // "Hooks for waking, sleeping, lost state and destroys are not refused, so that an actor can always be read."
 func TestAQuotaStillServesActorsWhoseHooksWrite(t *testing.T) {
+	t.Parallel()
 	const actors = 140
 	for _, size := range []int{64 << 10, 1 << 20} {
 		t.Run(fmt.Sprint("snapshots of ", size, " bytes"), func(t *testing.T) {
@@ -175,6 +176,7 @@ func TestAReadWorksThoughItsHookForWakingHasNoRoom(t *testing.T) {
 
 // Each repeated read saves a fence, which lasts 30 s.
 func TestRepeatedReadsWorkOnAFullDiskHoweverMany(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "repeated-read-needs-room")
 	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Hour})
 	space := s.homeLimit(new(int64(wire.Unlimited)))
@@ -206,6 +208,7 @@ func TestRepeatedReadsWorkOnAFullDiskHoweverMany(t *testing.T) {
 
 // The hook replaces one entry, so the actor does not grow. Hosts do not limit hooks by their rate, and the home does.
 func TestAReadWorksThoughItsHookForWakingIsOverTheRate(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "wake-hook-needs-room")
 	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true})
 	space := s.homeLimit(new(int64(wire.Unlimited)))

@@ -160,6 +160,7 @@ var blindCases = map[string]bool{"its replica applies nothing meanwhile": false,
 // Only the leader that made a reservation knows whether it has started, and may give its generation to another host.
 // So no earlier leader may start it.
 func TestAHeldUpLeaderStartsNoReservationOfItsSuccessor(t *testing.T) {
+	t.Parallel()
 	for name, follows := range blindCases {
 		t.Run(name, func(t *testing.T) {
 			s := newBlindStage(t)

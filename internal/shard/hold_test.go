@@ -75,6 +75,7 @@ func TestAReadAfterAReleaseLeavesTheBackupRestorable(t *testing.T) {
 }
 
 func TestABackupThatLacksHeldActorsIsNotWhole(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		story func(*backupStage)
 		in    wire.DC

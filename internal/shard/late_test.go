@@ -72,6 +72,7 @@ func withLateWitness(t *testing.T, story func(s *backupStage, old disk, show fun
 }
 
 func TestAnActorThatMovedAwayIsToldOfALateLoss(t *testing.T) {
+	t.Parallel()
 	for name, homes := range map[string][]wire.DC{"once": {dcB}, "twice": {dcB, dcC}, "and back": {dcB, dcA}} {
 		t.Run(name, func(t *testing.T) {
 			withLateWitness(t, func(s *backupStage, old disk, show func()) {
@@ -195,6 +196,7 @@ func TestAReplicaOfUnknownEpochIsNotCoveredByTheReportOfALaterLoss(t *testing.T)
 
 // The rejoin closes every socket. Only an actor that is told of the loss has its connections erased, so any other needs a sweep.
 func TestALateLossLeavesNoConnectionBehind(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*backupStage){
 		"one leader":  func(*backupStage) {},
 		"two leaders": func(s *backupStage) { s.electOn(dcA, s.diskOf(dcA)) },

@@ -73,6 +73,7 @@ func TestPagesOfALoadDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestALoadGoesBackToALostPage(t *testing.T) {
+	t.Parallel()
 	for _, lose := range []int{1, 10, loadPages - 1, loadPages} {
 		l := newBigLoad(t)
 		l.lose = lose

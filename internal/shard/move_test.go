@@ -57,6 +57,7 @@ func bigMove(t *testing.T, lose func(nth int) bool) (sent int, stopped time.Dura
 }
 
 func TestABigMove(t *testing.T) {
+	t.Parallel()
 	pages, stopped := bigMove(t, func(int) bool { return false })
 	if trips := stopped / (2 * abroad); trips > 8 {
 		t.Errorf("the actor was stopped for %d round trips", trips)

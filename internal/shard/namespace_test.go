@@ -128,6 +128,7 @@ func TestTheCatalogIsSentOnlyToThoseWhoLackIt(t *testing.T) {
 }
 
 func TestNoNumberOfNamespacesCanSwellARenewPastAFrame(t *testing.T) {
+	t.Parallel()
 	s, largest, modest := newStage(t, 3), 0, false
 	s.onRenew = func(m *wire.Renew) {
 		largest = max(largest, m.SizeVT())

@@ -110,6 +110,7 @@ func newRollbackStage(t *testing.T, beforePuttingBack func(*backupStage)) (*back
 }
 
 func TestOlderStateStaysMarkedUntilItsActorIsTold(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]func(*backupStage) wire.DC{
 		"at once":         func(*backupStage) wire.DC { return 0 },
 		"another leader":  func(s *backupStage) wire.DC { s.changeLeader(0); return 0 },
@@ -224,6 +225,7 @@ func TestARollbackEndsAnOutbox(t *testing.T) {
 }
 
 func TestOnlyANewerBackupReplacesOlderState(t *testing.T) {
+	t.Parallel()
 	backUpNow := func(s *backupStage) {
 		s.header, s.bundle = s.backUp(0, func() {})
 		s.header.Taken = s.wall()

@@ -59,6 +59,7 @@ func TestPartiesThatLoseTheirSocketsAreBounded(t *testing.T) {
 }
 
 func TestANamespacesPostsStayNearItsQuota(t *testing.T) {
+	t.Parallel()
 	const quota, actors, each = 1 << 20, 10, 6
 	a := newAudience(t)
 	a.leaders[0].t.Elsewhere = func(string) wire.Standing {

@@ -113,6 +113,7 @@ func TestPushesWaitForTheGatewayAndSkipNothing(t *testing.T) {
 }
 
 func TestABurstIsKeptForAFollowerThatIsHeldBackButNotWithoutEnd(t *testing.T) {
+	t.Parallel()
 	for megabytes, gone := range map[int]bool{40: false, 140: true} {
 		a := newAudience(t)
 		a.post("", 1)

@@ -13,6 +13,7 @@ import (
 
 // A replica that was set aside may have a lost write of every actor in its shard.
 func TestAnyNumberOfActorsCanBeOverwritten(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "overwrites-run-out")
 	const actors = 1100
 	s := newBackupStage(t)

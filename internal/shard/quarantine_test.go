@@ -192,6 +192,7 @@ func (s *poisonStage) passTrial(key, method string) {
 }
 
 func TestACallThatGoesOnKillingHostsWaitsLongerEachTime(t *testing.T) {
+	t.Parallel()
 	s := newPoisonStage(t)
 	s.hang(poison)
 	s.kill()
@@ -273,6 +274,7 @@ func TestAQuarantineSkipsTheHookOfADestroyOnlyIfThatWasOnTrial(t *testing.T) {
 }
 
 func TestAnAlarmThatGoesOnKillingHostsWaitsLongerEachTime(t *testing.T) {
+	t.Parallel()
 	s := newPoisonStage(t)
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }
@@ -369,6 +371,7 @@ func TestAHostThatComesBackOnlyToLeaveDoesNotCountAsKilled(t *testing.T) {
 }
 
 func TestAHostThatDiesDuringACallDoesNotShortenTheWaitOfAnAlarm(t *testing.T) {
+	t.Parallel()
 	s := newPoisonStage(t)
 	rings := 0
 	s.onRing = func(*host, *wire.Ring) { rings++ }

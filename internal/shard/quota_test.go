@@ -80,6 +80,7 @@ func TestCreatesInFlightCountAgainstTheQuota(t *testing.T) {
 }
 
 func TestAHostThatUnderstatesSizesCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
 	const size = 1 << 20
 	value := make([]byte, size)
 	for name, prefix := range map[string]string{"state": "u", "receipts": "r", "unknown entries": "z"} {
@@ -108,6 +109,7 @@ func TestAHostThatUnderstatesSizesCannotFillTheDisk(t *testing.T) {
 }
 
 func TestAnHonestHostPassesItsAudits(t *testing.T) {
+	t.Parallel()
 	const size, keys = 256 << 10, 8
 	s := newQuotaStage(t, wire.Quotas{Actors: 1, Keys: 1, StateBytes: 8 << 20, ActorBytes: 8 << 20})
 	h, value := s.call(0), make([]byte, size)

@@ -121,6 +121,7 @@ func TestAFullDiskTakesAFenceAfterHooksHaveUsedItsTolerance(t *testing.T) {
 
 // Each Save frees some state, and so passes for a delete, while it adds receipts.
 func TestDeletesCannotAddReceiptsWithoutEnd(t *testing.T) {
+	t.Parallel()
 	const step, saves = 15 << 10, 12000
 	for name, regrows := range map[string]bool{"by one byte": false, "by all that the Save before it added": true} {
 		t.Run(name, func(t *testing.T) {

@@ -257,6 +257,7 @@ func TestAHostThatPausesAgainAndAgainLosesActorsOnlyOnce(t *testing.T) {
 
 // The leader changes, or does not, at each point of the time for which a host is late and of the return to the short horizon.
 func TestALateHostsLeaseIsOutlasted(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 16*time.Second; after += time.Second {
 		for _, elect := range []bool{false, true} {
 			s := newSilenceStage(t)
@@ -272,6 +273,7 @@ func TestALateHostsLeaseIsOutlasted(t *testing.T) {
 }
 
 func TestTooManyRevocationsQuarantineNobody(t *testing.T) {
+	t.Parallel()
 	s := newSilenceStage(t)
 	s.host.frozen = true
 	s.route(called, 1)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -382,36 +383,40 @@ func (s *homeRun) depose() {
 }
 
 func TestCountsHoldWhileHostsLoseSingleNodes(t *testing.T) {
-	oks := 0
+	t.Parallel()
+	var oks atomic.Int64
+	t.Cleanup(func() { t.Log("answers:", oks.Load()) })
 	for seed := range 400 {
-		s := &homeRun{backupStage: &backupStage{stage: newStage(t, 3), T: t}, Rand: rand.New(rand.NewPCG(uint64(seed), 1)), seed: seed,
-			links: map[[2]wire.Addr]*homeLink{}, waits: map[uint64]func(wire.Message){}, acked: map[string]int{}, owner: map[string]uint64{}}
-		for i := range s.routes {
-			s.routes[i] = map[string]*wire.Answer{}
-		}
-		for _, h := range s.stage.hosts {
-			if h.dc == 0 {
-				s.say(h, &wire.Heartbeat{Gone: true})
-				h.frozen = true
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			s := &homeRun{backupStage: &backupStage{stage: newStage(t, 3), T: t}, Rand: rand.New(rand.NewPCG(uint64(seed), 1)), seed: seed,
+				links: map[[2]wire.Addr]*homeLink{}, waits: map[uint64]func(wire.Message){}, acked: map[string]int{}, owner: map[string]uint64{}}
+			for i := range s.routes {
+				s.routes[i] = map[string]*wire.Answer{}
 			}
-		}
-		s.commitDelay = []time.Duration{0, 5 * tick, 30 * tick}[s.IntN(3)]
-		s.connect(s.stage.leaders[0], 1)
-		for range 2 + s.IntN(2) {
-			s.startHost()
-		}
-		s.run(time.Second)
-		gap := 100 + s.IntN(700)
-		for end, nextFault := s.now+25*time.Second, s.now; s.now < end && !s.stop; {
-			s.op()
-			if s.now >= nextFault {
-				s.fault()
-				nextFault = s.now + s.ms(gap)
+			for _, h := range s.stage.hosts {
+				if h.dc == 0 {
+					s.say(h, &wire.Heartbeat{Gone: true})
+					h.frozen = true
+				}
 			}
-			s.run(s.ms(60))
-			s.transcript.lines = nil
-		}
-		oks += s.oks
+			s.commitDelay = []time.Duration{0, 5 * tick, 30 * tick}[s.IntN(3)]
+			s.connect(s.stage.leaders[0], 1)
+			for range 2 + s.IntN(2) {
+				s.startHost()
+			}
+			s.run(time.Second)
+			gap := 100 + s.IntN(700)
+			for end, nextFault := s.now+25*time.Second, s.now; s.now < end && !s.stop; {
+				s.op()
+				if s.now >= nextFault {
+					s.fault()
+					nextFault = s.now + s.ms(gap)
+				}
+				s.run(s.ms(60))
+				s.transcript.lines = nil
+			}
+			oks.Add(int64(s.oks))
+		})
 	}
-	t.Log("answers:", oks)
 }

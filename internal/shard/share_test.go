@@ -61,6 +61,7 @@ func (s *stage) growPool() []*host {
 }
 
 func TestTheLastFitHostOfAShareDoesNotGetAWholeBurst(t *testing.T) {
+	t.Parallel()
 	const actors = 1000
 	for _, reservedAfterwards := range []bool{false, true} {
 		s := newStage(t, 3)
@@ -94,6 +95,7 @@ func TestABurstOfWakesSpreadsToAPoolThatGrewWhileTheActorsSlept(t *testing.T) {
 
 // Each node places a third of the actors. An idle host is in one node's share, and outside those of the other two.
 func TestANewHostInAPoolGetsAboutTwiceItsShareAtMost(t *testing.T) {
+	t.Parallel()
 	const actors = 3000
 	got := func(node int) (count int) {
 		s := newStage(t, 3)

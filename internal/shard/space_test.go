@@ -75,6 +75,7 @@ func TestWritesAreSlowedInProportionToTheSpaceLeft(t *testing.T) {
 }
 
 func TestAHostThatIgnoresAFullDiskCannotFillIt(t *testing.T) {
+	t.Parallel()
 	const size = 256 << 10
 	for name, writeRoom := range map[string]int64{"growth": 100 << 30, "overwrites": 0} {
 		t.Run(name, func(t *testing.T) {

@@ -45,6 +45,7 @@ func homeWakeAll(t *testing.T, s *stage, keys []string) {
 
 // The death of a host must never crash a node, however many calls it leaves unanswered.
 func TestAHostsDeathFitsInABatch(t *testing.T) {
+	t.Parallel()
 	for _, keyBytes := range []int{64, wire.MaxKey} {
 		t.Run(fmt.Sprint("keys of ", keyBytes, " bytes"), func(t *testing.T) {
 			s := newPoisonStage(t)
@@ -71,6 +72,7 @@ func TestAHostsDeathFitsInABatch(t *testing.T) {
 // A shard that finds that it has lost data must be able to save that, however many of its actors have sockets.
 // Each later leader would make the same batch, so the shard could never serve again.
 func TestALossOfDataFitsInABatch(t *testing.T) {
+	t.Parallel()
 	for _, keyBytes := range []int{64, wire.MaxKey} {
 		t.Run(fmt.Sprint("keys of ", keyBytes, " bytes"), func(t *testing.T) {
 			s := newPoisonStage(t)
@@ -95,6 +97,7 @@ func TestALossOfDataFitsInABatch(t *testing.T) {
 
 // Creates that were proposed just as a cut began stay in flight until it heals. The leader rewrites all their votes at once.
 func TestTheVotesInFlightFitInABatch(t *testing.T) {
+	t.Parallel()
 	for _, keyBytes := range []int{64, wire.MaxKey} {
 		t.Run(fmt.Sprint("keys of ", keyBytes, " bytes"), func(t *testing.T) {
 			s := newPoisonStage(t)

@@ -13,6 +13,7 @@ import (
 
 // As in TestANamespacesPostsStayNearItsQuota, but the leader changes once the limit has been reached.
 func TestPostsThatALeaderInheritsCountAgainstTheirNamespace(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "posts-go-uncounted")
 	const quota = 1 << 20
 	a := newAudience(t)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestANamespaceHasOnlyItsShareOfUndecidedVersions(t *testing.T) {
+	t.Parallel()
 	const neighbour = "neighbour/counter/"
 	s := newStageOfFive(t)
 	s.leaders[dcA].dir.Announce([]string{neighbour + "add"})
@@ -63,6 +64,7 @@ func (s *backupStage) diskWithVotes(keys []string) memory {
 
 // The votes take 33 MB on the disk, and 17 MB in a survey. Every stage fails on a batch or a frame that is too large.
 func TestADiskWithTooManyVotesRecovers(t *testing.T) {
+	t.Parallel()
 	keys := homeKeys(16_000, wire.MaxKey)
 	for name, start := range map[string]func(*backupStage, memory){
 		"a new leader": func(s *backupStage, disk memory) { s.electOn(dcA, disk) },
@@ -91,6 +93,7 @@ func TestADiskWithTooManyVotesRecovers(t *testing.T) {
 // A rejoin may take many batches, and its leader may be lost after any of them. A shard that then served without one of the
 // votes could go back on a promise that it had forgotten.
 func TestNoDiskShowsARejoinAsOverBeforeItHasEveryVote(t *testing.T) {
+	t.Parallel()
 	keys := homeKeys(3000, wire.MaxKey)
 	s := newBackupStage(t)
 	s.leadOn(t, dcA, s.diskWithVotes(keys), true)
@@ -149,6 +152,7 @@ func TestASurveyMissesNoVersionThatIsDecidedBetweenItsPages(t *testing.T) {
 // Every Grant lists every mark, and its holder saves them in one write. Each namespace's destroys all begin before any is proposed,
 // so its share holds none back. Every stage fails on a batch or a frame that is too large.
 func TestTheMarksOfAllUndecidedDestroysFitInABatch(t *testing.T) {
+	t.Parallel()
 	const namespaces, each = 16, 1000
 	s := newBackupStage(t)
 	a := s.leaders[dcA]

@@ -25,6 +25,7 @@ func (s *backupStage) directoryFlood(dc wire.DC, count int) {
 
 // The store panics at a batch of over MaxBatch. Each case is one event that writes a vote for every version in flight.
 func TestVersionsInFlightNeverOverfillABatch(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(*backupStage){
 		"the sweep of votes": func(*backupStage) {},
 		"a new leader":       func(s *backupStage) { s.electOn(dcA, s.diskOf(dcA)) },
@@ -46,6 +47,7 @@ func TestVersionsInFlightNeverOverfillABatch(t *testing.T) {
 
 // The first page of a survey has every vote, and a connection drops a frame of over MaxFrame. Batches are not bounded here.
 func TestAPowerCutEndsHoweverManyVersionsAreInFlight(t *testing.T) {
+	t.Parallel()
 	s := newStageOfFive(t)
 	largest := 0
 	s.drops = func(f wire.Frame) bool {

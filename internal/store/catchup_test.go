@@ -94,6 +94,7 @@ func TestSnapshotDoesNotWaitForItsSendersFlush(t *testing.T) {
 // The disk takes 0.3 s for each chunk, and hangs once for long enough that the first transfer is abandoned.
 // The chunks that an abandoned transfer has queued must not make the next one time out, and so on for ever.
 func TestSnapshotFinishesOnASlowDiskAfterOneWasAbandoned(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]struct {
 		machine int
 		lane    lane
@@ -161,6 +162,7 @@ func TestOldLogIsNotReadOnTheLoop(t *testing.T) {
 }
 
 func TestLogIsKeptWhileItIsCheaperThanASnapshot(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		size      uint64
 		nearFull  bool
@@ -266,6 +268,7 @@ func (s *sim) flushAtOnce() {
 
 // The leader is offered 1 KiB at each step.
 func TestLeaderSlowsOnlyForAFollowerThatCanAlmostKeepUp(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		bandwidth, frozenSteps int
 		slows                  bool

@@ -8,6 +8,7 @@ import (
 // The datacenter is cut off. c has been down for 10 s, and then a's machine reboots, which takes 4 s. b runs throughout.
 // c has returned just before, and its answers keep b's lease. With c still down the lease lapses, and the shard waits for the heal.
 func TestACutOffShardServesAfterOneRebootThoughANodeWasCatchingUp(t *testing.T) {
+	t.Parallel()
 	for name, returns := range map[string]bool{"c stays down": false, "c is catching up": true} {
 		t.Run(name, func(t *testing.T) {
 			s, l := cutOff(t)

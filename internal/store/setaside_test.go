@@ -179,6 +179,7 @@ func TestOpeningAStoreWithAShortManifestDeletesNoData(t *testing.T) {
 }
 
 func TestAnUnreadableSectorIsCorruption(t *testing.T) {
+	t.Parallel()
 	for _, suffix := range []string{".log", ".sst", ".blob", "label"} {
 		r := storeStoppedWithValues(t, t.TempDir())
 		cfg := r.configs[0]

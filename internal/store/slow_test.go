@@ -34,6 +34,7 @@ func TestSlowNodeLeadsNothingUntilItIsWell(t *testing.T) {
 }
 
 func TestSlowNodeIsTheLastChoiceOfSuccessor(t *testing.T) {
+	t.Parallel()
 	for slow, other := range map[int]int{b: c, c: b} {
 		t.Run("", func(t *testing.T) {
 			s, l := settled(t)
@@ -79,6 +80,7 @@ func TestCommitsDoNotWaitForAFollowerWithASlowDisk(t *testing.T) {
 
 // A handover stops the shard until the successor has the whole log, so a slow node that has it is better than a fast one that lacks it.
 func TestAFollowerThatIsBehindIsNoFasterSuccessor(t *testing.T) {
+	t.Parallel()
 	behind := func(t *testing.T) (*sim, *ledger) {
 		s, l := settled(t)
 		s.machines[c].stall[logLane] = s.now + 4*handoverTicks*stepsPerTick

@@ -144,6 +144,7 @@ func TestAStaleCopyIsKeptWhileAVoterLacksTheData(t *testing.T) {
 
 // c has room for 250 chunks of snapshots beside its old copies.
 func TestEverySnapshotThatFitsIsInstalled(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		chunks []int // by shard
 		fit    int

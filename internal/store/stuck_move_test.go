@@ -38,6 +38,7 @@ func storeBalance(s *sim, dead int) {
 
 // A dead node's "replicas are rebuilt on whichever other nodes have room". Here e has room, and d has too little for a snapshot.
 func TestADeadNodesReplicaIsRebuiltOnANodeThatHasRoom(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "replica-move-never-ends")
 	for name, free := range map[string]uint64{"control: d is full": minFree - 1, "d has 250 MiB": 250 << 20} {
 		t.Run(name, func(t *testing.T) {
@@ -59,6 +60,7 @@ func TestADeadNodesReplicaIsRebuiltOnANodeThatHasRoom(t *testing.T) {
 
 // c's replica is being moved to d. A slow leader hands the shard to c, the only fast voter, and c hands it back, since it is to go.
 func TestAMoveFinishesWhileAVoterIsSlow(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "replica-move-never-ends")
 	for name, story := range map[string]struct {
 		slow []wire.Addr

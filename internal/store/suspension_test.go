@@ -27,6 +27,7 @@ func storeWantCommit(s *sim, l *ledger) {
 
 // "If one node is much fuller than its peers, it drops out and they go on." One of those peers is then rebooted.
 func TestAShardWithOneFullDiskOutlivesARebootOfAnotherNode(t *testing.T) {
+	t.Parallel()
 	for name, downTicks := range map[string]int{"control: down for 3 s": 30, "down for 7 s": 70} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -46,6 +47,7 @@ func TestAShardWithOneFullDiskOutlivesARebootOfAnotherNode(t *testing.T) {
 
 // The same, where one node has some room, but not enough for the snapshot that it needs.
 func TestAShardWithOneReplicaThatCannotCatchUpOutlivesARebootOfAnotherNode(t *testing.T) {
+	t.Parallel()
 	for name, downTicks := range map[string]int{"control: down for 3 s": 30, "down for 7 s": 70} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -70,6 +72,7 @@ func TestAShardWithOneReplicaThatCannotCatchUpOutlivesARebootOfAnotherNode(t *te
 // A follower's disk fails while the third node is away. A full one still answers, so the third takes its place.
 // One that is dead or hung is missing: the shard waits for an operator's word, and then goes on with nothing lost.
 func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) {
+	t.Parallel()
 	var (
 		fill = func(s *sim) { s.machines[b].fs.TestingSetDiskUsage(fullDisk) }
 		hang = func(s *sim) { s.machines[b].stall[logLane] = math.MaxInt }
@@ -109,6 +112,7 @@ func TestANodeThatReturnsTakesThePlaceOfAFollowerWhoseDiskIsStuck(t *testing.T) 
 
 // P7: after a power cut a shard serves within 10 s. Here all the nodes return, but two cannot hear each other.
 func TestAPowerCutHealsWithOneLinkDown(t *testing.T) {
+	t.Parallel()
 	for name, link := range map[string][2]int{"a and b": {a, b}, "a and c": {a, c}, "b and c": {b, c}} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)

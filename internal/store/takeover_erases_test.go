@@ -34,6 +34,7 @@ func storeLeaveBehind(s *sim, l *ledger) []string {
 
 // P6: answered state survives the loss of any one machine, and a power cut. Only b's disk is lost. a is slow to boot.
 func TestOneLostDiskAndASlowBootLoseNothing(t *testing.T) {
+	t.Parallel()
 	for name, lateTicks := range map[string]int{"control: a boots with the others": 0, "a boots 10 s later": 100} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -50,6 +51,7 @@ func TestOneLostDiskAndASlowBootLoseNothing(t *testing.T) {
 // Here the two nodes that take over have proof that they lack commits: b has a floor on its disk that neither log reaches,
 // and c knows that it is suspended. The node that has the commits is only frozen.
 func TestATakeoverWaitsWhenItKnowsThatItLacksCommits(t *testing.T) {
+	t.Parallel()
 	for name, frozenTicks := range map[string]int{"control: a pauses for 2 s": 20, "a pauses for 7 s": 70} {
 		t.Run(name, func(t *testing.T) {
 			s, l := settled(t)
@@ -73,6 +75,7 @@ func TestOneEmptyDiskAtATimeLosesNothing(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(400); seed < 550; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			s, damaged := newSim(t, seed, 3, 2), -1
 			s.reach = always
 			s.torment(func(i int) {
