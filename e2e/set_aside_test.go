@@ -22,8 +22,9 @@ func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
 	tallies.OnStateLost = func(*actor.Context, *storeTally) error { return nil } // a hook that writes would shut a restore out
 	w.host(usEast, tallies)
 	call := func(key, method string) (s storeTally) {
+		once := unique() // or the repeat of a call that was cut off would count again
 		w.until(key+" answers", func() bool {
-			a := fetch("POST", old.URL+"/v1/namespaces/default/actors/tally/"+key+"/call/"+method, "")
+			a := fetch("POST", old.URL+"/v1/namespaces/default/actors/tally/"+key+"/call/"+method, "", "Idempotency-Key", once)
 			return a.Status == http.StatusOK && json.Unmarshal([]byte(a.Body), &s) == nil
 		})
 		return s

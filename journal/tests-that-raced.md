@@ -1,0 +1,26 @@
+# Tests that could fail by chance
+
+No seed, workload or limit was changed for any of these.
+
+## The socket that had already reconnected
+
+`sdk/typescript/e2e/cluster.test.ts` gave a client one node's URL, killed that node, waited for some calls, and required that `send` on the client's socket returned false. Once it returned true.
+
+The test took it that a socket stays with the node that it was given. That stopped being so when sockets began to use the nodes that their client has learned. With the old test made to print its events,
+the socket was interrupted at 11,734 ms, the assertion came at 11,940 ms, and the socket was open again at 11,995 ms, with its first node still dead. So `send` was right, and the test passed only if its calls ended before the socket's backoff did.
+
+## What was changed
+
+| Test | What it assumed | Now | Why it is as strict |
+|---|---|---|---|
+| `cluster.test.ts`: calls count once while their node dies | That the socket has noticed the kill, and has not reconnected | Its client cannot learn other nodes, and the test waits for `onInterrupt` | Every assertion is kept, and the interruption must now be reported. `learned-nodes.test.ts` covers sockets that move to a learned node. |
+| The same file: a socket notices that its node has frozen | That the socket is on the node that is paused. After one retryable refusal it could be on a learned one. | Its client cannot learn other nodes | Every assertion is kept. |
+| The same file: a stream whose node dies | That creating the actor, just after another node's restart, is never refused. The stream would then go to a node that is not killed. | The actor is created first | Every assertion is kept. The stream must still break, and run once. |
+| All three | That they pass. A failure left a node dead and a socket open, and the file hung. | They clean up in `t.after` | |
+| `TestWritesThatWereSetAsideCanBeRestored` | That no `add` is cut off by a kill. It was repeated with no idempotency key, and would count twice. | Each call has a key | The same counts are required. |
+
+## Running side by side
+
+Under the race detector `internal/shard` and `internal/store` took ten minutes each, mostly on one core. Their slow deterministic tests now call `t.Parallel`,
+and so do the 400 seeds of `TestCountsHoldWhileHostsLoseSingleNodes` and the 150 of `TestOneEmptyDiskAtATimeLosesNothing`. Tests that go by real time still run one at a time, before the others.
+`make test` gives each package a third of the cores, so that these do not starve `TestAudit`, which runs real processes beside them.
