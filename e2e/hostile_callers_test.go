@@ -31,13 +31,12 @@ import (
 // docs/operations/limits.md: a namespace's account is charged for "WebSocket messages until they have been handled".
 // docs/operations/memory.md: "Each node and each host has one memory budget, and stays inside it."
 //
-// When a socket closes, its reservation is given back, but the gateway keeps its unhandled messages, up to 2 MiB, for 20 s or more.
+// When a socket closes, the gateway keeps its unhandled messages, up to 2 MiB, for 20 s or more. They must stay charged.
 func TestClosedSocketsKeepToTheMemoryBudget(t *testing.T) {
-	knownBug(t, "closed-sockets-keep-memory")
 	securityLeaveMessages(t, true)
 }
 
-// The same messages on sockets that stay open are held back, and do no harm. This passes.
+// The same messages on sockets that stay open are held back, and do no harm.
 func TestClosedSocketsKeepToTheMemoryBudgetControl(t *testing.T) {
 	soak(t)
 	securityLeaveMessages(t, false)

@@ -152,6 +152,7 @@ type refusedClient struct {
 }
 
 func (c refusedClient) Opened(r *wire.Reply) { c.stage.replies = append(c.stage.replies, r) }
+func (refusedClient) Ended()                 {}
 
 // A connect that may have run must be followed by a close, which needs the ID of its actor.
 func TestAConnectIsNotSentToCandidates(t *testing.T) {

@@ -57,7 +57,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	}
 	t.pass.Confine(req)
 	client := newSocket(backlogOf(t.namespace))
-	client.meter = meterOf(r)
+	client.meter, client.linger = meterOf(r), lingerAs(r)
 	defer client.end()
 	client.heartbeats, _ = strconv.ParseBool(r.URL.Query().Get(ownPrefix + "heartbeat")) // false if it is absent
 	actor := h.connector.Connect(req, query, client)
@@ -78,6 +78,22 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 		defer watch.Stop()
 		pace := func() time.Duration { return h.gate.Pace(t.pass, t.namespace) }
 		client.run(conn, &paced{&refreshable{actor, client, watch}, client, pace})
+	}
+}
+
+// lingerAs returns a way to count one more connection for a request's caller, or nil if connections are not counted.
+func lingerAs(r *http.Request) func() (release func()) {
+	c := connOf(r)
+	if c == nil {
+		return nil
+	}
+	caller := c.caller.Load()
+	if caller == nil {
+		return nil
+	}
+	return func() func() {
+		c.tenants.Keep(*caller)
+		return func() { c.tenants.Disconnect(*caller) }
 	}
 }
 

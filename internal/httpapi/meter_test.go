@@ -106,6 +106,7 @@ func TestMessagesThatWaitForTheirActorShareThatRoomToo(t *testing.T) {
 	}
 	for _, s := range all[1:] {
 		s.end()
+		s.Dropped()
 	}
 	if !m.account().TryReserve(1) || !m.account().TryReserve(room-1) {
 		t.Error("messages that were handled or dropped still count")
@@ -270,4 +271,27 @@ func TestABodyInOneChunkIsNotChargedAsWaste(t *testing.T) {
 			t.Errorf("%d bytes waited %v: %v", len(data), waited, err)
 		}
 	})
+}
+
+func TestAClosedSocketIsChargedUntilTheGatewayLetsGo(t *testing.T) {
+	const room = 1 << 20
+	connections := 0
+	s := newSocket(nil)
+	s.meter = tenantsMeter(room)
+	s.linger = func() func() {
+		connections++
+		return func() { connections-- }
+	}
+	account := s.meter.account()
+	account.TryReserve(room)
+	s.awaitRoom(room, room)
+	if s.end(); !account.Tight() || connections != 1 {
+		t.Fatalf("a closed socket is free of charge: its message counts: %v; connections: %d", account.Tight(), connections)
+	}
+	if s.Dropped(); account.Tight() || connections != 1 {
+		t.Fatalf("once its message is dropped, that counts: %v; connections: %d", account.Tight(), connections)
+	}
+	if s.Ended(); connections != 0 {
+		t.Fatalf("%d connections count after its end", connections)
+	}
 }

@@ -39,6 +39,8 @@ type socket struct {
 	heard   atomic.Bool
 	backlog *backlog
 	meter   *meter // set before it runs
+	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
+	linger func() (release func())
 
 	mu        sync.Mutex
 	writable  sync.Cond
@@ -49,6 +51,11 @@ type socket struct {
 	reserved  int // of those bytes, in the namespace's account
 	closed    bool
 	hangUp    *time.Timer // once it runs
+
+	// The gateway keeps a socket, and its last messages, after the client has gone. Both stay charged for as long.
+	// Otherwise a caller could take any amount of memory by closing each socket that it has filled.
+	gone, dropped, ended bool
+	stopLingering        func()
 
 	unfinished *time.Timer // the reader's: it runs while a message has partly arrived
 
@@ -105,9 +112,39 @@ func (s *socket) release(post queued) {
 func (s *socket) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.closed = true
+	s.closed, s.gone = true, true
 	s.discard()
-	s.releaseReserved(s.reserved)
+	if !s.ended && s.linger != nil {
+		s.stopLingering = s.linger()
+	}
+	s.settle()
+}
+
+// Dropped implements sockets.Client.
+func (s *socket) Dropped() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropped = true
+	s.settle()
+}
+
+// Ended implements sockets.Client.
+func (s *socket) Ended() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropped, s.ended = true, true
+	s.settle()
+	if s.stopLingering != nil {
+		s.stopLingering()
+		s.stopLingering = nil
+	}
+}
+
+// settle gives back the memory of the last messages, once neither the reader nor the gateway can have any.
+func (s *socket) settle() {
+	if s.gone && s.dropped {
+		s.releaseReserved(s.reserved)
+	}
 }
 
 func (s *socket) releaseReserved(bytes int) {

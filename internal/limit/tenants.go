@@ -119,7 +119,14 @@ func (t *Tenants) Connect(c Caller, last *Caller) *wire.Error {
 	return err
 }
 
-// Disconnect undoes a Connect.
+// Keep counts what is left of a connection that has closed, until Disconnect. That cannot be refused.
+func (t *Tenants) Keep(c Caller) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.count(c, 1)
+}
+
+// Disconnect undoes a Connect or a Keep.
 func (t *Tenants) Disconnect(c Caller) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

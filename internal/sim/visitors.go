@@ -25,6 +25,7 @@ type visitor struct {
 	socket *sockets.Socket
 	actor  string // its ID, once the socket has opened
 	closed bool
+	ended  bool // its gateway keeps nothing of it
 
 	connection    string
 	last          *deed
@@ -115,6 +116,17 @@ func (v *visitor) Handled(int) {
 	if !v.did(heard, v.handled) && !v.did(dismissed, 0) && !afterFailure {
 		v.node.w.failf("lost message: number %d of %s counts as handled", v.handled, v.name)
 	}
+}
+
+// Dropped implements sockets.Client.
+func (*visitor) Dropped() {}
+
+// Ended implements sockets.Client.
+func (v *visitor) Ended() {
+	if v.ended {
+		v.node.w.failf("ended twice: %s", v.name)
+	}
+	v.ended = true
 }
 
 // Close implements sockets.Client.

@@ -77,6 +77,13 @@ func (p *party) add(k *Socket) {
 
 // remove forgets a socket that is not open.
 func (p *party) remove(k *Socket) {
+	p.forget(k)
+	k.unhandled = nil
+	k.client.Ended()
+}
+
+// forget takes out a socket, which may go on to another party.
+func (p *party) forget(k *Socket) {
 	k.phase = over
 	p.s.timers.Stop(&k.retry)
 	delete(p.sockets, k.id)

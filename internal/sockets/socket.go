@@ -78,7 +78,7 @@ func (k *Socket) connect(m *wire.Request, query string) {
 		case reply.Error.Code == wire.CodeStaleActor && m.Id == "" && call.Id != "":
 			s.Note("connected to a key's next actor")
 			p.retire()
-			p.remove(k)
+			p.forget(k)
 			k.connect(m, query)
 		default:
 			k.refuse(reply)
@@ -169,6 +169,7 @@ func (k *Socket) abort(code uint32, reason string) {
 		k.party.leave(k)
 	}
 	k.phase, k.unhandled, k.sent, k.movedAt = closing, []*wire.SocketEvent{last}, 0, k.s.Now()
+	k.client.Dropped()
 	k.pump()
 }
 
@@ -235,9 +236,7 @@ func (k *Socket) awaits(number uint64) bool {
 // onHandled takes the news that a message has been handled, and so have all before it.
 func (k *Socket) onHandled(number uint64) {
 	for k.awaits(number) {
-		if k.phase == open {
-			k.client.Handled(len(k.unhandled[0].Data))
-		}
+		k.client.Handled(len(k.unhandled[0].Data))
 		k.unhandled[0], k.unhandled = nil, k.unhandled[1:]
 		k.sent, k.window, k.failures, k.movedAt = k.sent-1, min(k.window+1, maxWindow), 0, k.s.Now()
 	}

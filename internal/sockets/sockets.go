@@ -41,15 +41,19 @@ type Config struct {
 
 // Client is the other end of a socket. Its methods must not block, or call back.
 type Client interface {
-	// Opened comes first. After an error nothing follows.
+	// Opened comes first. After an error only Ended follows.
 	Opened(*wire.Reply)
 	// Deliver queues a message, which must not be changed, or reports that the client is too far behind.
 	Deliver(*wire.Post) bool
 	// Handled says that the actor has dealt with the client's oldest message, of so many bytes.
 	// The client must bound what it has sent and not seen handled.
 	Handled(bytes int)
-	// Close comes last, and is to follow all that was delivered.
+	// Close is to follow all that was delivered. Messages that the client sent before it may still be Handled or Dropped.
 	Close(code uint32, reason string)
+	// Dropped says that the socket has closed, and that the messages which were not Handled are no longer kept.
+	Dropped()
+	// Ended comes last, and once. Until then the socket takes memory here, even if its client has long gone.
+	Ended()
 }
 
 // Sockets is those of one shard's keys at one node.
@@ -85,7 +89,9 @@ func (s *Sockets) Open(m *wire.Request, query string, client Client) *Socket {
 		k.refuse(&wire.Reply{Error: wire.Errorf(wire.CodeOverloaded, "this node holds too many sockets")})
 	default:
 		k.connect(m, query)
+		return k
 	}
+	client.Ended()
 	return k
 }
 

@@ -28,6 +28,7 @@ type story struct {
 	home    wire.DC // where that went
 	pushes  uint64
 	seen    []string
+	freed   []string // what the client has been told that the gateway no longer keeps
 }
 
 func newStory(t *testing.T) *story {
@@ -70,7 +71,9 @@ func (s *story) idle(d time.Duration) {
 }
 
 func (s *story) Opened(reply *wire.Reply) { s.opened = reply }
-func (s *story) Handled(int)              {}
+func (s *story) Handled(int)              { s.freed = append(s.freed, "handled") }
+func (s *story) Dropped()                 { s.freed = append(s.freed, "dropped") }
+func (s *story) Ended()                   { s.freed = append(s.freed, "ended") }
 
 func (s *story) Deliver(post *wire.Post) bool {
 	s.seen = append(s.seen, string(post.Data))
@@ -195,4 +198,35 @@ func TestOneNamespacesSweepsLeaveRoomForOthers(t *testing.T) {
 	if len(s.all.sweeping) > 0 {
 		t.Errorf("left: %v", s.all.sweeping)
 	}
+}
+
+// Its client is charged for a socket and its messages until it is told.
+func TestAClientThatHasGoneIsToldWhatIsNoLongerKept(t *testing.T) {
+	s := newStory(t)
+	want := func(freed ...string) {
+		t.Helper()
+		if !slices.Equal(s.freed, freed) {
+			t.Fatalf("the client is told %q, want %q", s.freed, freed)
+		}
+	}
+	s.socket.Say([]byte("taken"), false)
+	s.socket.Say([]byte("never taken"), false)
+	s.socket.Close(1000, "")
+	want()
+	s.refusal = wire.Errorf(wire.CodeUnavailable, "no host")
+	s.calls[0](new(wire.Reply))
+	s.calls[1](&wire.Reply{Error: s.refusal})
+	s.idle(maxStall / 2)
+	want("handled")
+	s.idle(maxStall)
+	want("handled", "dropped")
+	s.idle(maxStall)
+	want("handled", "dropped", "ended")
+
+	s.freed = nil
+	s.all.Open(&wire.Request{Key: "k"}, "", s)
+	want("ended")
+	s.all.Stop()
+	s.all.Open(&wire.Request{Key: "k"}, "", s)
+	want("ended", "ended")
 }
