@@ -108,7 +108,7 @@ func TestBadTokens(t *testing.T) {
 		"the public key as secret": {o.handmade(jwt.SigningMethodHS256, []byte(o.keys.Keys[1].public()), nil), "EdDSA"},
 		"another's signature":      {o.handmade(jwt.SigningMethodEdDSA, o.newSigner().private, nil), "EdDSA"},
 		"widened afterwards":       {parts[0] + "." + wide[1] + "." + parts[2], "EdDSA"},
-		"an unknown key":           {o.sign(o.newSigner(), "", browser, time.Hour), "no key"},
+		"an unknown key":           {o.sign(o.newSigner(), "alice", browser, time.Hour), "no key"},
 		"another cluster's":        {with("aud", "theirs"), "another cluster"},
 		"any cluster's":            {with("aud", nil), "lacks"},
 		"endless":                  {with("exp", nil), "lacks"},
