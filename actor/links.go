@@ -12,6 +12,7 @@ import (
 	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/pki"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -40,15 +41,29 @@ type links struct {
 	hangUps map[string]context.CancelFunc // by address
 	listed  []string                      // by the node's index; empty once it is removed
 
+	stopWatching context.CancelFunc // the file of roots
+
 	remembering sync.Mutex // keeps the writes of that list in order
 }
 
-func (s *server) connect(addresses []string, config *tls.Config) {
+func (s *server) connect(addresses []string, config *tls.Config, roots *pki.Roots) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tls, s.hangUps = config, make(map[string]context.CancelFunc)
 	for _, address := range transport.RecallNodes(addresses) {
 		s.dial(address)
+	}
+	var watching context.Context
+	watching, s.stopWatching = context.WithCancel(s.values)
+	s.dialers.Go(func() { roots.Watch(watching, s.reconnect) })
+}
+
+// reconnect closes every connection. Each is dialled again at once.
+func (s *server) reconnect() {
+	for i := range s.conns {
+		if conn := s.conns[i].Load(); conn != nil {
+			conn.Close()
+		}
 	}
 }
 
@@ -244,5 +259,6 @@ func (s *server) leave() {
 		hangUp()
 	}
 	s.mu.Unlock()
+	s.stopWatching()
 	s.dialers.Wait()
 }

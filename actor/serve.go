@@ -130,7 +130,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)
-	s.connect(cfg.Nodes, cfg.TLS)
+	s.connect(cfg.Nodes, cfg.TLS, pki.NoteRoots(cfg.CAFile))
 	return s, nil
 }
 
@@ -186,6 +186,7 @@ func (c *Config) complete() (err error) {
 		return errors.New("no nodes: start this host with `berth dev run -- COMMAND`, or set Config.Nodes or BERTH_NODES")
 	}
 	if c.TLS != nil {
+		c.CAFile = ""
 		return nil
 	}
 	if c.CAFile = cmp.Or(c.CAFile, os.Getenv("BERTH_CA")); c.CAFile == "" {

@@ -91,7 +91,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if err := cfg.fillDefaults(); err != nil {
 		return nil, fmt.Errorf("berth: %w", err)
 	}
-	tokens := bearer.Keep(cfg.Token)
+	tokens, roots := bearer.Keep(cfg.Token), pki.NoteRoots(cfg.CAFile)
 	first, err := dialAny(ctx, transport.RecallNodes(cfg.Nodes), cfg.TLS, tokens)
 	if refusal, ok := errors.AsType[*transport.Refusal](err); ok && refusal.Code != "" {
 		return nil, &Error{Code: refusal.Code, Detail: refusal.Detail}
@@ -119,6 +119,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c.roster.Store(new([]*node))
 	c.learn(first.welcome, &first)
 	c.running.Go(c.watch)
+	c.running.Go(func() { roots.Watch(c.life, c.reconnect) })
 	return c, nil
 }
 
@@ -142,13 +143,13 @@ func (cfg *Config) fillDefaults() (err error) {
 		return errors.New("no nodes to dial: set Config.Nodes or BERTH_NODES")
 	}
 	if cfg.TLS != nil {
+		cfg.CAFile = ""
 		return nil
 	}
-	caFile := cmp.Or(cfg.CAFile, os.Getenv("BERTH_CA"))
-	if caFile == "" {
+	if cfg.CAFile = cmp.Or(cfg.CAFile, os.Getenv("BERTH_CA")); cfg.CAFile == "" {
 		return errors.New("no authority to trust: set Config.CAFile or BERTH_CA")
 	}
-	cfg.TLS, err = pki.ClientTLS(caFile)
+	cfg.TLS, err = pki.ClientTLS(cfg.CAFile)
 	return err
 }
 

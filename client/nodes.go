@@ -102,6 +102,15 @@ func (c *Client) keep(n *node) {
 	}, c.refusal.Store)
 }
 
+// reconnect closes the connection to every node. Each is dialled again at once, and one that then stays absent loses its sockets.
+func (c *Client) reconnect() {
+	for _, n := range *c.roster.Load() {
+		if l := n.link.Load(); l != nil {
+			l.conn.Close()
+		}
+	}
+}
+
 func (c *Client) serve(n *node, l *link) {
 	n.link.Store(l)
 	c.refusal.Store(nil)

@@ -201,15 +201,18 @@ func (w *world) tryEveryKind(role wire.Hello_Role, name, token string) {
 
 func (w *world) tryEveryOp(role wire.Hello_Role, name, token string) {
 	for number := range wire.Op_name {
-		op := wire.Op(number)
-		request := &wire.Request{Seq: 1, Op: op, Key: ownKey, Home: usEast, Method: "get", TimeoutMs: 9000}
-		if op == wire.Op_LIST {
-			request.Body = wire.Marshal(&wire.List{Prefix: "acme/doc/alice.", Limit: 1})
-		}
-		reply, err := w.sendFrames(role, token, request)
-		w.must(err)
-		if code := reply.Error.GetCode(); (code == wire.CodeForbidden || code == wire.CodeUnauthenticated) == among(whoMayAsk[op], name) {
-			w.Errorf("a %v with %s asks for %v: %v", role, name, op, reply)
+		for _, home := range []string{"", usEast} {
+			op := wire.Op(number)
+			request := &wire.Request{Seq: 1, Op: op, Key: ownKey, Home: home, Method: "get", TimeoutMs: 9000}
+			allowed := among(whoMayAsk[op], name) && (home == "" || op == wire.Op_LIST || among(whoMayAsk[wire.Op_MOVE], name))
+			if op == wire.Op_LIST {
+				request.Body = wire.Marshal(&wire.List{Prefix: "acme/doc/alice.", Limit: 1})
+			}
+			reply, err := w.sendFrames(role, token, request)
+			w.must(err)
+			if code := reply.Error.GetCode(); (code == wire.CodeForbidden || code == wire.CodeUnauthenticated) == allowed {
+				w.Errorf("a %v with %s asks for %v with the home %q: %v", role, name, op, home, reply)
+			}
 		}
 	}
 }

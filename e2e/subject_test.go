@@ -15,7 +15,7 @@ import (
 
 // tellWhoCalls asks at home and abroad, by every way in, and with the fields that are not a caller's to fill in.
 func (w *world) tellWhoCalls() {
-	token := w.sign(w.cluster.Manifest(), "Alice", alice, time.Hour)
+	token := w.sign(w.cluster.Manifest(), "Alice", aliceWhoPlaces, time.Hour)
 	c, err := w.clientWith(func(context.Context) (string, error) { return token, nil })
 	w.must(err)
 	for _, home := range []string{usEast, euWest} {

@@ -34,7 +34,7 @@ type caller struct {
 
 // openEverything opens a native connection in us-east, and a WebSocket and a stream in eu-west.
 func (w *world) openEverything(subject string) *caller {
-	c := &caller{w: w, key: "alice." + subject, token: w.sign(w.cluster.Manifest(), subject, alice, time.Hour)}
+	c := &caller{w: w, key: "alice." + subject, token: w.sign(w.cluster.Manifest(), subject, aliceWhoPlaces, time.Hour)}
 	var err error
 	c.client, err = w.clientWith(func(context.Context) (string, error) { return c.token, nil })
 	w.must(err)

@@ -72,6 +72,9 @@ var room = actor.Spec[int]{
 
 var alice = auth.Scope{Role: auth.RoleClient, Namespace: "acme", Actor: "room", Prefix: "alice."}
 
+// aliceWhoPlaces may also choose her actors' homes.
+var aliceWhoPlaces = auth.Scope{Role: auth.RoleClient, Namespace: "acme", Actor: "room", Prefix: "alice.", Allow: []string{"move"}}
+
 func TestWhoMayDoWhat(t *testing.T) {
 	w := start(t, 3)
 	w.succeed("namespace", "create", "acme", "--origin", "https://acme.example")

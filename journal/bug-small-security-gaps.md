@@ -17,5 +17,7 @@ Scoping keys to the token itself lost: a repeat under a refreshed token would ru
 
 **Tests that changed.** Those that made narrowed tokens with no subject now give one. `TestWhichTokensHaveARate` lost its case of such a token, which `TestANarrowedTokenNeedsASubject` replaces.
 `TestACommandGoesToTheClusterThatIsNamed` gives its dead address a scheme.
+`TestWhoMayDoWhat` sent every operation with a home, and wanted it let in. It now sends each with and without one, and wants the first only from those who may move.
+Two of its steps and of `TestAnOperatorFindsAndStopsACaller`, `tellWhoCalls` and `openEverything`, place actors abroad, and now have a token that allows it.
 
 **Cost.** These were accepted and now fail, each with an error that says what to change: a narrowed token with no `sub`; a home from a host's token, or from a narrowed one without `move`; a key of mode 0644; a URL with no scheme.

@@ -7,7 +7,10 @@
 **Fix.** The certificate is checked against the present roots whenever a node begins to believe a peer: at its Hello (`admitNode`), at the answer to a swap of rosters, and once its connection is in its link's slot (`serveNode`).
 That last check follows the installation, so every reload either comes before it or finds the connection.
 
-**Tests.** `TestReplacingTheAuthorityShutsOutAStolenKey` in `e2e`, and `TestACertificateIsCheckedAgainAtTheHello` in `internal/node`.
-The first had been failing for a wrong reason: it asked the stolen node for its process number after it had killed it. It now asks before.
+Hosts and the Go client had the same fault: they checked a node's certificate only as they connected, so a thief at a node's address kept them, and their new tokens. In both SDKs they now look at their file once a second,
+and connect anew when a root has left it (`pki/withdrawal.go`, `watchRoots` in TypeScript). One that is given a TLS configuration of its own, and no file, must be restarted.
 
-**Cost.** Two more checks of a certificate for each connection between nodes.
+**Tests.** `TestReplacingTheAuthorityShutsOutAStolenKey` in `e2e`, and `TestACertificateIsCheckedAgainAtTheHello` in `internal/node`.
+`TestHostsAndClientsLeaveANodeWhoseRootIsWithdrawn` in `e2e` has both SDKs. The first had been failing for a wrong reason: it asked the stolen node for its process number after it had killed it. It now asks before.
+
+**Cost.** Two more checks of a certificate for each connection between nodes. The withdrawal of a root costs every host and client one reconnection.

@@ -38,6 +38,8 @@ func (c *certIssueCmd) Run() error {
 	subject, listed := manifest.Subject(c.Node)
 	subject.Datacenter, subject.Hosts = cmp.Or(subject.Datacenter, c.DC), append(subject.Hosts, c.Host...)
 	switch {
+	case c.Days == 0:
+		return errors.New("--days must be at least 1, or the certificate has expired before its node reads it")
 	case !listed && c.DC == "":
 		return fmt.Errorf("%s lists no node named %q: for a new one, give its datacenter with --dc", c.Dir, c.Node)
 	case c.DC != "" && c.DC != subject.Datacenter:

@@ -75,3 +75,13 @@ func TestAURLWithNoSchemeIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACertificateLastsAtLeastADay(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := provision.NewSigner(dir); err != nil || new(provision.Manifest).Write(dir) != nil {
+		t.Fatal("cannot write a cluster's folder")
+	}
+	if err := (&certIssueCmd{Node: "a1", DC: "a", Dir: dir}).Run(); err == nil || !strings.Contains(err.Error(), "--days") {
+		t.Errorf("with --days 0: %v", err)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"berth.dev/berth/internal/durable"
 	"berth.dev/berth/internal/wire"
@@ -33,6 +34,38 @@ func (c *Config) Introduced() bool {
 // SaveIntroduced notes that the other datacenters know of this node.
 func (c *Config) SaveIntroduced() error {
 	return os.WriteFile(filepath.Join(c.Data, introducedFile), []byte(c.Name), 0o600)
+}
+
+// ownerFile, in a node's disk folder, names the cluster that the files beside the store are from. They outlast a store that is
+// deleted, and a node believes them and tells its peers.
+const ownerFile = "owner.json"
+
+// NeedOwnData returns an error if the node's disk folder has files of another cluster.
+func (c *Config) NeedOwnData() error {
+	owner := new(wrapperspb.StringValue)
+	if err := LoadFile(filepath.Join(c.Data, ownerFile), owner); err != nil || owner.Value == "" || owner.Value == c.Cluster.ID {
+		return nil //nolint:nilerr // a damaged one says nothing, and MarkOwnData replaces it
+	}
+	return fmt.Errorf("%s belongs to cluster %q, not %q: give this node an empty folder", c.Data, owner.Value, c.Cluster.ID)
+}
+
+// MarkOwnData must follow NeedOwnData and the opening of the store, and come before any other file is saved.
+func (c *Config) MarkOwnData() error {
+	path, owner := filepath.Join(c.Data, ownerFile), new(wrapperspb.StringValue)
+	if LoadFile(path, owner) == nil && owner.Value == c.Cluster.ID {
+		return nil
+	}
+	return SaveFile(path, wrapperspb.String(c.Cluster.ID))
+}
+
+// NeedUnusedData returns an error if a node has left its roster in the disk folder, or any of some other files.
+func (c *Config) NeedUnusedData(others ...string) error {
+	for _, name := range append(others, rosterFile, ownerFile) {
+		if _, err := os.Stat(filepath.Join(c.Data, name)); err == nil {
+			return fmt.Errorf("%s already holds a store, or what is left of one (%s): a new cluster needs an empty folder", c.Data, name)
+		}
+	}
+	return nil
 }
 
 // LoadRoster reads what SaveRoster wrote, or else returns an empty one.

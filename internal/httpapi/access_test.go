@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -181,5 +182,17 @@ func TestWhatAnAdminDoesIsLogged(t *testing.T) {
 	}
 	if strings.Contains(log, "private") || strings.Count(log, "\n") != 3 {
 		t.Errorf("the log has too much:\n%s", log)
+	}
+}
+
+func (*door) Inspect(context.Context, *wire.Inspect) *wire.Inspected {
+	return &wire.Inspected{Id: id, StateAsOf: 1 << 62}
+}
+
+func TestAnyTimeThatAHostWritesCanBeInspected(t *testing.T) {
+	d := newDoor(t)
+	admin := auth.Scope{Role: auth.RoleAdmin, Namespace: "default"}
+	if status := d.dial()(d.request("GET /v1/admin/namespaces/default/actors/counter/k", "", admin)); status != http.StatusOK {
+		t.Errorf("the inspection gets %d", status)
 	}
 }

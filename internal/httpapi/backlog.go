@@ -66,10 +66,13 @@ func (b *backlog) release(post *wire.Post) {
 	}
 }
 
+// stringBytes is what a decoded string takes beside its text.
+const stringBytes = 16
+
 // holding is what it costs for a socket to hold a post that so many others do.
 func holding(post *wire.Post, others int) int {
 	if others > 0 {
 		return slotBytes
 	}
-	return slotBytes + post.SizeVT() + outOverhead
+	return slotBytes + post.SizeVT() + len(post.Except)*stringBytes + outOverhead
 }

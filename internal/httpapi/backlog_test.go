@@ -56,3 +56,20 @@ func TestABroadcastCountsOnce(t *testing.T) {
 		t.Fatal("it is still held")
 	}
 }
+
+func TestAllOfAPostCountsWhileItWaits(t *testing.T) {
+	long := string(longest)
+	for part, post := range map[string]func() *wire.Post{
+		"reason":          func() *wire.Post { return &wire.Post{Reason: long} },
+		"one exception":   func() *wire.Post { return &wire.Post{Except: []string{long}} },
+		"many exceptions": func() *wire.Post { return &wire.Post{Except: append(make([]string, 100), long)} },
+	} {
+		b, waiting := newBacklog(limit.NewPool(maxBacklog)), 0
+		for waiting <= maxBacklog && newSocket(b).Deliver(post()) {
+			waiting += len(long)
+		}
+		if waiting > maxBacklog {
+			t.Errorf("posts with a long %s wait uncounted", part)
+		}
+	}
+}

@@ -9,6 +9,9 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// lastMillisecond is the end of the year 9999. JSON has no later time, and a host can write any.
+const lastMillisecond = 253402300799999
+
 // Inspection is an actor as its home knows it, with a page of its state.
 type Inspection struct {
 	ID         string    `json:"id"`
@@ -65,7 +68,7 @@ func (h *handler) serveInspect(w http.ResponseWriter, r *http.Request, t target)
 		StateLost: found.StateLost, Entries: []Entry{}, Cursor: makeCursor(found.Id, found.Next),
 	}
 	if found.StateAsOf != 0 {
-		page.StateAsOf = time.UnixMilli(int64(found.StateAsOf)).UTC()
+		page.StateAsOf = time.UnixMilli(int64(min(found.StateAsOf, lastMillisecond))).UTC()
 	}
 	for _, e := range found.Entries {
 		switch {

@@ -62,9 +62,13 @@ type socket struct {
 	heartbeats bool // the client asked for them; set before it runs
 }
 
+// fewExceptions is the most with which a post is measured for each socket. One with more is measured once, by the backlog.
+const fewExceptions = 8
+
 // queued is a post that waits to be written.
 type queued struct {
 	*wire.Post
+	size int  // what it adds to unwritten
 	held bool // in the backlog
 }
 
@@ -84,13 +88,17 @@ func (s *socket) Deliver(post *wire.Post) bool {
 	if s.closed {
 		return true // it would come after the close
 	}
-	unwritten := s.unwritten + len(post.Data) + outOverhead
-	held := unwritten > smallUnwritten
+	size, measured := len(post.Data)+outOverhead, len(post.Except) <= fewExceptions
+	if measured {
+		size = post.SizeVT() + outOverhead // a host also chooses how long the rest of it is
+	}
+	unwritten := s.unwritten + size
+	held := unwritten > smallUnwritten || !measured
 	if s.unwritten >= maxUnwritten || held && !s.backlog.hold(post) {
 		s.discard() // so that the close comes sooner
 		return false
 	}
-	s.queue, s.unwritten = append(s.queue, queued{post, held}), unwritten
+	s.queue, s.unwritten = append(s.queue, queued{post, size, held}), unwritten
 	s.writable.Signal()
 	return true
 }
@@ -324,7 +332,7 @@ func (s *socket) next() queued {
 		s.writable.Wait()
 	}
 	post := s.queue[0]
-	s.queue[0], s.queue, s.unwritten = queued{}, s.queue[1:], s.unwritten-len(post.Data)-outOverhead
+	s.queue[0], s.queue, s.unwritten = queued{}, s.queue[1:], s.unwritten-post.size
 	return post
 }
 

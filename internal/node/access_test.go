@@ -3,6 +3,7 @@ package node
 import (
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"berth.dev/berth/internal/auth"
@@ -10,6 +11,7 @@ import (
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/wire"
 )
 
 // boundTo is a listener that has only an address.
@@ -54,5 +56,22 @@ func TestTheClustersAdminIsNotHeldToSubjectConnections(t *testing.T) {
 		if got != want {
 			t.Errorf("a token for %q got %d connections; want %d", name, got, want)
 		}
+	}
+}
+
+func TestAListingKeepsNoLargeBody(t *testing.T) {
+	namespaces := namespace.NewSet(nil)
+	gate, err := auth.NewGate("test", cluster.Auth{}, namespaces)
+	if err != nil {
+		t.Fatal(err)
+	}
+	nobody, _ := gate.Check("")
+	for length, want := range map[int]string{wire.MaxKey: wire.CodeUnauthenticated, wire.MaxBody: wire.CodeTooLarge} {
+		body := wire.Marshal(&wire.List{Prefix: strings.Repeat("x", wire.MaxKey+2*wire.MaxName+2), From: make([]byte, length)})
+		(&node{gate: gate}).list(nobody, &wire.Request{Body: body}, func(reply *wire.Reply) {
+			if reply.Error.GetCode() != want {
+				t.Errorf("a List of %d bytes gets %v; want %s", len(body), reply.Error, want)
+			}
+		})
 	}
 }

@@ -40,6 +40,10 @@ func (n *node) deliverFor(from *sender, f wire.Frame) bool {
 		n.ledger.Learn(f.From.DC(), m)
 		return true
 	}
+	if m, ok := f.Body.(*wire.Roster); ok { // from this node's leader of shard 0, which must not wait for the lanes
+		go n.learn(m)
+		return true
+	}
 	return n.leaders[f.Shard].post(from, f)
 }
 

@@ -182,21 +182,29 @@ func (n *node) callFor(host *transport.Conn, shard wire.Shard, request *wire.Req
 	n.Submit(request, func(reply *wire.Reply) { host.Send(wire.Frame{Shard: shard, Body: reply}) })
 }
 
+// maxListBytes is room for the longest prefix and cursor.
+const maxListBytes = 4 * wire.MaxKey
+
 // list answers a client's LIST request. It does not block.
 func (n *node) list(pass *auth.Pass, request *wire.Request, done func(*wire.Reply)) {
 	arrived, query := clock.Now(), new(wire.List)
+	seq, timeout := request.Seq, time.Duration(request.TimeoutMs)*time.Millisecond // the rest of it must not be kept, since nothing counts it
+	if len(request.Body) > maxListBytes {
+		done(&wire.Reply{Seq: seq, Error: wire.Errorf(wire.CodeTooLarge, "a List is at most %d bytes", maxListBytes)})
+		return
+	}
 	if err := query.UnmarshalVT(request.Body); err != nil {
-		done(&wire.Reply{Seq: request.Seq, Error: wire.Errorf(wire.CodeBadRequest, "the body is not a List: %v", err)})
+		done(&wire.Reply{Seq: seq, Error: wire.Errorf(wire.CodeBadRequest, "the body is not a List: %v", err)})
 		return
 	}
 	if err := n.gate.AdmitListing(pass, query.Prefix); err != nil {
-		done(&wire.Reply{Seq: request.Seq, Error: err})
+		done(&wire.Reply{Seq: seq, Error: err})
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(request.TimeoutMs)*time.Millisecond)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		page := n.List(ctx, query)
-		done(&wire.Reply{Seq: request.Seq, Error: page.Error, Body: wire.Marshal(page), HeldUs: wire.Microseconds(clock.Now() - arrived)})
+		done(&wire.Reply{Seq: seq, Error: page.Error, Body: wire.Marshal(page), HeldUs: wire.Microseconds(clock.Now() - arrived)})
 	}()
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -84,4 +85,27 @@ func TestActorsThatRingWithoutEndStarveNoOthers(t *testing.T) {
 	s := newAlarmStage(t, 600)
 	s.hook(func(h *host, m *wire.Ring) { s.setAlarm(h, m, prologue) }) // long past
 	s.wantRung(t, time.Second, 600, 600)
+}
+
+// A host that misbehaves "can break these promises only in its own namespace". This one answers no ring.
+func TestOneNamespaceCannotHoldUpAnothersAlarms(t *testing.T) {
+	knownbug.Expect(t, "alarms-share-one-line")
+	s := newAlarmStage(t, 1)
+	var (
+		own  *host
+		ring *wire.Ring
+	)
+	s.hook(func(h *host, m *wire.Ring) { own, ring = h, m; s.setAlarm(h, m, 0) })
+	s.wantRung(t, time.Second, 1, 1)
+	clear(s.rungAt)
+
+	keys, _ := homeOtherTenant(&backupStage{stage: s.stage}, 3000)
+	s.due = s.now + time.Second
+	for _, key := range keys {
+		b := s.leaders[0].dir.Binding(key)
+		route, _ := s.leaders[0].home.Wake(b, 0)
+		s.setAlarm(&host{addr: route.Host, term: own.term}, &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation}, s.due-tick)
+	}
+	s.setAlarm(own, ring, s.due)
+	s.wantRung(t, time.Second, 1, 1)
 }

@@ -12,7 +12,7 @@ import (
 func (l *Leader) Regroup(c *cluster.Cluster) { l.t.Roster = c }
 
 // onAmend puts a datacenter's changes of its nodes in one order, so that no two get the same address, and too many do not leave.
-// It needs no other datacenter. Whoever asked spreads the news.
+// It needs no other datacenter.
 func (l *Leader) onAmend(from wire.Addr, m *wire.Amend) {
 	if l.t.Shard != 0 || from.DC() != l.t.DC() {
 		return
@@ -23,8 +23,17 @@ func (l *Leader) onAmend(from wire.Addr, m *wire.Amend) {
 	} else {
 		answer.Roster = next.Roster()
 		l.t.Put(lead.Rosters, "", answer.Roster)
+		l.tellRoster()
 	}
 	l.t.Confirm(func() { l.t.SendNow(from, answer) }) // a refusal too, since a deposed leader may lack the last change
+}
+
+// tellRoster gives the leader's own node the stored roster, once that is durable, and the node spreads it. If that were left to
+// whoever asked, a change whose answer was lost would take effect only with the next, which may be months later.
+func (l *Leader) tellRoster() {
+	if stored := new(wire.Roster); l.t.Get(lead.Rosters, "", stored) {
+		l.t.Send(l.t.Self, stored)
+	}
 }
 
 func (l *Leader) amend(m *wire.Amend) (*cluster.Cluster, error) {

@@ -31,6 +31,7 @@ func Lead(cfg lead.Config, now time.Duration) *Leader {
 	l := &Leader{t: t, dir: dir, home: home.Open(t, dir)}
 	dir.Changed, dir.Rejoined, dir.Newest = l.onBinding, l.home.OnRejoined, l.home.Newest
 	dir.LateLosses, dir.HeardOfLosses = l.home.LateLosses, l.home.OnLateLosses
+	l.tellRoster()
 	return l
 }
 

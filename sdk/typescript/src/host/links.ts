@@ -13,9 +13,11 @@ import { recall, remember } from "./seeds.js";
 
 const MIN_REDIAL = 20;
 const MAX_REDIAL = 500;
+const POLL_ROOTS_EVERY = 1000;
 
 export interface LinksOptions {
   readonly tls: () => SecureContext;
+  readonly rootWithdrawn: () => boolean;
   readonly tokens: Tokens | undefined;
   /** The address that the host drew for itself. */
   readonly addr: bigint;
@@ -30,6 +32,7 @@ export class Links {
   readonly #byNode = new Map<number, Connection>();
   readonly #byAddress = new Map<string, Connection | undefined>();
   readonly #dialers: Promise<void>[] = [];
+  readonly #rootPoller = setInterval(() => this.#pollRoots(), POLL_ROOTS_EVERY).unref();
   #first: Welcome | undefined;
   /** By the node's index; empty once it is removed. */
   readonly #listed: string[] = [];
@@ -53,8 +56,15 @@ export class Links {
 
   async close(): Promise<void> {
     this.#closed = true;
+    clearInterval(this.#rootPoller);
     for (const connection of this.#byAddress.values()) connection?.close();
     await Promise.all(this.#dialers);
+  }
+
+  /** Any connection may lead to whoever stole a key under a root that has been withdrawn. Each is dialled again at once. */
+  #pollRoots(): void {
+    if (!this.#options.rootWithdrawn()) return;
+    for (const connection of this.#byAddress.values()) connection?.close();
   }
 
   #dial(addresses: readonly string[]): void {

@@ -61,6 +61,7 @@ export interface Settings {
   readonly name: string;
   readonly nodes: readonly string[];
   readonly tls: () => SecureContext;
+  readonly rootWithdrawn: () => boolean;
   readonly tokens: Tokens | undefined;
   readonly version: bigint;
   readonly grace: number;
@@ -104,10 +105,12 @@ export function settle(options: ServeOptions): Settings {
   if (!(options.ca ?? BERTH_CA)) throw new Error("no certificate authority: set BERTH_CA, or the option ca");
   const token =
     options.token ?? (BERTH_TOKEN || (BERTH_TOKEN_FILE && (() => readFileSync(BERTH_TOKEN_FILE, "utf8").trim())));
+  const readRoots = () => Buffer.from(options.ca ?? readFileSync(BERTH_CA as string));
   return {
     name: options.name || BERTH_HOST_NAME || hostname(),
     nodes,
-    tls: trusting(() => Buffer.from(options.ca ?? readFileSync(BERTH_CA as string))),
+    tls: trusting(readRoots),
+    rootWithdrawn: watchRoots(readRoots),
     tokens: token ? new Tokens(token, LONGEST_REST) : undefined,
     version: parseVersion(String(options.version || BERTH_HOST_VERSION || 0)),
     grace:
@@ -117,6 +120,30 @@ export function settle(options: ServeOptions): Settings {
     ready: options.ready ?? (() => {}),
     log: options.log ?? console,
   };
+}
+
+/** How many polls in a row must miss a root. By then a handshake that began under it has ended, and a file that was being copied is whole. */
+const POLLS_MISSING = 3;
+
+/** Returns a function to call once a second, which says whether a root has just been withdrawn. */
+function watchRoots(read: () => Buffer): () => boolean {
+  const missed = new Map<string, number>();
+  const poll = () => {
+    let present: string[] = [];
+    try {
+      present = String(read()).match(/-----BEGIN[^-]*-----[^-]*-----END/g) ?? [];
+    } catch {
+      // The last good roots stay in force.
+    }
+    if (present.length === 0) return false;
+    for (const [root, polls] of missed) missed.set(root, polls + 1);
+    for (const root of present) missed.set(root, 0);
+    const withdrawn = [...missed].filter(([, polls]) => polls >= POLLS_MISSING);
+    for (const [root] of withdrawn) missed.delete(root);
+    return withdrawn.length > 0;
+  };
+  poll();
+  return poll;
 }
 
 /** Reads the roots again for each connection, and goes by the last good ones if that fails. */

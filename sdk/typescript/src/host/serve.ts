@@ -78,6 +78,7 @@ class Server implements Host {
     this.receipts = { left: Math.floor(this.#memory.limit / HEAP_PER_RECEIPT) };
     this.#links = new Links(settings.nodes, {
       tls: settings.tls,
+      rootWithdrawn: settings.rootWithdrawn,
       tokens: settings.tokens,
       addr: randomBytes(8).readBigUInt64BE() | (1n << 63n),
       introduce: (welcome) => this.#introduce(welcome),
