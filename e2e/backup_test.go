@@ -128,6 +128,7 @@ func TestABackupBringsADatacenterBack(t *testing.T) {
 			return a.Code == "held_for_restore"
 		})
 	}
+	w.ready(w.processes("node", usWest)...) // its other shards rejoin by themselves
 
 	if out, err := w.berth(string(lostFile[:len(lostFile)-1]), "restore", "-"); err == nil || !strings.Contains(out, "nothing was restored") {
 		t.Fatalf("a backup that is cut short: %s", out)
@@ -201,6 +202,7 @@ func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
 	w.each(w.Wipe, w.processes("node", usWest)...)
 	w.each(w.Start, w.processes("node", usWest)...)
 	w.until("its home is back", func() bool { return w.once(usWest, "POST", "witness/call/add", "").Code == "held_for_restore" })
+	w.ready(w.processes("node", usWest)...) // the vault may be in another shard
 	if out, err := w.berth(file.String(), "restore", "-", "--dc", usWest); err != nil || !strings.Contains(out, " 1 restored") {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -238,6 +238,7 @@ func (v probeSocket) closes(code websocket.StatusCode) {
 
 // A second run, in another language, sends the same bodies in another order, and one more. Each takes effect once, and gets its own reply.
 func tellResend(s *story) {
+	s.serves(s.first, s.dc, "sink")
 	s.call("k", "add", "", "1")
 	second := s.second()
 	held := s.begin("k", "tell", fmt.Sprintf(`{"holdOn": %q, "first": ["x", "y", "x"], "second": ["y", "z", "x", "x", "x"]}`, s.first.name))
@@ -248,6 +249,7 @@ func tellResend(s *story) {
 
 // An alarm sends its items and is cut short, more come, and its host dies. None is lost, and the alarm soon succeeds.
 func tellFlush(s *story) {
+	s.serves(s.first, s.dc, "batches")
 	s.call("k", "note", `"a"`, `"a"`)
 	s.second()
 	s.call("k", "remind", `{"name": "flush", "ms": 0}`, "")

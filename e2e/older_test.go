@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
+	"berth.dev/berth/client"
 )
 
 type ledgerState struct {
@@ -36,8 +37,9 @@ func TestOlderStateIsKeptAndTheLossIsShown(t *testing.T) {
 	w.host(euWest, ledger)
 	ref := w.client(euWest).Actor("default", "ledger", "k")
 	add := func() (s ledgerState) {
+		once := client.IdempotencyKey(unique()) // or the repeat of a call that was cut off would count again
 		w.until("the ledger answers", func() bool {
-			reply, err := w.call(ref, "add", nil)
+			reply, err := ref.Call(w.ctx, "add", nil, once)
 			return err == nil && json.Unmarshal(reply.Body, &s) == nil
 		})
 		return s

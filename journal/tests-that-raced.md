@@ -18,6 +18,9 @@ the socket was interrupted at 11,734 ms, the assertion came at 11,940 ms, and th
 | The same file: a stream whose node dies | That creating the actor, just after another node's restart, is never refused. The stream would then go to a node that is not killed. | The actor is created first | Every assertion is kept. The stream must still break, and run once. |
 | All three | That they pass. A failure left a node dead and a socket open, and the file hung. | They clean up in `t.after` | |
 | `TestWritesThatWereSetAsideCanBeRestored` | That no `add` is cut off by a kill. It was repeated with no idempotency key, and would count twice. | Each call has a key | The same counts are required. |
+| `TestOlderStateIsKeptAndTheLossIsShown` | The same, after all nodes restart | Each call has a key | The same counts are required. |
+| `TestConformance`: resend and flush | That the shard of the actor that a handler calls has heard of the kind. Until then the inner call fails for good. | They first wait until it serves, as the story of relays does | Only a wait is added, before the story begins. |
+| `TestABackupBringsADatacenterBack`, `TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry` | That all of a wiped node's shards have rejoined once one has. The restore and the release were tried once. | They wait until the node is ready | Only a wait is added. The actors must still be held before it. |
 
 ## Running side by side
 
