@@ -594,11 +594,20 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Has the node caught up, and is it serving?
+      summary: Has the node caught up, and does every shard serve?
       description: "While all the nodes of a datacenter are ready, any one of them may be stopped. It goes off first when a node is told to stop, and while the node is much slower than the others of its datacenter."
       security: []
       responses:
         "200": {description: It is.}
+        "503": {$ref: "#/components/responses/Problem"}
+  /servingz:
+    get:
+      operationId: serving
+      summary: Should a load balancer send the node requests?
+      description: "It answers as /readyz does, except while some of the datacenter's shards have stopped and others serve. It then fails only if the node is stopping, is slow, or has yet to hear which namespaces there are."
+      security: []
+      responses:
+        "200": {description: It should.}
         "503": {$ref: "#/components/responses/Problem"}
   /metrics:
     get:

@@ -78,6 +78,7 @@ var whoMayUseARoute = map[string]string{
 	"GET /debug/pprof/{name}":                                  operators,
 	"GET /metrics":                                             "monitor operator none", // the last only since `berth dev` has an open namespace
 	"GET /healthz":                                             anyone,
+	"GET /servingz":                                            anyone,
 	"GET /readyz":                                              anyone,
 	"GET /console":                                             anyone,
 	"GET /console/{file...}":                                   anyone,

@@ -109,6 +109,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{404, "GET /console/nothing", "", nil},
 		{200, "GET /healthz", "", nil},
 		{200, "GET /readyz", "", nil},
+		{200, "GET /servingz", "", nil},
 		{200, "GET /metrics", "", nil},
 		{401, "GET /metrics", "", []string{"Authorization", "Bearer nothing"}},
 
@@ -165,6 +166,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		return strings.Contains(string(a.expect(200, node, "GET /v1/admin/status", "")), "No shard of eu-central serves: each has lost data")
 	})
 	a.expect(503, wiped.URL, "GET /readyz", "")
+	a.expect(503, wiped.URL, "GET /servingz", "")
 	w.until("its actor is known to be cut off", func() bool {
 		_, text := a.try(node, "POST "+listing+"/counter/k/call/get", "")
 		return strings.Contains(string(text), "cut_off")

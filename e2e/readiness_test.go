@@ -11,7 +11,6 @@ import (
 
 // Two of four nodes die. The runbook says that the shards which they shared stop. The others must stay in reach behind the shipped Service.
 func TestANodeThatServesSomeShardsStaysInTheService(t *testing.T) {
-	knownBug(t, "one-shard-unreadies-all")
 	manifest, err := os.ReadFile("../deploy/kubernetes/nodes.yaml")
 	if err != nil {
 		t.Fatal(err)
@@ -31,4 +30,12 @@ func TestANodeThatServesSomeShardsStaysInTheService(t *testing.T) {
 	if a := fetch("GET", nodes[0].URL+probe, ""); a.Status != http.StatusOK {
 		t.Errorf("%s serves calls, and %s takes it out of the Service: %s", nodes[0].Name, probe, a.Body)
 	}
+	w.until("/readyz holds back restarts", func() bool {
+		return fetch("GET", nodes[0].URL+"/readyz", "").Status == http.StatusServiceUnavailable
+	})
+
+	w.each(w.Kill, nodes[1])
+	w.until("a node that can serve nothing leaves the Service", func() bool {
+		return fetch("GET", nodes[0].URL+probe, "").Status == http.StatusServiceUnavailable
+	})
 }

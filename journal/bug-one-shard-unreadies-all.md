@@ -1,9 +1,15 @@
-# One stopped shard takes a datacenter out of its load balancer
+# One stopped shard took a datacenter out of its load balancer
 
-**Open.** One stopped shard turns `/readyz` off on every node of its datacenter, so a load balancer or the shipped Kubernetes Service drops them all.
+**How it showed.** With two of five nodes dead, six of ten shards served, and all three live nodes answered 503 on `/readyz`. A load balancer, or the shipped Kubernetes Service, would have dropped them all.
 
-**Cause.** One probe serves both for restarts, which must wait for every shard, and for routing.
+**Cause.** One probe served both for restarts, which must wait for every shard, and for routing.
 
-**Fix.** None has been tried yet.
+**Fix.** `/servingz` is for routing (`node/node.go: Serving`), and the Kubernetes files, the documents and `berth bench --http` use it. `/readyz` is unchanged.
+The two differ only while some shards have stopped and others serve. `/servingz` then fails only if the node is stopping, is slow, or does not know the namespaces.
 
-**Tests,** which are expected to fail. `TestANodeThatServesSomeShardsStaysInTheService` in `e2e`.
+A probe that passed as soon as a node could pass a call on would be simpler. But Kubernetes has one probe for routing and for rollouts, and would then stop a second node before the first had caught up.
+For the same reason a node that has just started takes a shard for stopped only once it has been without a leader for three seconds.
+
+**Test.** `TestANodeThatServesSomeShardsStaysInTheService` in `e2e` takes its probe from the shipped file. Nothing has been run on Kubernetes itself.
+
+**Cost.** One more route. While a shard has stopped, a disruption budget no longer holds back the eviction of a node, unless another pod is down. Existing load balancers must be pointed at the new probe.

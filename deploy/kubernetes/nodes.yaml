@@ -63,7 +63,8 @@ spec:
           # A node answers only once it has read its log.
           startupProbe: {httpGet: {path: /healthz, port: https, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: https, scheme: HTTPS}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: https, scheme: HTTPS}, periodSeconds: 1, timeoutSeconds: 2}
+          # Not /readyz, which one stopped shard turns off on every node: the service would then have none.
+          readinessProbe: {httpGet: {path: /servingz, port: https, scheme: HTTPS}, periodSeconds: 1, timeoutSeconds: 2}
           # No limit on CPU: a leader that is throttled delays every call of its shard.
           resources:
             requests: {cpu: "4", memory: 8Gi}

@@ -18,7 +18,7 @@ const (
 	avoidSlowFor = 5 * time.Second
 )
 
-// balancer chooses nodes as a load balancer that checks /readyz does. Like most, it leaves alone the requests that a
+// balancer chooses nodes as a load balancer that checks /servingz does. Like most, it leaves alone the requests that a
 // node already has, and uses every node if none is ready.
 type balancer struct {
 	nodes []*balancedNode
@@ -60,7 +60,7 @@ func (n *balancedNode) watch(ctx context.Context, every time.Duration) {
 func (n *balancedNode) ready(ctx context.Context, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/servingz", nil)
 	if err != nil {
 		return false
 	}

@@ -37,7 +37,7 @@ type Config struct {
 	Memory memory.Size `json:"memory,omitempty"`
 	// TracesPerSecond bounds how many requests the node lets be traced; 0 picks a default.
 	TracesPerSecond int `json:"traces_per_second,omitempty"`
-	// NoticeMS is how long a node that is told to stop first serves on with /readyz off, for a load balancer to see that.
+	// NoticeMS is how long a node that is told to stop first serves on with /servingz off, for a load balancer to see that.
 	NoticeMS int `json:"notice_ms,omitempty"`
 	// HTTPS puts HTTP under TLS, with Cert and Key unless it has its own, as from an authority that browsers trust.
 	HTTPS     bool   `json:"https,omitempty"`

@@ -31,8 +31,10 @@ type Backend interface {
 	// Stream is Submit for a call that streams. If the reply says Opened, receive then gets
 	// each part, and does not block; and flow, which neither of the two may call, answers them.
 	Stream(req *wire.Request, done func(reply *wire.Reply, flow func(*wire.Flow)), receive func(*wire.Part))
-	// Ready says why the node should get no traffic, if it should not.
+	// Ready says what the node waits for, if anything. No other node should be stopped meanwhile.
 	Ready() error
+	// Serving says why the node should get no traffic, if it should not.
+	Serving() error
 	// Slow reports whether callers would do better at another node of the datacenter.
 	Slow() bool
 	// Advice says what an operator can do while the node is not Ready.
@@ -153,7 +155,15 @@ func (h *handler) serveMetrics(w http.ResponseWriter, r *http.Request, _ target)
 func (h *handler) serveAlive(w http.ResponseWriter, r *http.Request, _ target) { ok(w, r) }
 
 func (h *handler) serveReady(w http.ResponseWriter, r *http.Request, _ target) {
-	if err := h.backend.Ready(); err != nil {
+	h.answerProbe(w, r, h.backend.Ready())
+}
+
+func (h *handler) serveServing(w http.ResponseWriter, r *http.Request, _ target) {
+	h.answerProbe(w, r, h.backend.Serving())
+}
+
+func (h *handler) answerProbe(w http.ResponseWriter, r *http.Request, err error) {
+	if err != nil {
 		refuse(w, wire.Errorf(wire.CodeUnavailable, "%v. %s", err, h.backend.Advice()))
 		return
 	}

@@ -52,6 +52,8 @@ func (*backend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error)
 
 func (b *backend) Ready() error { return b.notReady }
 
+func (*backend) Serving() error { return nil }
+
 func (b *backend) Slow() bool { return false }
 
 func (b *backend) Advice() string { return "Wait." }
@@ -267,6 +269,9 @@ func TestProbes(t *testing.T) {
 	b.notReady = errors.New("catching up")
 	if p := problemIn(t, b.do(t, "GET /readyz", "")); p.Status != 503 || p.Detail != "catching up. Wait." {
 		t.Errorf("got %+v", p)
+	}
+	if w := b.do(t, "GET /servingz", ""); w.Code != 200 {
+		t.Errorf("a node that serves, but is not ready, answers /servingz with %d", w.Code)
 	}
 }
 

@@ -23,6 +23,7 @@ var routes = slices.Concat([]route{
 
 	on("GET /healthz", auth.Public, (*handler).serveAlive),
 	on("GET /readyz", auth.Public, (*handler).serveReady),
+	on("GET /servingz", auth.Public, (*handler).serveServing),
 	on("GET /v1/nodes", auth.Locate, (*handler).serveURLs),
 	upgrading(on("GET /v1/frames", auth.Locate, (*handler).serveFrames)),
 	on("GET /metrics", auth.Scrape, (*handler).serveMetrics),

@@ -99,6 +99,7 @@ type node struct {
 
 	notice   time.Duration // see cluster.Config
 	stopping atomic.Bool
+	served   atomic.Bool // Serving has returned nil
 
 	vouchedUntil atomic.Int64 // on clock.Now
 }
@@ -143,11 +144,16 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	return n
 }
 
+var (
+	errStopping     = errors.New("the node is stopping")
+	errNoNamespaces = errors.New("the node has yet to hear which namespaces there are")
+)
+
 // Ready returns nil once the node has caught up and can serve every shard, and otherwise says what it waits for.
 // While all of a datacenter's nodes are ready, any one of them may be stopped.
 func (n *node) Ready() error {
 	if n.stopping.Load() {
-		return errors.New("the node is stopping")
+		return errStopping
 	}
 	if err := cmp.Or(n.store.Ready(), n.introduced()); err != nil {
 		return err
@@ -161,10 +167,46 @@ func (n *node) Ready() error {
 		}
 	}
 	if !n.namespaces.Complete() {
-		return errors.New("the node has yet to hear which namespaces there are")
+		return errNoNamespaces
 	}
 	if !n.store.Settled() {
 		return errors.New("the node has yet to be handed back its shards")
 	}
 	return n.slowness()
+}
+
+// Serving returns nil if a load balancer should send the node requests. It differs from Ready only while a shard has stopped.
+// That can make every node unready, and a balancer that dropped them all would cut off the shards that still serve.
+// Otherwise it is as strict, since Kubernetes paces restarts by the same probe as it routes by.
+func (n *node) Serving() error {
+	err := n.Ready()
+	if err != nil && n.someShardsStopped() {
+		switch {
+		case n.stopping.Load():
+		case !n.namespaces.Complete():
+			err = errNoNamespaces
+		default:
+			err = n.slowness()
+		}
+	}
+	if err == nil {
+		n.served.Store(true)
+	}
+	return err
+}
+
+// someShardsStopped reports whether, as far as this node knows, some of its datacenter's shards have stopped and others serve.
+func (n *node) someShardsStopped() bool {
+	view, dc := n.view.Load(), n.self.DC()
+	stopped, serving := false, false
+	for _, l := range n.leaders {
+		switch led := view.Leader(dc, l.shard) != 0; {
+		case led && l.waiting.Load() == nil:
+			serving = true
+		// A node that has just started may only not have heard of the leader yet, and must not pass for one that has caught up.
+		case led || n.served.Load() || view.Leaderless(dc, l.shard):
+			stopped = true
+		}
+	}
+	return stopped && serving
 }
