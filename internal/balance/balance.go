@@ -26,6 +26,8 @@ const (
 type Node struct {
 	Addr   wire.Addr
 	Health Health
+	// NoRoom is true of a node that can take no more replicas. It may still be fit, so that it is relieved of those that it has.
+	NoRoom bool
 }
 
 // Move is the members that a shard's leader is to ask its store for.
@@ -51,6 +53,9 @@ func Next(nodes []Node, shards []*wire.Members, led func(wire.Shard) bool) (Move
 	for _, n := range nodes {
 		if s.health[uint32(n.Addr)] = n.Health; n.Health == Fit {
 			s.fit = append(s.fit, uint32(n.Addr))
+			if !n.NoRoom {
+				s.withRoom = append(s.withRoom, uint32(n.Addr))
+			}
 		}
 	}
 	for shard, m := range shards {
@@ -77,6 +82,7 @@ type survey struct {
 	shards       []*wire.Members
 	free         []wire.Shard
 	fit          []uint32
+	withRoom     []uint32 // of the fit
 	health       map[uint32]Health
 	holds, leads map[uint32]int
 }
@@ -87,7 +93,7 @@ func (s *survey) moveReplica() (move Move, found bool) {
 	for _, shard := range s.free {
 		m := s.shards[shard]
 		for place, from := range m.Voters {
-			for _, to := range s.fit {
+			for _, to := range s.withRoom {
 				health, gap := s.health[from], s.holds[from]-s.holds[to]
 				if len(m.Voters) < 3 || slices.Contains(m.Voters, to) || health == Unfit || health == Fit && (gap < 2 || !s.sound(m)) {
 					continue

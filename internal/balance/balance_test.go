@@ -121,3 +121,18 @@ func TestWhatHoldsUpAMove(t *testing.T) {
 		t.Error("a shard with no leader holds up the others")
 	}
 }
+
+func TestANodeWithNoRoomGivesReplicasAndGetsNone(t *testing.T) {
+	d := founded(3)
+	d.add()
+	d.add()
+	for i := range 4 {
+		d.nodes[i].NoRoom = true
+	}
+	if replicas, _ := d.settle(t); replicas == 0 {
+		t.Error("nothing moved to the one node that has room")
+	}
+	if slices.ContainsFunc(d.shards, func(m *wire.Members) bool { return Has(m, d.nodes[3].Addr) }) {
+		t.Error("a replica moved to a node with no room")
+	}
+}

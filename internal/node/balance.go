@@ -51,7 +51,10 @@ func (b *balancer) survey() (nodes []balance.Node) {
 		if b.silence[addr] += balanceEvery; view.Via(addr) != 0 {
 			b.silence[addr] = 0
 		}
-		node := balance.Node{Addr: addr, Health: balance.Unfit}
+		node := balance.Node{Addr: addr, Health: balance.Unfit, NoRoom: b.links()[addr].hasNoRoom()}
+		if addr == b.self {
+			node.NoRoom = b.store.NoRoomForReplica()
+		}
 		switch {
 		case b.silence[addr] >= c.RebuildAfter():
 			node.Health = balance.Dead

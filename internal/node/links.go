@@ -36,6 +36,8 @@ func newLink() *link {
 
 func (l *link) isFit() bool { return l != nil && l.status.Load().GetFit() }
 
+func (l *link) hasNoRoom() bool { return l != nil && l.status.Load().GetNoRoom() }
+
 // tickWhileDown ticks at each multiple of the period at which the link has no main connection, until ctx ends.
 func (l *link) tickWhileDown(ctx context.Context, period time.Duration) <-chan struct{} {
 	tick := make(chan struct{}, 1)
@@ -140,7 +142,7 @@ func (n *node) tellMesh(update func(*mesh.Mesh)) {
 	n.view.Store(n.mesh.View())
 	if status != nil {
 		status.Holds, status.Fit, status.Roster = n.holds(), n.fit(), n.roster.checksum.Load()
-		status.Lost = n.leaders[0].lost.Load()
+		status.Lost, status.NoRoom = n.leaders[0].lost.Load(), n.store.NoRoomForReplica()
 		n.held.Store(&status.Holds)
 		for _, l := range n.links() {
 			l.send(wire.Frame{Body: status})

@@ -120,6 +120,7 @@ func (s *Store) takeTurn() {
 	if s.ticked {
 		s.ready.Store(new(n.readiness()))
 		s.willing.Store(n.willing())
+		s.noRoom.Store(n.noRoomForReplica())
 		s.publishSpace()
 		s.vitals.Store(&vitals{n.lags(), n.snapshots})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))

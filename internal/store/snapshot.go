@@ -420,7 +420,10 @@ func (r *replica) install(m *pb.Message) {
 
 func (r *replica) tickImport() {
 	r.backoff.tick()
-	r.declinedFor = max(0, r.declinedFor-1)
+	// A suspended replica gets no offers. If it forgot the last, it would be taken back only to be dropped again.
+	if r.hard.Members.Absent != r.node.Self || r.hasRoomToImport() {
+		r.declinedFor = max(0, r.declinedFor-1)
+	}
 	in := r.incoming
 	if in == nil {
 		return
@@ -431,10 +434,11 @@ func (r *replica) tickImport() {
 		in.cost.ticks++
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
+	droppedForRoom := in.cost.outOfRoom && !r.member()
 	switch {
-	case unwanted || !in.complete && in.slot >= r.node.usableSlots():
+	case unwanted && !droppedForRoom || !in.complete && in.slot >= r.node.usableSlots():
 		r.endImport()
-	case in.idle >= abandonTicks:
+	case in.idle >= abandonTicks || droppedForRoom:
 		r.node.firstToImport = int(r.shard) + 1 // or else shards that never fit would keep the slots among themselves
 		if in.cost.outOfRoom {
 			r.backoff.fail(in.cost)

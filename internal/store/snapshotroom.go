@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -54,4 +55,10 @@ func (r *replica) hasRoomToImport() bool {
 // lacksRoomForSnapshot reports whether the replica needs a snapshot, and only its disk is in the way.
 func (r *replica) lacksRoomForSnapshot() bool {
 	return r.declinedFor > 0 || r.incoming != nil && r.incoming.cost.outOfRoom
+}
+
+// noRoomForReplica reports whether no replica should be moved to this node. One that has just been found to have too
+// little room must say so, or it would be chosen again, for having the fewest.
+func (n *node) noRoomForReplica() bool {
+	return slices.ContainsFunc(n.replicas, func(r *replica) bool { return !r.hasRoomToImport() || r.lacksRoomForSnapshot() })
 }

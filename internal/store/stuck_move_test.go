@@ -1,10 +1,10 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"berth.dev/berth/internal/balance"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -20,7 +20,7 @@ func storeBalance(s *sim, dead int) {
 			if m.index == dead {
 				node.Health = balance.Dead
 			} else if m.node.willing() {
-				node.Health = balance.Fit
+				node.Health, node.NoRoom = balance.Fit, m.node.noRoomForReplica()
 			}
 			nodes = append(nodes, node)
 		}
@@ -38,7 +38,6 @@ func storeBalance(s *sim, dead int) {
 
 // A dead node's "replicas are rebuilt on whichever other nodes have room". Here e has room, and d has too little for a snapshot.
 func TestADeadNodesReplicaIsRebuiltOnANodeThatHasRoom(t *testing.T) {
-	knownbug.Expect(t, "replica-move-never-ends")
 	for name, free := range map[string]uint64{"control: d is full": minFree - 1, "d has 250 MiB": 250 << 20} {
 		t.Run(name, func(t *testing.T) {
 			s, l := withSpares(t, 5)
@@ -57,9 +56,56 @@ func TestADeadNodesReplicaIsRebuiltOnANodeThatHasRoom(t *testing.T) {
 	}
 }
 
+// d has room for half of the shard, which shows only once it has been chosen.
+func TestAMoveToANodeThatRunsOutOfRoomIsGivenUp(t *testing.T) {
+	s, l := withSpares(t, 5)
+	l.grow(200)
+	s.crash(c)
+	s.run(100)
+	storeBalance(s, c)
+	move, n := s.afterStep, s.machines[d].node
+	s.afterStep = func() {
+		left := uint64(100)
+		if in := n.replicas[0].incoming; in != nil {
+			left -= in.received
+		}
+		s.setFree(d, uint64(baseReserve+minFree)/2+left*uint64(tinyLimits.chunkBytes))
+		n.checkSpace()
+		move()
+	}
+	s.run(600)
+	if m := s.members(0); !m.Votes(addr(e)) {
+		t.Errorf("after a minute the voters are %v and the learner is %v", m.Voting(), m.Learner)
+	}
+	if failures := n.replicas[0].backoff.failures; failures != 1 {
+		t.Errorf("d has failed %d times", failures)
+	}
+	if err := n.readiness(); err != nil {
+		t.Errorf("d holds nothing, and says: %v", err)
+	}
+}
+
+// A suspended voter comes back as a learner. While it cannot catch up, it must not keep other shards from moving.
+func TestAVoterWithNoRoomToReturnIsNoLearnerUntilItHasRoom(t *testing.T) {
+	t.Parallel()
+	s := needSnapshots(t, 1, 200)
+	s.until("c is a learner", func() bool { return s.members(0).Learner == addr(c) })
+	s.setFree(c, 250<<20)
+	s.run(3 * abandonTicks)
+	before := s.members(0)
+	s.run(3 * abandonTicks)
+	if m := s.members(0); m.Learner != 0 || m != before {
+		t.Errorf("the members were %+v, and are %+v", before, m)
+	}
+	if err := s.machines[c].node.readiness(); !errors.Is(err, ErrNoRoomForSnapshot) {
+		t.Errorf("c says %v", err)
+	}
+	s.setFree(c, 10<<30)
+	s.until("c votes", func() bool { return s.members(0).Votes(addr(c)) })
+}
+
 // c's replica is being moved to d. A slow leader hands the shard to c, the only fast voter, and c hands it back, since it is to go.
 func TestAMoveFinishesWhileAVoterIsSlow(t *testing.T) {
-	knownbug.Expect(t, "replica-move-never-ends")
 	for name, story := range map[string]struct {
 		slow []wire.Addr
 		full bool // b's disk

@@ -570,8 +570,10 @@ type Status struct {
 	Leads []uint64 `protobuf:"varint,2,rep,packed,name=leads,proto3" json:"leads,omitempty"`
 	// A bit for each shard of which it has a replica.
 	Holds []byte `protobuf:"bytes,90,opt,name=holds,proto3" json:"holds,omitempty"`
-	// Its store is ready, and has room for more.
+	// Its store is ready, and takes entries.
 	Fit bool `protobuf:"varint,91,opt,name=fit,proto3" json:"fit,omitempty"`
+	// Its disk has too little room for another replica.
+	NoRoom bool `protobuf:"varint,94,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// A checksum of its Roster. Whoever has another sends that.
 	Roster uint32 `protobuf:"fixed32,92,opt,name=roster,proto3" json:"roster,omitempty"`
 	// If it leads the first shard: a bit for each datacenter that has been declared lost.
@@ -636,6 +638,13 @@ func (x *Status) GetHolds() []byte {
 func (x *Status) GetFit() bool {
 	if x != nil {
 		return x.Fit
+	}
+	return false
+}
+
+func (x *Status) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
 	}
 	return false
 }
@@ -920,12 +929,13 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xb2\x01\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xcb\x01\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12\x14\n" +
 	"\x05leads\x18\x02 \x03(\x04R\x05leads\x12\x14\n" +
 	"\x05holds\x18Z \x01(\fR\x05holds\x12\x10\n" +
-	"\x03fit\x18[ \x01(\bR\x03fit\x12\x16\n" +
+	"\x03fit\x18[ \x01(\bR\x03fit\x12\x17\n" +
+	"\ano_room\x18^ \x01(\bR\x06noRoom\x12\x16\n" +
 	"\x06roster\x18\\ \x01(\aR\x06roster\x12\x12\n" +
 	"\x04lost\x18] \x01(\rR\x04lost\x12(\n" +
 	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\"J\n" +

@@ -174,6 +174,7 @@ func (m *Status) CloneVT() *Status {
 	}
 	r := new(Status)
 	r.Fit = m.Fit
+	r.NoRoom = m.NoRoom
 	r.Roster = m.Roster
 	r.Lost = m.Lost
 	r.Health = m.Health.CloneVT()
@@ -746,6 +747,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoRoom {
+		i--
+		if m.NoRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Lost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
 		i--
@@ -1233,6 +1246,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Lost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lost))
+	}
+	if m.NoRoom {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2678,6 +2694,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
