@@ -434,11 +434,11 @@ func (r *replica) tickImport() {
 		in.cost.ticks++
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
-	droppedForRoom := in.cost.outOfRoom && !r.member()
+	droppedForRoom := in.cost.outOfRoom && !r.member() // it must still count as a failure
 	switch {
 	case unwanted && !droppedForRoom || !in.complete && in.slot >= r.node.usableSlots():
 		r.endImport()
-	case in.idle >= abandonTicks || droppedForRoom:
+	case in.idle >= abandonTicks:
 		r.node.firstToImport = int(r.shard) + 1 // or else shards that never fit would keep the slots among themselves
 		if in.cost.outOfRoom {
 			r.backoff.fail(in.cost)
