@@ -61,7 +61,7 @@ Somebody who wrote none of these changes read each of them. Only the rows that s
 | P5 excuses `quarantined` | Yes. The guarantees allow that refusal. | Yes, but for that. It needs a refusal of that very operation, and a dead host that held a trial of its key. While faults go on, the length is not judged, and the list of hosts is taken from the home's record. The tests in `shard/quarantine_test.go` check both. |
 | The two directed tests of a harmless actor | | They allowed five minutes. They now allow 5 s after cuts, and 25 s after two kills. |
 | A surge's cost after its end | Yes. In a replay of 2251800173685269 the host's repeats backed off to one in 3.2 s, and the backlog fell steadily from 14 s to 2 s. So no storm of repeats is hidden. | For a surge alone, yes. After a surge amid faults, recovery is now judged on a fast node only. |
-| A surge has no alarms | Only in part: its floor should count alarms too. | **No. It hid [a bug](bug-alarms-deepen-overload.md),** which a run with alarms now shows as an expected failure. |
+| A surge has no alarms | Only in part: its floor should count alarms too. | **No. It hid [a bug](bug-alarms-deepen-overload.md),** which has since been fixed. Surges have alarms again. |
 | `promisedBurst` | Yes. The guarantees already had the limit of 64 MiB. | Yes. It applies only in the last, calm part. |
 | `unchangedAgent`, and agents left out of `inspectBackedUp` | No old test had agents with restores. | Counters are checked as before. Every write of an agent raises its count, so a restore over one is caught. Nothing checks that an agent's backup is whole or fresh. |
 | `wakes`, `refill`, and the store's ledger | Yes. | Yes. A disowned term's proposals are marked late, and the commit of one is fatal. |

@@ -77,6 +77,8 @@ type work struct {
 	askAt   time.Duration // when to send it again
 	repeats uint8         // how often it has been sent again to this leader
 
+	firstSentAt, sentAt time.Duration // its first and last copies to this leader
+
 	savingBytes int
 	bulky       question
 	inLine      bool // for its turn to ask that
@@ -150,13 +152,25 @@ func (s *Shard) advance(a *actor) {
 	}
 }
 
+// progress is how far the leader has got through this host's Saves.
+type progress struct {
+	sentAt time.Duration // of the last that it answered
+	until  time.Duration // when it counts as silent, if it answers no other
+}
+
+// stillAhead reports whether the leader is still answering Saves that were sent before a question. That question is then
+// most likely in its queue. Repeats would keep the queue long, since alarms pass no gateway that could refuse them.
+func (p progress) stillAhead(now, sentAt time.Duration) bool {
+	return now < p.until && p.sentAt < sentAt
+}
+
 // ask sends the actor's one open question to the leader, if it is new or overdue, or the leader is.
 func (s *Shard) ask(a *actor) {
 	w := a.work
 	if s.leader == 0 || w.inLine {
 		return
 	}
-	if w.askedIn == s.term && s.now < w.askAt {
+	if w.askedIn == s.term && (s.now < w.askAt || w.askAt != 0 && s.progress.stillAhead(s.now, w.sentAt)) {
 		return
 	}
 	switch {
@@ -175,10 +189,11 @@ func (s *Shard) ask(a *actor) {
 		return
 	}
 	if w.askedIn != s.term || w.askAt == 0 {
-		w.repeats = 0
+		w.repeats, w.firstSentAt = 0, s.now
 	} else if w.repeats < maxResendDoublings {
 		w.repeats++
 	}
+	w.sentAt = s.now
 	w.askedIn, w.askAt = s.term, s.now+min(w.bulky.patience()<<w.repeats, resendEvery<<maxResendDoublings)
 }
 

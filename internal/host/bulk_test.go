@@ -99,3 +99,20 @@ func TestASaveIsRepeatedAsSoonAsItsLeaderIsConnectedAgain(t *testing.T) {
 	c.shard.Reconnected(c.now, nodeA)
 	c.wantAsked("a")
 }
+
+func TestASaveIsNotRepeatedWhileEarlierOnesAreBeingAnswered(t *testing.T) {
+	c := newCrowd(t)
+	for _, id := range []string{"a", "b", "c", "lost", "d"} {
+		c.load(id, "", "")
+		c.finish("", "k=v")
+		c.pass(time.Millisecond)
+	}
+	c.wantAsked("a", "b", "c", "lost", "d")
+	for _, id := range []string{"a", "b", "c", "d"} {
+		c.pass(resendEvery * 3 / 4)
+		c.wantAsked()
+		c.hear(c.leader, &wire.Saved{Term: c.term, Id: id, Generation: c.generation, Seq: 1})
+	}
+	c.pass(time.Millisecond)
+	c.wantAsked("lost") // since a later one has been answered
+}

@@ -34,6 +34,7 @@ type Shard struct {
 
 	admitted usage
 	bulk     bulk
+	progress progress
 	receipts int // that its actors have in memory
 
 	receiptsShared, receiptsElsewhere int // see ShareReceipts

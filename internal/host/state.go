@@ -185,6 +185,7 @@ func (s *Shard) onSaved(m *wire.Saved) {
 		return
 	}
 	w := a.work
+	s.progress = progress{sentAt: w.firstSentAt, until: s.now + resendEvery}
 	a.saved, a.lastSave, w.saving = m.Seq, m.LastSave, nil
 	for c := w.held.head; c != nil && c.release <= a.saved; c = c.next {
 		if c.riding && m.Replied {

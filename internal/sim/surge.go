@@ -29,7 +29,6 @@ type surge struct {
 
 func (w *world) planSurge() {
 	w.surge = new(surge)
-	w.alarms.on = false // see TestASurgeWithAlarmsKeepsItsThroughput
 	w.plan.datacenters, w.plan.shards, w.plan.sleepAfter = 3, 1, 20*time.Second
 	w.plan.callTimeout, w.plan.bigState, w.plan.bigSurvey = wire.MaxTimeout, false, false
 }

@@ -2,14 +2,12 @@ package sim
 
 import (
 	"testing"
-
-	"berth.dev/berth/internal/knownbug"
 )
 
-// About one of these seeds in six shows the bug. Only the surge without faults is run.
+// Hosts that repeat Saves which are only queued fail about one of these seeds in six. Only the surge without faults is run.
 func TestASurgeWithAlarmsKeepsItsThroughput(t *testing.T) {
-	knownbug.Expect(t, "alarms-deepen-overload")
-	for n := uint64(14); n < 114; n++ {
+	t.Parallel()
+	for n := uint64(14); n < 14+max(2, seedsToRun(1000)); n++ {
 		w := newWorld(surgeSeeds+alarmSeeds+n, nil)
 		w.alarms.on = true
 		if problem := firstSurge(w); problem != "" {

@@ -16,6 +16,8 @@ const (
 	growEvery    = 50 * time.Millisecond
 	// A limit is lifted once it has not been reached for this long.
 	windowLife = time.Second
+	// It is also lifted this long after the last warning. A caller that sends in bursts reaches it too seldom to grow it back.
+	longestLimit = 2 * time.Second
 	// A warning keeps a limit from growing for at most this long. If slow calls fill the window, no reply comes to withdraw it.
 	warningLife = 250 * time.Millisecond
 )
@@ -27,6 +29,7 @@ type Window struct {
 	load    atomic.Int64 // the cost of the attempts under way
 	limit   atomic.Int64
 	until   atomic.Int64 // when the limit is lifted
+	latest  atomic.Int64 // when it is lifted however often it is reached
 	grownAt atomic.Int64
 	warned  atomic.Int64 // until when the last reply's warning holds, or 0
 }
@@ -69,6 +72,7 @@ func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
 		return
 	}
 	w.warned.Store(int64(now + warningLife))
+	w.latest.Store(int64(now + longestLimit))
 	// A refusal shows that the rest are all that there is room for. A window's worth of warnings takes half off.
 	limit := load
 	if !full {
@@ -86,5 +90,5 @@ func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
 func (w *Window) set(now time.Duration, limit int64) {
 	w.limit.Store(limit)
 	w.grownAt.Store(int64(now))
-	w.until.Store(int64(now + windowLife))
+	w.until.Store(min(int64(now+windowLife), w.latest.Load()))
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -92,7 +91,6 @@ func TestCallsThatANodeIsHoldingShutNoWindow(t *testing.T) {
 
 // The guarantees say that a client may go on refusing "for a second or two after the overload has ended".
 func TestAWindowOpensSoonAfterAnOverloadForACallerThatSendsInBursts(t *testing.T) {
-	knownbug.Expect(t, "overload-not-refused")
 	var w Window
 	var now time.Duration
 	offerTo(&w, &now, time.Second, 1000)

@@ -24,3 +24,12 @@ test("a window that is full of slow calls grows again", () => {
   for (let now = 0; now < 500; now += 10) window.admits(now);
   equal(window.admits(500), true);
 });
+
+test("a window is lifted two seconds after the last warning, though bursts keep reaching it", () => {
+  const window = new Window();
+  for (let i = 0; i < 1000; i++) window.sent(0);
+  window.ended(0, 0, create(ReplySchema, { error: { code: "overloaded", full: true } }));
+  for (let i = 0; i < 1000; i++) window.sent(0);
+  for (let now = 500; now < 2000; now += 500) equal(window.admits(now), false);
+  equal(window.admits(2000), true);
+});

@@ -105,7 +105,7 @@ export class Actor implements Generation {
 
   onSaved({ seq, replied, lastSave }: wire.Saved): void {
     if (this.phase === "over" || !this.storage.acknowledge(seq, lastSave)) return;
-    this.#question.answered();
+    this.#question.saved();
     this.calls.saved(replied);
     this.advance();
   }

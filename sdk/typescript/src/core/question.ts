@@ -10,6 +10,14 @@ const LONGEST_PATIENCE = 8 * RESEND_EVERY;
 /** How long to wait for a State that is known to have been sent, in milliseconds, before asking for it. */
 const STATE_PATIENCE = 50;
 
+/** How far the leader has got through this host's Saves. */
+export interface Progress {
+  /** When the last that it answered was sent. */
+  sentAt: number;
+  /** When it counts as silent, if it answers no other. */
+  until: number;
+}
+
 /** Says when to send an actor's one open question to the leader: a Load, a Save or Stopped. */
 export class Question {
   readonly #actor: Actor;
@@ -17,6 +25,9 @@ export class Question {
   #askedAfter = 0; // so many reconnections
   #againAt = 0;
   #repeats = 0;
+  // Its first and last copies on this connection.
+  #firstSentAt = Number.NEGATIVE_INFINITY;
+  #sentAt = Number.NEGATIVE_INFINITY;
   #ticket: Ticket | undefined;
 
   constructor(actor: Actor) {
@@ -35,13 +46,20 @@ export class Question {
     if (bytes >= MIN_BULK)
       this.#ticket ??= shard.bulk.join(bytes, () => asHost(() => queueMicrotask(() => this.#actor.advance())));
     if (!shard.leader || this.#ticket?.state === "waiting") return false;
-    return !this.#sentOnThisConnection || shard.host.now() >= this.#againAt;
+    if (!this.#sentOnThisConnection) return true;
+    // While the leader still answers Saves that were sent before it, the question is most likely in its queue.
+    // Repeats would keep that queue long, since alarms pass no gateway that could refuse them.
+    const now = shard.host.now();
+    const queued = now < shard.progress.until && shard.progress.sentAt < this.#sentAt;
+    return now >= this.#againAt && !queued;
   }
 
   ask(message: Load | Save | Stopped): void {
     const { shard } = this.#actor;
     shard.send(shard.leader, message);
     this.#repeats = this.#sentOnThisConnection ? this.#repeats + 1 : 0;
+    this.#sentAt = shard.host.now();
+    if (this.#repeats === 0) this.#firstSentAt = this.#sentAt;
     this.#askedIn = shard.term;
     this.#askedAfter = shard.reconnections;
     this.#againAt = shard.host.now() + Math.min(patience(this.#ticket) * 2 ** this.#repeats, LONGEST_PATIENCE);
@@ -53,6 +71,12 @@ export class Question {
     const { shard } = this.#actor;
     this.#askedIn = shard.term;
     this.#againAt = shard.host.now() + STATE_PATIENCE;
+  }
+
+  saved(): void {
+    const { shard } = this.#actor;
+    shard.progress = { sentAt: this.#firstSentAt, until: shard.host.now() + RESEND_EVERY };
+    this.answered();
   }
 
   answered(): void {

@@ -15,6 +15,7 @@ import { type Attempt, answer, Usage } from "./call.js";
 import { Drain } from "./drain.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
 import { Outgoing } from "./outgoing.js";
+import type { Progress } from "./question.js";
 import { Quotas } from "./quota.js";
 import type { Stream } from "./stream.js";
 import { Timers } from "./timers.js";
@@ -37,6 +38,7 @@ export class Shard {
   readonly streams = new Map<string, Stream>();
   readonly admitted = new Usage(32 << 10, 128 << 20);
   readonly bulk = new BulkLine();
+  progress: Progress = { sentAt: 0, until: Number.NEGATIVE_INFINITY };
   readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
   readonly timers: Timers;

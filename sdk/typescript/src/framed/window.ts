@@ -9,6 +9,8 @@ const GROWTH = 12;
 const GROW_EVERY = 50;
 /** A limit is lifted once it has not been reached for this long. */
 const LIFE = 1000;
+/** It is also lifted this long after the last warning. A caller that sends in bursts reaches it too seldom to grow it back. */
+const LONGEST_LIMIT = 2000;
 /** A warning keeps a limit from growing for at most this long. If slow calls fill the window, no reply comes to withdraw it. */
 const WARNING_LIFE = 250;
 
@@ -17,11 +19,12 @@ export class Window {
   #load = 0;
   #limit = 0;
   #setAt = Number.NEGATIVE_INFINITY;
+  #warnedAt = Number.NEGATIVE_INFINITY;
   /** Until when the last reply's warning holds. */
   #warnedUntil = Number.NEGATIVE_INFINITY;
 
   limited(now: number): boolean {
-    return now < this.#setAt + LIFE;
+    return now < Math.min(this.#setAt + LIFE, this.#warnedAt + LONGEST_LIMIT);
   }
 
   admits(now: number): boolean {
@@ -48,6 +51,6 @@ export class Window {
     const room = full ? this.#load : this.#load + cost;
     const limit = this.limited(now) ? Math.min(room, this.#limit) : room;
     this.#limit = Math.max(full ? limit : limit - cost / 2, 1);
-    this.#setAt = now;
+    this.#setAt = this.#warnedAt = now;
   }
 }
