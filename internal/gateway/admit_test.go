@@ -300,6 +300,44 @@ func TestASlowActorOfferedTwiceWhatItCanDoKeepsAnswering(t *testing.T) {
 	}
 }
 
+// The actor has not answered yet when the crowd comes, so all of it is let into the line.
+func TestCallsThatHaveWaitedInLineForHalfOfTheirTimeAreRefused(t *testing.T) {
+	const calls, handler = 2000, 15 * ms
+	var (
+		c     = newCrowd(t)
+		queue []wire.Frame
+		seen  = map[string]bool{}
+		codes = map[string]int{}
+	)
+	c.spendBurstPlaces()
+	for range calls {
+		c.g.Submit(c.now, callOf(0), func(reply *wire.Reply) { codes[reply.Error.GetCode()]++ })
+	}
+	for end := c.now + wire.MaxTimeout; c.now <= end; {
+		for len(c.sent) > 0 {
+			for _, f := range c.take() {
+				switch m := f.Body.(type) {
+				case *wire.Ask:
+					answer := runs(x, host1, 1)
+					answer.Seq = m.Seq
+					c.g.Receive(c.now, wire.Frame{From: f.To, Body: answer})
+				case *wire.Request:
+					if !seen[m.IdempotencyKey] { // a repeat joins the first
+						seen[m.IdempotencyKey], queue = true, append(queue, f)
+					}
+				}
+			}
+		}
+		if c.wait(handler); len(queue) > 0 {
+			c.answer(queue[:1], &wire.Reply{HeldUs: wire.Microseconds(handler)})
+			queue = queue[1:]
+		}
+	}
+	if codes[""] < 500 || codes[""]+codes[wire.CodeOverloaded] != calls {
+		t.Errorf("of 2,000 calls, by code: %v", codes)
+	}
+}
+
 func TestOnePauseIsNotTakenForASlowActor(t *testing.T) {
 	c := newCrowd(t)
 	for range 200 {

@@ -189,8 +189,15 @@ func (g *Gateway) leaveLine(r *request) {
 	r.line = nil
 	l.places, l.calls = l.places-r.places(), l.calls-1
 	next := make([]*request, 0, 1)
+	var late []*request
 	for ; len(l.waiting) > 0 && g.canSeat(l); l.waiting[0], l.waiting = nil, l.waiting[1:] {
-		if w := l.waiting[0]; w.standing == waiting {
+		switch w := l.waiting[0]; {
+		case w.standing != waiting:
+		// The actor is slower than it seemed when the call was let in. With so little time left, the call would
+		// time out at the host and be in doubt, and so would each one after it.
+		case g.now >= w.admitBy():
+			late = append(late, w)
+		default:
 			g.seat(l, w, calledUp)
 			next = append(next, w)
 			g.use(w.tenant, usage{inLine: -1, load: w.cost})
@@ -198,6 +205,9 @@ func (g *Gateway) leaveLine(r *request) {
 	}
 	if l.places == 0 {
 		g.closeLine(r.Key, l)
+	}
+	for _, w := range late {
+		g.fail(w, g.refusal(lineFull, "too many calls are waiting for this actor"))
 	}
 	for _, w := range next {
 		g.again(w)

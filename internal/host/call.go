@@ -23,7 +23,7 @@ type Call struct {
 	riding  bool // the reply to its first attempt is in the Save in flight
 	saves   bool // its result waits for a Save
 	repeat  bool // one of its attempts says that others may be on their way
-	fenced  bool // its fence is saved, or will be before its result leaves
+	fenced  bool // it has a fence, or will have before its result leaves
 
 	actor      *actor
 	state      *table

@@ -22,8 +22,24 @@ func fenceKey(idempotencyKey string) string {
 	return "!" + strings.ReplaceAll(idempotencyKey, "\x00", "!")
 }
 
-// fence returns the number of a call's latest fence, which is one more than the age at which it was saved, or 0.
+// fence returns the number that an attempt at a call must name, or 0 if it need name none.
 func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
+	if r == nil || idempotencyKey == "" {
+		return 0
+	}
+	if m := r.memory; m != nil {
+		switch number, known := m.find(idempotencyKey); {
+		case number != 0:
+			return number
+		case !known && now < m.inheritedUntil:
+			return m.first
+		}
+	}
+	return r.savedFence(idempotencyKey, now)
+}
+
+// savedFence returns the number of a call's latest fence on disk, which is one more than the age at which it was saved, or 0.
+func (r *receipts) savedFence(idempotencyKey string, now time.Duration) uint64 {
 	if r.count() == 0 {
 		return 0
 	}
@@ -50,7 +66,7 @@ func (r *receipts) ageToSave(calls []*Call, now time.Duration) uint64 {
 	age := uint64(now - r.born)
 	for _, c := range calls {
 		if c.fenced {
-			age = max(age, r.fence(c.Request.IdempotencyKey, now))
+			age = max(age, r.savedFence(c.Request.IdempotencyKey, now))
 		}
 	}
 	for slices.ContainsFunc(calls, func(c *Call) bool { return c.fenced && c.fence == age+1 }) {
@@ -66,13 +82,28 @@ func (c *Call) needsFence() bool {
 
 // saveFence holds a call's result again, behind its fence.
 func (s *Shard) saveFence(c *Call) {
-	w := c.actor.work
+	a, w := c.actor, c.actor.work
 	c.fenced = true
-	w.backlog.writers[brief] = append(w.backlog.writers[brief], c)
-	w.backlog.receiptBytes += receiptSize(c.remembered())
+	w.backlog.addFence(c)
 	w.heldBytes -= len(c.reply)
 	s.hold(c, c.reply, nil)
-	s.flush(c.actor)
+	notice := s.shortOfRoom(a) && (a.receipts == nil || a.receipts.memory == nil || s.now >= a.receipts.memory.noticeUntil)
+	if notice {
+		w.backlog.addFence(&Call{Request: new(wire.Request), fenced: true})
+	}
+	s.flush(a) // so that it has receipts
+	if notice {
+		m := a.fencesInMemory()
+		m.noticeIn, m.noticeUntil = c.release, s.now+noticeEvery
+	}
+	if m := a.receipts.memory; m != nil {
+		m.put(c.Request.IdempotencyKey, 0, s.now)
+	}
+}
+
+func (b *backlog) addFence(c *Call) {
+	b.writers[brief] = append(b.writers[brief], c)
+	b.receiptBytes += receiptSize(c.remembered())
 }
 
 // remembered returns what a slot holds for a call: its receipt, or its fence.

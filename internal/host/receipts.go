@@ -40,6 +40,8 @@ type receipts struct {
 	index map[digest]receipt          // of those, if they are many
 	spent []spentSlot                 // slots that have expired, and are still on disk
 	next  uint64                      // higher than any slot's number
+
+	memory *memoryFences // nil unless room has been short
 }
 
 // receipt has no pointers, so the garbage collector skips it.
@@ -131,6 +133,7 @@ func (s *Shard) dropReceipts(a *actor, by time.Duration) {
 	if r == nil {
 		return
 	}
+	r.memory.expire(by)
 	for class, live := range r.live {
 		for ; len(live) > 0 && live[0].expires <= by; live = live[1:] {
 			if s.receipts--; r.index[live[0].key] == live[0] {

@@ -263,7 +263,7 @@ func (s *Shard) release(a *actor) {
 	held := &a.work.held
 	for c := held.head; c != nil && c.release <= a.saved && (s.leased() || len(c.attempts) == 0); c = held.head {
 		assert(a.phase == serving || a.phase == stopping, "nothing is released after Stopped")
-		if c.needsFence() {
+		if c.needsFence() && !s.fenceInMemory(c) {
 			s.saveFence(held.pop())
 			continue
 		}

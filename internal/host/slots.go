@@ -66,6 +66,7 @@ func (s *Shard) loadReceipts(a *actor, entries []*wire.Entry) {
 		s.addSlot(&r, sl)
 	}
 	s.dropReceipts(a, s.now)
+	s.inheritFences(a)
 }
 
 // saveReceipts adds to a Save the backlog's receipts, and the deletion of expired ones.

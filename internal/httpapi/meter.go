@@ -22,8 +22,11 @@ const (
 	pingWaste = 32
 	// headerLineBytes is about the memory that net/http takes for a header, beyond its text.
 	headerLineBytes = 128
-	// maxWait bounds each wait for an account, or for the strangers' budget.
+	// maxWait bounds each wait for an account.
 	maxWait = wire.MaxTimeout
+	// maxStrangersWait bounds each wait for the strangers' budget. Under overload callers open connections faster than that
+	// admits them. Those must be turned away while their requests still have time, and not be left to time out.
+	maxStrangersWait = wire.MaxTimeout / 2
 )
 
 // meter lies beneath TLS. It charges a connection's work to whoever causes it, before that work is done.
@@ -34,6 +37,8 @@ const (
 type meter struct {
 	net.Conn
 	stranger *limit.Stranger
+	secure   bool
+	begun    atomic.Bool                   // it has asked the strangers' budget for the first time
 	tenant   atomic.Pointer[limit.Account] // nil for a stranger
 	waste    atomic.Int64
 	upgraded atomic.Bool     // to a WebSocket
@@ -46,7 +51,7 @@ func newMeter(raw net.Conn, secure bool) *meter {
 	if secure {
 		handshake = limit.HandshakePrice
 	}
-	m := &meter{Conn: raw, stranger: limit.Strangers().Enter(raw, handshake, maxWait)}
+	m := &meter{Conn: raw, secure: secure, stranger: limit.Strangers().Enter(raw, handshake, maxStrangersWait)}
 	m.open, m.closed = context.WithCancel(context.Background())
 	return m
 }
@@ -106,6 +111,10 @@ func (m *meter) pay(price time.Duration) bool {
 	var err error
 	if tenant := m.tenant.Load(); tenant == nil {
 		err = m.stranger.Pay(price)
+		// Under TLS the handshake fails instead, which also tells the caller that its request was not taken.
+		if first := !m.begun.Swap(true); first && !m.secure && errors.Is(err, context.DeadlineExceeded) {
+			writeProblem(m.Conn, wire.Errorf(wire.CodeOverloaded, "too many new connections are waiting for this node"))
+		}
 	} else if !tenant.TryPay(price) {
 		err = m.wait(func(ctx context.Context) error { return tenant.Pay(ctx, price) })
 	}

@@ -271,3 +271,17 @@ func TestABodyInOneChunkIsNotChargedAsWaste(t *testing.T) {
 		}
 	})
 }
+
+func TestANewConnectionThatHasWaitedTooLongIsRefused(t *testing.T) {
+	caller, raw := net.Pipe()
+	defer caller.Close()
+	m := newMeter(raw, false)
+	m.stranger.Leave()
+	m.stranger = limit.Strangers().Enter(raw, time.Hour, time.Millisecond) // which it can never pay
+	defer m.stranger.Leave()
+	go func() { _, _ = m.Read(make([]byte, 100)) }()
+	_, _ = io.WriteString(caller, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n") // a failure shows in the read
+	if status := statusOf(t, bufio.NewReader(caller)); status != http.StatusTooManyRequests {
+		t.Errorf("got %d", status)
+	}
+}

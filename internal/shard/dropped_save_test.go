@@ -173,9 +173,8 @@ func TestAReadWorksThoughItsHookForWakingHasNoRoom(t *testing.T) {
 	}
 }
 
-// Each repeated read saves a fence, which lasts 30 s.
+// Each repeated read needs a fence, which lasts 30 s.
 func TestRepeatedReadsWorkOnAFullDiskHoweverMany(t *testing.T) {
-	knownbug.Expect(t, "repeated-read-needs-room")
 	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Hour})
 	space := s.homeLimit(new(int64(wire.Unlimited)))
 	s.handle = func(*hosting.Call) []byte { return nil }

@@ -145,3 +145,38 @@ test("over HTTP a read whose reply is slow to arrive is not fenced off by each o
   deepEqual([result, nodes.length], ["busy", 3]);
   equal(nodes[2], nodes[1], "it left a node that had answered");
 });
+
+/** Returns the fence that an attempt meets, which must be another than it names. */
+async function refusal(story: Story, idempotencyKey: string, fence = 0n): Promise<bigint> {
+  await story.call("take", { idempotencyKey, repeat: true, fence });
+  const met = story.replies.at(-1)?.error?.fence;
+  ok(met && met !== fence);
+  return met;
+}
+
+test("on a full disk fences are kept in memory, and a later generation fences every call", async () => {
+  const story = await Story.awake(lock);
+  story.shard.quotas.learn(create(wire.QuotaSchema, { namespace: "default", disk: { noWrites: true } }), story.time);
+  const saved = await fenceOff(story);
+  deepEqual(await story.call("take", { idempotencyKey: "a", repeat: true, fence: saved }), ['reply 3: "busy"']);
+  deepEqual(await story.call("take", { idempotencyKey: "b", repeat: true }), ['reply 4: "busy"']);
+  equal(story.replies.at(-1)?.unsaved, false);
+  await refusal(story, "b");
+  const inMemory = await refusal(story, "a", saved);
+  equal(story.saves.length, 1);
+
+  const next = new Story(lock);
+  next.generation = story.generation + 1n;
+  await next.lease();
+  await next.state(story.saves[0]?.entries);
+  await refusal(next, "b");
+  await refusal(next, "a", saved);
+  const inherited = await refusal(next, "a", inMemory);
+  await fenceOff(next, inherited);
+  await refusal(next, "a", inherited);
+
+  await next.wait(30_000);
+  await next.lease();
+  await next.call("take", { idempotencyKey: "b" });
+  equal(next.replies.at(-1)?.error, undefined);
+});

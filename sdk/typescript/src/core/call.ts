@@ -32,7 +32,7 @@ export class Call {
   repeat: boolean;
   /** The latest fence that any of its attempts may pass. */
   fence: bigint;
-  /** Its own fence is saved, or will be before its outcome leaves. */
+  /** It has its own fence, or will have before its outcome leaves. */
   fenced = false;
   /** The host is done with it. */
   answered = false;

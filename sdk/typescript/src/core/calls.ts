@@ -127,10 +127,10 @@ export class Calls {
     const { shard, storage } = this.#actor;
     for (let call = this.#held.first; call && call.awaits <= storage.saved; call = this.#held.first) {
       if (call.attempts.length > 0 && !shard.leased) return;
-      if (call.needsFence) {
+      if (call.needsFence && !storage.fenceInMemory(call)) {
         this.#held.shift();
         this.#heldBytes -= call.reply.length;
-        storage.addFence(call);
+        storage.addFence(call, shard.quotas.shortOfRoom(this.#actor.key));
         this.hold(call, call.outcome);
         continue;
       }

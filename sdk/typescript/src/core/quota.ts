@@ -59,6 +59,12 @@ export class Quotas {
     this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room), pausedUntil });
   }
 
+  /** Whether an actor's namespace has little room for receipts. */
+  shortOfRoom(key: string): boolean {
+    const quota = this.#byNamespace.get(key.slice(0, key.indexOf("/")))?.quota;
+    return quota !== undefined && (quota.disk !== undefined || quota.receiptsFull);
+  }
+
   /** Takes room for the writes of a handler that has succeeded, or returns the quota that refuses them. */
   charge(turn: Turn, replyBytes: number): Failure | undefined {
     const { key, storage } = turn.actor;

@@ -141,7 +141,7 @@ export class Runner {
   /** Returns what to run for a call, or its outcome if nothing is to be. */
   #taskFor({ ring, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
     const { storage, shard } = this.#actor;
-    const fence = storage.receipts?.fence(idempotencyKey, shard.host.now());
+    const fence = storage.fence(idempotencyKey);
     if (fence && fence !== named) return new Fenced(fence);
     if (this.#runaways >= MAX_RUNAWAYS)
       return new Failure("overloaded", "too many handlers run on past their deadlines");

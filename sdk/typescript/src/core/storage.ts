@@ -3,6 +3,7 @@ import {
   type Entry,
   EntrySchema,
   type Post,
+  RequestSchema,
   RiderSchema,
   type Save,
   SaveSchema,
@@ -11,12 +12,13 @@ import {
 import type { Generation } from "./actor.js";
 import { ALARM, earliestEntry } from "./alarms.js";
 import { type Bytes, fromArray, NO_BYTES, toArray, view } from "./bytes.js";
-import type { Call } from "./call.js";
+import { Call } from "./call.js";
 import { garbled } from "./garbled.js";
 import { type Host, microseconds } from "./host.js";
+import { MemoryFences, NOTICE_EVERY } from "./memory-fences.js";
 import { growthOf } from "./quota.js";
 import { Receipts } from "./receipts.js";
-import { encodeAge, encodeSlot, type ReceiptClass, receiptSize, slotKey } from "./slots.js";
+import { encodeAge, encodeSlot, fenceKey, type ReceiptClass, receiptSize, slotKey } from "./slots.js";
 import { CONNECTION, Numbering } from "./sockets.js";
 import { Table, Writes } from "./table.js";
 import { postBytes, type Turn } from "./turn.js";
@@ -76,6 +78,8 @@ export class Storage {
   readonly #of: Generation;
   #connectionBytes = 0;
   #backlog: Backlog | undefined;
+  /** Only if room has been short. */
+  #memoryFences: MemoryFences | undefined;
   /** The recipients of the closes that late sends have caused, since a turn last wrote. */
   #lateCloses: Set<string> | undefined;
 
@@ -118,6 +122,8 @@ export class Storage {
     this.restored = page.restored;
     this.lost = this.stateAsOf !== undefined || (page.lost && this.entries.size === 0 && own.length === 0);
     if (own.length > 0) this.receipts = new Receipts(this.#host.receipts, this.#host.now(), own);
+    const notice = this.receipts?.find(fenceKey(NO_BYTES), this.#host.now());
+    if (notice) this.#fencesInMemory().inheritedUntil = notice.expires;
     this.numbering.load(own);
     return true;
   }
@@ -154,7 +160,39 @@ export class Storage {
   }
 
   /** Queues the fence of a call that has succeeded without writing. No quota or lack of space refuses it. */
-  addFence(call: Call): void {
+  addFence(call: Call, shortOfRoom: boolean): void {
+    const now = this.#host.now();
+    this.#queueFence(call);
+    if (shortOfRoom && now >= this.#fencesInMemory().noticeUntil) {
+      this.#queueFence(new Call(create(RequestSchema), now));
+      this.#fencesInMemory().noticeIn = this.latest;
+      this.#fencesInMemory().noticeUntil = now + NOTICE_EVERY;
+    }
+    this.#memoryFences?.noteSaved(call.idempotencyKey, now);
+  }
+
+  /** Fences a call with no Save, if a recent notice is durable, and reports whether it did. */
+  fenceInMemory(call: Call): boolean {
+    const [fences, now] = [this.#memoryFences, this.#host.now()];
+    if (!fences || now >= fences.noticeUntil || this.saved < fences.noticeIn) return false;
+    fences.add(call.idempotencyKey, now);
+    call.fenced = true;
+    return true;
+  }
+
+  /** Returns the number that an attempt at a call must name, or 0 if it need name none. */
+  fence(idempotencyKey: Bytes): bigint {
+    if (!idempotencyKey) return 0n;
+    const now = this.#host.now();
+    return this.#memoryFences?.fence(idempotencyKey, now) || (this.receipts?.fence(idempotencyKey, now) ?? 0n);
+  }
+
+  #fencesInMemory(): MemoryFences {
+    this.#memoryFences ??= new MemoryFences(hashOf(this.#of));
+    return this.#memoryFences;
+  }
+
+  #queueFence(call: Call): void {
     call.fenced = true;
     this.#backlog ??= new Backlog();
     this.#backlog.writers[0].push(call);
@@ -258,11 +296,14 @@ export class Storage {
  * Returns the age at which an actor saves its first slot, which has these calls in it. If a fence could be saved at age 0,
  * every new or emptied actor would give out the same number, and an attempt that met it at one would pass it at the next.
  */
-function firstAge({ id, generation }: Generation, calls: readonly Call[]): number {
-  if (!calls.some((call) => call.fenced)) return 0;
+function firstAge(of: Generation, calls: readonly Call[]): number {
+  return calls.some((call) => call.fenced) ? hashOf(of) / 2 ** 32 : 0;
+}
+
+function hashOf({ id, generation }: Generation): number {
   let hash = 0;
   for (const character of id + generation) hash = Math.imul(hash ^ character.charCodeAt(0), 0x9e3779b1);
-  return (hash >>> 0) / 2 ** 32;
+  return hash >>> 0;
 }
 
 /**
