@@ -40,7 +40,7 @@ The protocol has three more fields, and HTTP has `Berth-Attempt`, `Berth-Fence` 
 - **The Go host took a fenced read after an inquest.** The call had by then gone to the key's next actor, which has no such fence, and could write there. An inquest now voids the first attempt, as it does at a gateway.
   `TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor` shows it.
 - **Hooks could leave no room for fences on a full disk.** The home then refused the Save, which ended the generation, and did so again at each try of the read. Receipts now have 4 MiB of tolerance to themselves,
-  which a hostile host can take too. `TestFencesHaveRoomThatHooksCannotTake` shows it. The room is still bounded, and the guarantees say so.
+  which a hostile host can take too. `TestFencesHaveRoomThatHooksCannotTake` shows it. Since [a later fix](bug-repeated-read-needs-room.md), most fences stay in memory while room is short.
 - **The TypeScript client over HTTP could fence off a slow read until its deadline.** The copy that it sends to a second node met the first try's fence, and that refusal overtook a large reply. The next try went the same way.
   A try that names a fence is now copied only after half of its time, and the client stays with the node that refused. So a node that freezes just then costs up to 5 s. `fence.test.ts` shows it.
 

@@ -14,4 +14,10 @@ Nothing is lost. Actors that are awake, inspections, backups, moves and destroys
 - Skip the hook. The handler then sees state that the hook was meant to prepare or migrate.
 - Keep its writes in memory, as for a destroy. A caller is then shown a value, such as a token that the hook drew, which the next generation does not have. Watching the keys that a handler reads is not enough, since the hook can pass the value on in memory.
 
+**No fix is possible for every hook.** Take one that saves a new random value at each wake, and a read that returns it. A right answer needs that value on disk, so each wake needs more room, and a full disk has only so much.
+A host cannot tell that hook from a harmless one. Two narrower ways were considered, and left out:
+
+- Keep such actors awake while room is short. Both tests below would then pass, since each wakes one actor again and again. But an actor that is already asleep would fail as before, and hosts would run short of memory too.
+- Save a hook's writes together with a delete that frees more. A full disk frees that space only after a compaction, and needs the hook's at once.
+
 **The tests.** `TestAReadWorksThoughItsHookForWakingHasNoRoom` and `TestAReadWorksThoughItsHookForWakingIsOverTheRate` in `internal/shard` are expected to fail.
