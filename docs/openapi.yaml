@@ -671,7 +671,7 @@ components:
       in: header
       description: |
         Repeating a request to the same actor under the same key does not do it twice. The key's next actor has
-        not heard of it, so pin the repeat as well; but a repeat of one of the key's last 16 destroys spares later actors. An actor remembers a call for 10 minutes of awake time, and its
+        not heard of it, so pin the repeat as well; but a repeat of a destroy spares later actors for at least 10 minutes. An actor remembers a call for 10 minutes of awake time, and its
         last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
         token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}

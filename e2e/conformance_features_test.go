@@ -180,6 +180,21 @@ func tellLate(s *story) {
 	s.until("the host has logged the lost message", func() bool { return strings.Contains(s.first.output(), "its handler had returned") })
 }
 
+// A connection is kept on a host that its actor then leaves. The send that is lost there closes the socket all the same.
+func tellKept(s *story) {
+	ada, bob := s.visit("ada", 1), s.visit("bob", 2)
+	ada.say("keep")
+	allHear("kept", ada, bob)
+	abroad := s.host(s.next, euWest)
+	s.serves(abroad, euWest, "k")
+	s.change("POST", "k/move", `{"home": "eu-west"}`)
+	other := unique()
+	s.serves(s.first, s.dc, other)
+	s.expectFrom(s.first, s.call(other, "sendKept", "", ""))
+	ada.closes(1012)
+	allHear("ada left with 1012", bob)
+}
+
 type probeSocket struct {
 	*story
 	conn *websocket.Conn

@@ -13,4 +13,4 @@ Clients pin every destroy to whichever actor they find. One that chose the pin b
 **The cost.** 35 bytes in the binding for each such destroy, and so at most 560. The TypeScript client over HTTP and the command send a key with every destroy, so theirs count too.
 A program that uses one idempotency key to destroy each actor of a key in turn now destroys only the first.
 
-A repeat that comes after 16 later destroys [is still not recognised](bug-old-destroy-forgotten.md).
+A repeat that came after 16 later destroys was not recognised, so [the list now also keeps all that are recent](bug-old-destroy-forgotten.md).

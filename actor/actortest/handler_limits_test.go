@@ -13,10 +13,8 @@ import (
 	"berth.dev/berth/internal/knownbug"
 )
 
-// P8: "If a message may have been lost, it closes and says so." The actor has slept in between, so the send is only logged,
-// and the socket goes on past the gap.
+// P8: "If a message may have been lost, it closes and says so." That holds when the generation that kept the connection has ended.
 func TestALateSendClosesItsSocketThoughTheActorHasSlept(t *testing.T) {
-	knownbug.Expect(t, "socket-drops-silently")
 	for name, sleeps := range map[string]bool{"awake": false, "asleep": true} {
 		t.Run(name, func(t *testing.T) {
 			captureLog(t)

@@ -90,6 +90,8 @@ func (a *Actor) refuse(m *wire.Request) *wire.Error {
 		return wire.Errorf(wire.CodeBadRequest, "a key is 1 to %d bytes of UTF-8", wire.MaxKey)
 	case len(m.Body) > wire.MaxBody && m.Method != wire.SocketMethod:
 		return wire.Errorf(wire.CodeTooLarge, "a body is at most %d bytes", wire.MaxBody)
+	case m.Method == wire.SocketMethod && m.Id != "" && m.Id != a.id:
+		return wire.Errorf(wire.CodeStaleActor, "the actor has been destroyed")
 	case i < 0:
 		return wire.Errorf(wire.CodeUnknownName, "the host does not run %s", wire.KindOf(a.key))
 	case !slices.Contains(a.h.host.Kinds[i].Methods, m.Method):

@@ -39,7 +39,7 @@ func main() {
 			"pad":  actor.JSON(func(c *actor.Context, s *state, n int) (string, error) { s.add(c); return strings.Repeat("x", n), nil }),
 			"hold": actor.JSON(addAndHold), "block": actor.JSON(block), "fail": actor.JSON(fail),
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
-			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),
+			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray), "sendKept": actor.JSON(sendKept),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
 			"note": actor.JSON(note), "tell": actor.JSON(tell),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
@@ -316,12 +316,23 @@ func onMessage(c *actor.Context, _ *state, conn actor.Conn, m actor.Message) err
 		c.Broadcast(actor.Text("overran"))
 	case "grow":
 		c.Put("grown", make([]byte, 1000))
+	case "keep":
+		kept.Store(&conn)
+		c.Broadcast(actor.Text("kept"))
 	case "answer late":
 		context.AfterFunc(c, func() { conn.Send(actor.Text("late")) })
 	default:
 		c.Broadcast(actor.Text(unquote(conn.Attachment()) + ": " + text))
 	}
 	return nil
+}
+
+// kept is a connection that outlives its handler, and its generation.
+var kept atomic.Pointer[actor.Conn]
+
+func sendKept(*actor.Context, *state, none) (none, error) {
+	kept.Load().Send(actor.Text("late"))
+	return none{}, nil
 }
 
 func onClose(c *actor.Context, _ *state, conn actor.Conn, code int, _ string) error {

@@ -180,7 +180,7 @@ func (g *Gateway) Stream(now time.Duration, m *wire.Request, caller Caller, done
 }
 
 func (g *Gateway) submit(now time.Duration, m *wire.Request, caller *Caller, done func(*wire.Reply)) {
-	if m.Method == wire.SocketMethod {
+	if m.Method == wire.SocketMethod && !reportsLostSend(m) {
 		done(&wire.Reply{Seq: m.Seq, Error: badRequest("a method is " + nameRule)})
 		return
 	}

@@ -13,7 +13,14 @@ func (g *Gateway) Sockets(now time.Duration) *sockets.Sockets {
 	return g.sockets
 }
 
-// newSockets gives them the only way to call wire.SocketMethod.
+// reportsLostSend reports whether a call of wire.SocketMethod is the one that a host may make. Only a host's request has a chain.
+func reportsLostSend(m *wire.Request) bool {
+	event := new(wire.SocketEvent)
+	return m.Op == wire.Op_CALL && m.Id != "" && len(m.Chain) > 0 && len(m.Body) <= wire.MaxBody &&
+		event.UnmarshalVT(m.Body) == nil && event.Kind == wire.SocketEvent_LOST_SEND
+}
+
+// newSockets gives them the only way to call wire.SocketMethod with any other event.
 func (g *Gateway) newSockets() *sockets.Sockets {
 	return sockets.New(sockets.Config{
 		Cluster: g.Cluster, Self: g.Self, Random: g.Random, Note: g.Note, FirstChannel: g.lastNumber,

@@ -15,8 +15,6 @@ const (
 	stagePatience = 7 * time.Second
 	maxHeld       = 1 << 14
 	maxChanges    = 1 << 10
-	// maxDestroys is how many of its destroys a key remembers. Each takes 35 bytes of its binding, in every datacenter.
-	maxDestroys = 16
 )
 
 // A destroy is marked, stopped and proposed. A move is also copied. A reschedule is only stopped.
@@ -120,6 +118,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if c.Op == wire.Op_RESCHEDULE {
 		return nil
 	}
+	if err := h.mayRememberDestroy(c); err != nil {
+		return err
+	}
 	if err := h.dir.NeedMajority(); err != nil {
 		return err
 	}
@@ -196,8 +197,7 @@ func (h *Home) stop(c *change) {
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
 		tombstone.LostLives = nil
 		if c.KeepToken {
-			kept := tombstone.Destroys[max(0, len(tombstone.Destroys)+1-maxDestroys):]
-			tombstone.Destroys = append(kept, &wire.Destroy{Token: c.Token, Id: c.Binding.Id})
+			tombstone.Destroys = h.destroysAfter(c.Change)
 		}
 		h.propose(c, tombstone)
 	default:

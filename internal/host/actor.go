@@ -224,6 +224,7 @@ func (s *Shard) evict(a *actor) {
 		s.turnAway(&w.held)
 		s.turnAway(&w.recalling)
 		s.turnAway(&w.queued)
+		s.reportUnsavedCloses(a)
 		s.disengage(a)
 	}
 	s.dropReceipts(a, never)

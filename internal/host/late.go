@@ -1,9 +1,11 @@
 package host
 
 import (
+	"slices"
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -39,43 +41,120 @@ func (a *actor) setWatch(w Watch) {
 }
 
 // LoseSend closes the connection that a late send was meant for.
-func (s *Shard) LoseSend(now time.Duration, c *Call, id string) {
-	if c.actor.sockets == nil {
-		return
-	}
-	if _, known := c.actor.sockets.connections.get(id); known {
-		s.closeLate(now, c.actor, id, nil)
-	}
-}
+func (s *Shard) LoseSend(now time.Duration, c *Call, id string) { s.lose(now, c.actor, id, nil) }
 
 // LoseBroadcast closes the connections that a late broadcast was meant for.
 func (s *Shard) LoseBroadcast(now time.Duration, c *Call, except []string) {
-	if c.actor.sockets == nil {
-		return
-	}
-	if _, some := c.actor.sockets.connections.ceiling(""); some {
-		s.closeLate(now, c.actor, "", except)
+	s.lose(now, c.actor, "", except)
+}
+
+// lose commits a close at once if the actor runs here, so that it is numbered ahead of anything that a handler goes on to send.
+func (s *Shard) lose(now time.Duration, sender *actor, to string, except []string) {
+	s.now = now
+	if a := s.actors[sender.id]; a == nil || a.phase != serving && a.phase != stopping {
+		s.reportLoss(sender, to, except)
+	} else if s.closeLate(a, to, except) {
+		s.advance(a)
 	}
 }
 
-// closeLate commits a close at once, so that it is numbered ahead of anything that a running handler goes on to send.
-func (s *Shard) closeLate(now time.Duration, a *actor, to string, except []string) {
-	if a.phase > stopping { // the generation can save nothing more
-		return
+// closeLate queues a close for a lost send's recipients, and reports whether the actor has any.
+func (s *Shard) closeLate(a *actor, to string, except []string) bool {
+	if a.sockets == nil {
+		return false
 	}
-	s.now = now
+	if first, ok := a.sockets.connections.ceiling(to); !ok || to != "" && first.key != to {
+		return false
+	}
 	post := &wire.Post{To: to, Except: except, Code: wire.CloseLost, Reason: lateReason}
 	// Nothing slows late sends as a full backlog does calls. One close for everybody keeps the Save within its limit.
 	if s.engage(a).backlog.size()+post.SizeVT() >= maxBacklog {
 		post.To, post.Except = "", nil
 	}
-	recipients := post.To + "\x00" + strings.Join(post.Except, "\x00")
-	if !a.sockets.lateCloses[recipients] {
+	if recipients := recipientsOf(post.To, post.Except); !a.sockets.lateCloses[recipients] {
 		if a.sockets.lateCloses == nil {
 			a.sockets.lateCloses = make(map[string]bool)
 		}
 		a.sockets.lateCloses[recipients] = true
 		a.commitSockets(&socketWrites{posts: []*wire.Post{post}})
 	}
-	s.advance(a)
+	return true
+}
+
+func recipientsOf(to string, except []string) string {
+	return to + "\x00" + strings.Join(except, "\x00")
+}
+
+const (
+	// maxLossReports bounds a shard's reports. Beyond it, one for all of an actor's connections takes the place of any more.
+	maxLossReports = 4 << 10
+	// A report is repeated after outcallPatience, and then ever more slowly up to this.
+	maxReportPatience = time.Minute
+)
+
+// lossReport tells an actor's next generation, on whichever host, of a send that was lost here. It is a call, so gateways find
+// the actor and wake it. It is repeated until the close has been saved, or the actor has no connections for good.
+type lossReport struct {
+	name     string // the actor's ID, and the recipients
+	request  *wire.Request
+	again    bool // another send has been lost since the request left, and connections may have been made in between
+	patience time.Duration
+	timer    timer.Timer
+}
+
+func (s *Shard) reportLoss(a *actor, to string, except []string) {
+	if s.closed || !slices.Contains(a.kind.Methods, wire.SocketMethod) {
+		return
+	}
+	name := a.id + recipientsOf(to, except)
+	if s.reportsByName[name] == nil && len(s.reports) >= maxLossReports || len(name) > wire.MaxBody/2 {
+		to, except, name = "", nil, a.id+recipientsOf("", nil)
+	}
+	if r := s.reportsByName[name]; r != nil {
+		r.again = true
+		return
+	}
+	event := &wire.SocketEvent{Kind: wire.SocketEvent_LOST_SEND, Connection: to, Except: except}
+	r := &lossReport{name: name, patience: outcallPatience, request: &wire.Request{
+		Op: wire.Op_CALL, Key: a.key, Id: a.id, Method: wire.SocketMethod, Body: wire.Marshal(event), Chain: []string{a.id},
+	}}
+	r.timer.Fire = func() { s.sendReport(r) }
+	s.reportsByName[name] = r
+	s.sendReport(r)
+}
+
+func (s *Shard) sendReport(r *lossReport) {
+	delete(s.reports, r.request.Seq)
+	s.lastOutcall++
+	r.request, r.again = r.request.CloneVT(), false
+	r.request.Seq = s.lastOutcall
+	s.reports[r.request.Seq] = r
+	s.send(s.leader, r.request)
+	s.timers.Set(&r.timer, s.now+r.patience)
+	r.patience = min(2*r.patience, maxReportPatience)
+}
+
+func (s *Shard) onReportAnswered(r *lossReport, err *wire.Error) {
+	switch code := err.GetCode(); {
+	case err == nil && r.again:
+		r.patience = outcallPatience
+		s.timers.Set(&r.timer, s.now+r.patience)
+	case err == nil, code == wire.CodeStaleActor, code == wire.CodeStateLost:
+		delete(s.reports, r.request.Seq)
+		delete(s.reportsByName, r.name)
+		s.timers.Stop(&r.timer)
+	}
+}
+
+// reportUnsavedCloses sees that the closes for late sends outlive a generation that ends before it has saved them.
+func (s *Shard) reportUnsavedCloses(a *actor) {
+	posts := a.work.saving.GetOutbox().GetPosts()
+	if unsent := a.work.backlog.sockets; unsent != nil {
+		posts = slices.Concat(posts, unsent.posts)
+	}
+	for _, post := range posts {
+		if post.Code == wire.CloseLost {
+			s.reportLoss(a, post.To, post.Except)
+		}
+	}
 }

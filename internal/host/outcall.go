@@ -107,6 +107,7 @@ func (c *Call) innerKey(to callIdentity, earlier int) string {
 // cycle refuses a call that its own actor is waiting for.
 func cycle(m *wire.Request) *wire.Error {
 	switch {
+	case m.Method == wire.SocketMethod: // it reports a lost send, and no handler waits for it
 	case slices.Contains(m.Chain, m.Id):
 		return wire.Errorf(wire.CodeCallCycle, "%s is waiting for this call", m.Key)
 	case len(m.Chain) > wire.MaxChain:

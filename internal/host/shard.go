@@ -45,6 +45,9 @@ type Shard struct {
 	lastOutcall uint64
 	locals      map[*actor][]*local
 
+	reports       map[uint64]*lossReport // by the seq of its last attempt
+	reportsByName map[string]*lossReport
+
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
 
@@ -65,6 +68,9 @@ func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 		locals:   make(map[*actor][]*local),
 		alarms:   make(map[*actor]alarms),
 		quotas:   make(map[string]*quota),
+
+		reports:       make(map[uint64]*lossReport),
+		reportsByName: make(map[string]*lossReport),
 	}
 }
 
@@ -78,7 +84,11 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Flow:
 		s.onFlow(f.From, m)
 	case *wire.Reply:
-		s.onReply(m)
+		if r := s.reports[m.Seq]; r != nil {
+			s.onReportAnswered(r, m.Error)
+		} else {
+			s.onReply(m)
+		}
 	case *wire.Lease:
 		if s.heed(f.From, m.Term) {
 			s.learnQuotas(m.Quotas...)

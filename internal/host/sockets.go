@@ -62,8 +62,14 @@ func (a *actor) withSockets() *sockets {
 // runEvent runs the hook for a socket's event, unless that has been handled already or is out of turn.
 func (s *Shard) runEvent(c *Call) {
 	own, event := c.actor.withSockets(), new(wire.SocketEvent)
-	if event.UnmarshalVT(c.Request.Body) != nil || event.Kind < wire.SocketEvent_CONNECT || event.Kind > wire.SocketEvent_SWEEP {
+	if event.UnmarshalVT(c.Request.Body) != nil || event.Kind < wire.SocketEvent_CONNECT || event.Kind > wire.SocketEvent_LOST_SEND {
 		s.hold(c, nil, wire.Errorf(wire.CodeBadRequest, "that is no event of a socket"))
+		return
+	}
+	if event.Kind == wire.SocketEvent_LOST_SEND {
+		s.closeLate(c.actor, event.Connection, event.Except)
+		s.hold(c, nil, nil)
+		s.flush(c.actor)
 		return
 	}
 	if event.Kind == wire.SocketEvent_SWEEP {

@@ -228,9 +228,14 @@ func (x *Binding) GetStays() []*Stay {
 
 // Destroy says which actor a destroy ended.
 type Destroy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The leader that proposed it, and when, in seconds on that leader's monotonic clock. See internal/home/destroys.go.
+	Datacenter    uint32 `protobuf:"varint,3,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	Life          uint32 `protobuf:"varint,4,opt,name=life,proto3" json:"life,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	ProposedAt    int64  `protobuf:"varint,6,opt,name=proposed_at,json=proposedAt,proto3" json:"proposed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +282,34 @@ func (x *Destroy) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Destroy) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
+	}
+	return 0
+}
+
+func (x *Destroy) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Destroy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Destroy) GetProposedAt() int64 {
+	if x != nil {
+		return x.ProposedAt
+	}
+	return 0
 }
 
 // Stay covers all the time that an actor has spent in one earlier home. Its numbers are lives of that home.
@@ -377,10 +410,17 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
-	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"/\n" +
+	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"{\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18\x03 \x01(\rR\n" +
+	"datacenter\x12\x12\n" +
+	"\x04life\x18\x04 \x01(\rR\x04life\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vproposed_at\x18\x06 \x01(\x03R\n" +
+	"proposedAt\"{\n" +
 	"\x04Stay\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\x01 \x01(\rR\n" +

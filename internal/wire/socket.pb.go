@@ -35,6 +35,8 @@ const (
 	SocketEvent_CLOSE   SocketEvent_Kind = 3
 	// Close one connection of a party whose gateway has gone. Answered with its ID, or nothing if none is left.
 	SocketEvent_SWEEP SocketEvent_Kind = 4
+	// From a host, whose generation of the actor has ended: a send was late, so close its recipients. Answered with nothing.
+	SocketEvent_LOST_SEND SocketEvent_Kind = 5
 )
 
 // Enum value maps for SocketEvent_Kind.
@@ -45,6 +47,7 @@ var (
 		2: "MESSAGE",
 		3: "CLOSE",
 		4: "SWEEP",
+		5: "LOST_SEND",
 	}
 	SocketEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -52,6 +55,7 @@ var (
 		"MESSAGE":          2,
 		"CLOSE":            3,
 		"SWEEP":            4,
+		"LOST_SEND":        5,
 	}
 )
 
@@ -82,12 +86,12 @@ func (SocketEvent_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_berth_v1_socket_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// SocketEvent is the body of a call to the method "$socket", which only a gateway can make.
+// SocketEvent is the body of a call to the method "$socket", which only a gateway can make, but for LOST_SEND.
 type SocketEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  SocketEvent_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=berth.v1.SocketEvent_Kind" json:"kind,omitempty"`
 	// A party, a dash and a number. A party is 20 characters that name one gateway's sockets to one actor.
-	// Of SWEEP: only the party.
+	// Of SWEEP: only the party. Of LOST_SEND: nothing, if it was a broadcast.
 	Connection string `protobuf:"bytes,2,opt,name=connection,proto3" json:"connection,omitempty"`
 	// Of MESSAGE: from 1 on each connection.
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
@@ -97,8 +101,10 @@ type SocketEvent struct {
 	Code   uint32 `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Of CONNECT: the URL's query, still encoded, and where the socket is.
-	Query         string `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
-	Datacenter    string `protobuf:"bytes,9,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	Query      string `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
+	Datacenter string `protobuf:"bytes,9,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	// Of LOST_SEND: the connections that a broadcast left out.
+	Except        []string `protobuf:"bytes,10,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +200,13 @@ func (x *SocketEvent) GetDatacenter() string {
 		return x.Datacenter
 	}
 	return ""
+}
+
+func (x *SocketEvent) GetExcept() []string {
+	if x != nil {
+		return x.Except
+	}
+	return nil
 }
 
 // Connection is what a host saves of one.
@@ -809,7 +822,7 @@ var File_berth_v1_socket_proto protoreflect.FileDescriptor
 
 const file_berth_v1_socket_proto_rawDesc = "" +
 	"\n" +
-	"\x15berth/v1/socket.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xcd\x02\n" +
+	"\x15berth/v1/socket.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xf4\x02\n" +
 	"\vSocketEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.berth.v1.SocketEvent.KindR\x04kind\x12\x1e\n" +
 	"\n" +
@@ -823,13 +836,16 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\x05query\x18\b \x01(\tR\x05query\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\t \x01(\tR\n" +
-	"datacenter\"L\n" +
+	"datacenter\x12\x16\n" +
+	"\x06except\x18\n" +
+	" \x03(\tR\x06except\"[\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCONNECT\x10\x01\x12\v\n" +
 	"\aMESSAGE\x10\x02\x12\t\n" +
 	"\x05CLOSE\x10\x03\x12\t\n" +
-	"\x05SWEEP\x10\x04\"|\n" +
+	"\x05SWEEP\x10\x04\x12\r\n" +
+	"\tLOST_SEND\x10\x05\"|\n" +
 	"\n" +
 	"Connection\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x1e\n" +

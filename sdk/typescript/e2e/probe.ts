@@ -18,6 +18,8 @@ type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number; 
 
 const name = process.argv[2] as string;
 let overran = false;
+/** A connection that outlives its handler, and its generation. */
+let kept: { send(message: string): void } | undefined;
 
 function note(c: C, event: string): void {
   c.state.log += `${event};`;
@@ -86,6 +88,7 @@ const probe = actor({
       if (how === "large") c.kv.put("large", "x".repeat(3 << 20));
       else throw how === "panic" ? new TypeError("a bug") : new Error("no");
     },
+    sendKept: () => kept?.send("late"),
     crash: () => exitIf(true),
     async pause(c, ms: number) {
       await sleep(ms);
@@ -184,7 +187,9 @@ const probe = actor({
       overran = true;
       await once(c.signal, "abort");
     }
-    if (message === "bye") connection.close(4000, "bye");
+    if (message === "keep") kept = connection;
+    if (message === "keep") c.broadcast("kept");
+    else if (message === "bye") connection.close(4000, "bye");
     else if (message === "fail") throw new Error("no");
     else if (message === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));
     else if (message === "answer late") setTimeout(() => connection.send("late"));

@@ -5,7 +5,6 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { actor, type Connection } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
 
 const quiet = { info() {}, warn() {}, error() {} };
 
@@ -63,7 +62,7 @@ test("different keys hold different values", async () => {
   deepEqual(await handle.call.get(first), "mine");
 });
 
-knownBug("socket-drops-silently", "a socket that lost a message closes though its actor has slept", async () => {
+test("a socket that lost a message closes though its actor has slept", async () => {
   let kept: Connection | undefined;
   const room = actor({
     name: "room",

@@ -139,7 +139,7 @@ knownBug("call-timeout-ignored", "a callTimeout is honoured or refused", async (
   equal(signal?.aborted, false, "a callTimeout of 120 s is accepted, and the alarm's hook is given up on within 15 s");
 });
 
-knownBug("socket-drops-silently", "a late send closes its socket though the actor has slept", async () => {
+test("a late send closes its socket though the actor has slept", async () => {
   let kept: Connection<unknown> | undefined;
   const room = actor({
     name: "room",

@@ -10,6 +10,7 @@ import { Question } from "./question.js";
 import { Runner } from "./runner.js";
 import type { Shard } from "./shard.js";
 import { decodeSlot } from "./slots.js";
+import { reportUnsavedCloses } from "./sockets.js";
 import { Storage } from "./storage.js";
 import { Table } from "./table.js";
 import { Suspect } from "./trials.js";
@@ -136,6 +137,7 @@ export class Actor implements Generation {
     this.#runner.evict();
     this.calls.turnAwayWaiting();
     this.#question.answered();
+    reportUnsavedCloses(this);
     this.checkWatch();
     this.locals?.clear();
     this.storage.receipts?.expire(Number.POSITIVE_INFINITY);

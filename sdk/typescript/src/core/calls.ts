@@ -7,6 +7,7 @@ import { type Attempt, answer, Call, Usage } from "./call.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
 import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
+import { SOCKET_METHOD } from "./sockets.js";
 
 const MAX_ATTEMPTS = 16;
 const MAX_CHAIN = 16;
@@ -60,7 +61,8 @@ export class Calls {
       this.#answer(attempt, KEY_IN_USE, false);
       return;
     }
-    const cycle = request.chain.length > MAX_CHAIN || request.chain.includes(this.#actor.id);
+    const waitedFor = request.method !== SOCKET_METHOD; // no handler waits for the report of a lost send
+    const cycle = waitedFor && (request.chain.length > MAX_CHAIN || request.chain.includes(this.#actor.id));
     const refusal = cycle
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
       : earlier

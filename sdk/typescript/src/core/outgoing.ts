@@ -32,13 +32,17 @@ export class Outgoing {
     this.#shard = shard;
   }
 
+  nextSeq(): bigint {
+    return ++this.#lastSeq;
+  }
+
   /** Resolves with the reply, or with an error once the time is up or the turn is over. */
   ask(turn: Turn, request: Request, timeout: number): Promise<Reply> {
     return new Promise((resolve) => {
       const deadline = Math.min(turn.deadline, this.#shard.host.now() + Math.min(timeout, MAX_TIMEOUT));
       const pending = { turn, request, deadline, resolve, sends: 0, sentIn: 0n, againAt: 0 };
       const siblings = this.#byTurn.get(turn) ?? new Set();
-      request.seq = ++this.#lastSeq;
+      request.seq = this.nextSeq();
       this.#bySeq.set(request.seq, pending);
       this.#byTurn.set(turn, siblings.add(pending));
       if (turn.over) this.abandon(turn);

@@ -14,6 +14,7 @@ import { BulkLine } from "./bulk.js";
 import { type Attempt, answer, Usage } from "./call.js";
 import { Drain } from "./drain.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
+import { LossReports } from "./loss-reports.js";
 import { Outgoing } from "./outgoing.js";
 import { Quotas } from "./quota.js";
 import type { Stream } from "./stream.js";
@@ -39,6 +40,7 @@ export class Shard {
   readonly bulk = new BulkLine();
   readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
+  readonly lossReports = new LossReports(this);
   readonly timers: Timers;
 
   readonly #index: number;
@@ -73,6 +75,16 @@ export class Shard {
   /** With those that are over, and still remembered. */
   get actors(): Iterable<Actor> {
     return this.#actors.values();
+  }
+
+  get closed(): boolean {
+    return this.#stage === "closed";
+  }
+
+  /** Returns the generation of an actor that can save here, if there is one. */
+  running(id: string): Actor | undefined {
+    const actor = this.#actors.get(id);
+    return actor?.phase === "serving" || actor?.phase === "stopping" ? actor : undefined;
   }
 
   send(node: number, message: Message): void {
@@ -157,6 +169,7 @@ export class Shard {
         break;
       case "berth.v1.Reply":
         this.outgoing.onReply(m);
+        this.lossReports.onReply(m);
         break;
       case "berth.v1.Trial":
         this.host.trials?.onEcho(m);

@@ -6,6 +6,7 @@ import * as wire from "../wire/messages.js";
 import type { Actor } from "./actor.js";
 import { type Bytes, fromArray, toArray } from "./bytes.js";
 import { Failure, MAX_BODY, MAX_TIMEOUT, NO_REPLY, type Outcome } from "./host.js";
+import type { Recipients } from "./loss-reports.js";
 import { asHost } from "./origin.js";
 import type { Storage } from "./storage.js";
 import { type Entries, scan } from "./table.js";
@@ -80,7 +81,8 @@ export class Numbering {
 }
 
 /** Returns what to run for a call to `$socket`, or its outcome if nothing is to be. */
-export function socketTask({ entries, numbering }: Storage, body: Uint8Array): Task | Outcome {
+export function socketTask(storage: Storage, body: Uint8Array): Task | Outcome {
+  const { entries, numbering } = storage;
   let event: wire.SocketEvent;
   try {
     event = fromBinary(wire.SocketEventSchema, body);
@@ -111,6 +113,9 @@ export function socketTask({ entries, numbering }: Storage, body: Uint8Array): T
       return known ? closeTask(event, known) : NO_REPLY;
     case wire.SocketEvent_Kind.SWEEP:
       return sweepTask(entries, event) ?? NO_REPLY;
+    case wire.SocketEvent_Kind.LOST_SEND:
+      closeLate(storage, { to: id, except: event.except });
+      return NO_REPLY;
     default:
       return new Failure("bad_request", "an unknown kind of event");
   }
@@ -155,20 +160,30 @@ function closeTask(told: wire.SocketEvent, { attachment, failure }: wire.Connect
 // A send is late if its handler has already returned, as when it comes from a timer or through a connection that was kept.
 // No call is left to save it with, so it is lost. A socket must never go on past a gap, so the host posts a close in its place.
 
-export function loseSend(actor: Actor, to: string): void {
-  if (actor.storage.entries.get(keyOf(to)) !== undefined) closeLate(actor, { to });
-}
+export const loseSend = (sender: Actor, to: string): void => lose(sender, { to, except: [] });
 
-export function loseBroadcast(actor: Actor, except: string[]): void {
-  if (actor.storage.entries.ceiling(keyOf(""))?.startsWith(CONNECTION)) closeLate(actor, { except });
-}
+export const loseBroadcast = (sender: Actor, except: string[]): void => lose(sender, { to: "", except });
 
-/** Commits a close at once, so that it is numbered ahead of anything that a running handler goes on to send. */
-function closeLate(actor: Actor, recipients: { to?: string; except?: string[] }): void {
-  if (actor.phase !== "serving" && actor.phase !== "stopping") return; // the generation can save nothing more
-  const close = create(wire.PostSchema, { ...recipients, code: CLOSE_LOST, reason: LATE_REASON });
+/** Commits a close at once if the actor runs here, so that it is numbered ahead of anything that a handler goes on to send. */
+function lose(sender: Actor, recipients: Recipients): void {
+  const actor = sender.shard.running(sender.id);
   // This is the user's code, which may be running in the middle of the host's.
-  if (actor.storage.commitLateClose(close)) asHost(() => queueMicrotask(() => actor.advance()));
+  if (!actor) asHost(() => sender.shard.lossReports.add(sender, recipients));
+  else if (closeLate(actor.storage, recipients)) asHost(() => queueMicrotask(() => actor.advance()));
+}
+
+/** Queues a close for a lost send's recipients, and reports whether it did. */
+function closeLate(storage: Storage, { to, except }: Recipients): boolean {
+  const first = storage.entries.ceiling(keyOf(to));
+  if (to === "" ? !first?.startsWith(CONNECTION) : first !== keyOf(to)) return false;
+  return storage.commitLateClose(create(wire.PostSchema, { to, except, code: CLOSE_LOST, reason: LATE_REASON }));
+}
+
+/** Sees that the closes for late sends outlive a generation that ends before it has saved them. */
+export function reportUnsavedCloses(actor: Actor): void {
+  for (const post of actor.storage.unsavedPosts) {
+    if (post.code === CLOSE_LOST) actor.shard.lossReports.add(actor, post);
+  }
 }
 
 // The rest is for handlers, from which a connection that is closing is hidden.

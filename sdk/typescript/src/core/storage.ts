@@ -90,6 +90,10 @@ export class Storage {
     return this.saved + (this.inFlight ? 1 : 0) + (this.#backlog ? 1 : 0);
   }
 
+  get unsavedPosts(): Post[] {
+    return [...(this.inFlight?.save.outbox?.posts ?? []), ...(this.#backlog?.posts ?? [])];
+  }
+
   get clogged(): boolean {
     return (this.#backlog?.bytes ?? 0) >= MAX_BACKLOG;
   }
