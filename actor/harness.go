@@ -18,7 +18,7 @@ type harnessed struct {
 }
 
 func newHarnessed(world harness.World, kinds any) (harness.Host, error) {
-	s := &server{values: context.Background(), log: slog.Default(), now: world.Now}
+	s := &server{values: context.Background(), log: slog.Default(), now: world.Now, checksState: true}
 	if err := s.compile(kinds.([]Kind)); err != nil {
 		return harness.Host{}, err
 	}

@@ -86,6 +86,18 @@ func TestACallFailsIfUnknownFieldsAreInDoubt(t *testing.T) {
 	saves(t, `{"Todo":[{ "name": "Cy" }]}`, func(s *state) { s.Todo[0].Name = "Di" }, `{"Todo":[{"Name":"Di"}]}`)
 }
 
+func TestANestedFieldCanBeDroppedOnPurpose(t *testing.T) {
+	type before struct {
+		Name  string
+		Email string `json:",omitzero"`
+	}
+	type after struct{ Name string }
+	refuses(t, `[{"Name":"Ada","Email":"a"}]`, func(s *[]after) { (*s)[0].Name = "Eve" }, "omitzero")
+	saves(t, `[{"Name":"Ada","Email":"a"}]`, func(s *[]before) { (*s)[0].Email = "" }, `[{"Name":"Ada"}]`)
+	saves(t, `[{"Name":"Ada","Email":""}]`, func(s *[]before) { (*s)[0].Name = "Eve" }, `[{"Name":"Eve"}]`)
+	saves(t, `[{"Name":"Ada"}]`, func(s *[]after) { (*s)[0].Name = "Eve" }, `[{"Name":"Eve"}]`)
+}
+
 // cart encodes a member that it never decodes.
 type cart struct{ Items int }
 

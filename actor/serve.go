@@ -110,6 +110,8 @@ type server struct {
 	now      func() time.Duration
 	grace    time.Duration
 
+	checksState bool // see stateWatch
+
 	receipts int // in all shards, at the last tick
 	beatNow  chan struct{}
 	links
@@ -127,6 +129,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
+	s.checksState = os.Getenv("BERTH_HOST_CHECK_STATE") == "1"
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"errors"
-	"fmt"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -18,6 +17,9 @@ import (
 
 // maxDetail bounds the text of a handler's error, in bytes.
 const maxDetail = 4 << 10
+
+// panicDetail is all that a caller hears of a panic. Nobody chose its text for callers, so that may hold secrets.
+const panicDetail = "the handler failed unexpectedly: see its host's log"
 
 // shard drives one host.Shard. It has no goroutine: whoever has an event takes the lock and delivers it.
 type shard struct {
@@ -64,7 +66,7 @@ func (c *Context) handle() {
 		}
 		cause := recover()
 		s.log.Error("handler panicked", "key", request.Key, "method", request.Method, "panic", cause, "stack", string(debug.Stack()))
-		c.finish(span, nil, failure(wire.CodeActorPanic, fmt.Sprint("the handler panicked: ", cause)))
+		c.finish(span, nil, failure(wire.CodeActorPanic, panicDetail))
 	}()
 	reply, err := run(c, request.Body)
 	var problem *wire.Error

@@ -27,7 +27,8 @@ type Kind interface {
 //
 // Fields of a saved state that S lacks are kept, as after a deploy is rolled back. A struct inside S that has such fields, at any
 // depth, can be read and removed. A call fails if it changes, moves or replaces one, or removes one and adds or changes another of
-// its type, since nothing shows whose the fields then are. So keep a field in its type for as long as any saved state has it.
+// its type, since nothing shows whose the fields then are. To drop a nested field, keep it in its type with the option
+// omitzero, and clear it: it can go once no saved state has it.
 type Spec[S any] struct {
 	// Name is the actor name by which callers know the kind.
 	Name string
@@ -198,8 +199,10 @@ func withState[S any](method Method[S], zero []byte) handler {
 		}
 		if after != nil {
 			ctx.put(stateKey, after)
+		} else {
+			after = before
 		}
-		watch.start()
+		watch.start(after)
 		return reply, nil
 	}
 }

@@ -50,7 +50,7 @@ func checkUnknown(t reflect.Type, saved, before, merged json.RawMessage) error {
 	for _, v := range old {
 		if v.unknown != "" && left[v.valueID] > 0 && (appeared[v.of] || v.looksLike(kept)) {
 			return fmt.Errorf("state%s was saved with %s, which this program's type lacks, so it cannot be changed, moved or replaced: "+
-				"add that to the type", v.path, v.unknown)
+				"add that to the type; to drop a field, keep it with the option omitzero, and clear it", v.path, v.unknown)
 		}
 	}
 	return nil

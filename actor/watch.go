@@ -18,11 +18,16 @@ import (
 // Go cannot trap such a write, so the state is compared with a checksum when the actor's next handler starts, or its
 // generation ends. The late writer may be running then, so the comparison follows no pointer and ranges over no map: that
 // could read past the end of a slice, or end the whole host. It reads only the memory that was listed when the handler returned.
+//
+// That misses a value that is replaced in a map. So under actortest and `berth dev`, where a program's bug had better end
+// its host than go unseen, the whole state is also compared with what was saved.
 type stateWatch[S any] struct {
 	state     S
 	layout    *layout
 	footprint footprint
 	sum       atomic.Uint64 // 0 until the handler has succeeded
+	thorough  bool
+	saved     []byte // if thorough
 	log       *slog.Logger
 	key       string
 	method    string
@@ -34,12 +39,16 @@ var watchSeed = maphash.MakeSeed()
 func watchState[S any](ctx *Context, layout *layout) *stateWatch[S] {
 	request := ctx.call.Request
 	w := &stateWatch[S]{layout: layout, log: ctx.shard.server.log, key: request.Key, method: request.Method}
+	w.thorough = ctx.shard.server.checksState
 	ctx.withCall(func(call *host.Call) { call.SetWatch(w) })
 	return w
 }
 
 // start is called once the state has been encoded, after which no change to it is saved.
-func (w *stateWatch[S]) start() {
+func (w *stateWatch[S]) start(saved []byte) {
+	if w.thorough {
+		w.saved = saved
+	}
 	if w.layout.indirect {
 		w.footprint.add(w.layout, reflect.ValueOf(&w.state).Elem(), 0)
 	}
@@ -49,9 +58,19 @@ func (w *stateWatch[S]) start() {
 // Check implements host.Watch.
 func (w *stateWatch[S]) Check() {
 	sum := w.sum.Load()
-	if sum != 0 && sum != w.checksum() {
+	if sum != 0 && (sum != w.checksum() || w.thorough && w.differsFromSaved()) {
 		w.log.Error("a change to the state was lost, because its handler had returned", "key", w.key, "method", w.method)
 	}
+}
+
+func (w *stateWatch[S]) differsFromSaved() (differs bool) {
+	defer func() { differs = recover() != nil || differs }() // the program's own encoding runs here, outside any handler
+	found := new(S)
+	if json.Unmarshal(w.saved, found) != nil || reflect.DeepEqual(&w.state, found) {
+		return false
+	}
+	_, differs = difference(reflect.ValueOf(&w.state).Elem(), reflect.ValueOf(found).Elem())
+	return differs
 }
 
 func (w *stateWatch[S]) checksum() uint64 {

@@ -3,8 +3,55 @@ package actor
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
+
+	"berth.dev/berth/internal/knownbug"
 )
+
+// actortest makes the thorough check, and so would hide a fault in the one that every host makes.
+func lateChangeIsLogged[S any](state S, change func(*S)) bool {
+	var logged strings.Builder
+	w := &stateWatch[S]{state: state, layout: layoutFor[S](), log: slog.New(slog.NewTextHandler(&logged, nil))}
+	w.start(nil)
+	change(&w.state)
+	w.Check()
+	return logged.Len() > 0
+}
+
+func TestEveryHostReportsALateChangeToTheTypedState(t *testing.T) {
+	type item struct{ Names []string }
+	type state struct {
+		Count int
+		Seen  map[string]bool
+		Items []*item
+		ByID  map[string]*item
+		Any   any
+	}
+	for name, change := range map[string]func(*state){
+		"a field":               func(s *state) { s.Count++ },
+		"an append":             func(s *state) { s.Items = append(s.Items, nil) },
+		"a new key":             func(s *state) { s.Seen["late"] = true },
+		"an element":            func(s *state) { s.Items[0].Names[0] = "late" },
+		"a pointee":             func(s *state) { s.Items[0].Names = nil },
+		"a pointee in a map":    func(s *state) { s.ByID["a"].Names[0] = "late" },
+		"a map in an interface": func(s *state) { s.Any.([]any)[0].(map[string]any)["late"] = 1 },
+		"nothing":               func(*state) {},
+	} {
+		left := state{1, map[string]bool{}, []*item{{[]string{"a"}}}, map[string]*item{"a": {[]string{"a"}}}, []any{map[string]any{}}}
+		if logged := lateChangeIsLogged(left, change); logged != (name != "nothing") {
+			t.Errorf("%s has changed, and logged is %t", name, logged)
+		}
+	}
+}
+
+func TestEveryHostReportsALateChangeToAValueOfAMap(t *testing.T) {
+	knownbug.Expect(t, "late-write-is-silent")
+	if !lateChangeIsLogged(map[string]int{"ann": 0}, func(scores *map[string]int) { (*scores)["ann"]++ }) {
+		t.Error("the change is lost, and nothing is logged")
+	}
+}
 
 // BenchmarkWatch compares the watch on a typed state with the decoding and encoding that every call has anyway.
 func BenchmarkWatch(b *testing.B) {
@@ -35,7 +82,7 @@ func benchmarkWatch[S any](b *testing.B, name string, state S) {
 	b.Run(name+"/watch", func(b *testing.B) {
 		for b.Loop() {
 			w := &stateWatch[S]{state: state, layout: layout}
-			w.start()
+			w.start(nil)
 			w.Check()
 		}
 	})

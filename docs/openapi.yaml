@@ -741,7 +741,7 @@ components:
         | 413 | `too_large` | no | Something exceeds its limit. |
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
-        | 500 | `actor_panic` | no | The handler panicked. The call saved nothing. |
+        | 500 | `actor_panic` | no | The handler panicked, and only its host's log says how. The call saved nothing. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |

@@ -214,6 +214,13 @@ func tellRepeat(s *story) {
 func tellFail(s *story) {
 	s.fails("fail", `"error"`, "actor_error")
 	s.fails("fail", `"panic"`, "actor_panic")
+	if a := s.ask("POST", "k/call/fail", `"panic"`, unique()); a.Code != "actor_panic" || strings.Contains(a.Body, "a bug") {
+		s.Fatalf("the caller of a handler that panics gets %s", a.Body)
+	}
+	s.until("the host has logged the panic", func() bool { return strings.Contains(s.first.output(), "a bug") })
+	if a := s.ask("POST", "k/call/fail", `"error"`, unique()); !strings.Contains(a.Body, `"detail":"no"`) {
+		s.Fatalf("the caller of a handler that says no gets %s", a.Body)
+	}
 	s.fails("fail", `"large"`, "too_large")
 	s.fails("fail", `{not json`, "bad_request")
 	s.fails("missing", "", "unknown_method")

@@ -1,9 +1,13 @@
-# The text of an unexpected exception reaches the caller
+# The text of an unexpected exception reached the caller
 
-**Open.** The text of a panic, or of an unexpected exception, goes to the caller, and may hold secrets.
+**How it showed.** The text of a panic, or of an unexpected exception, went to the caller, or into a socket's close. It could hold secrets, such as a database's URL.
 
-**Cause.** Both SDKs use that text as the detail of `actor_panic`.
+**Cause.** Both SDKs used that text as the detail of `actor_panic`. TypeScript also took Node's own errors, and any thrown object, for a handler's way of saying no, and sent those as `actor_error`.
 
-**Fix.** None has been tried yet.
+**Fix.** `actor_panic` has one fixed detail in both SDKs, and the text and stack go to the host's log. In TypeScript it now covers every error of the language, those of Node (with an `errno`, a `syscall` or a code `ERR_…`), and thrown values that are neither an `Error` nor a string.
 
-**Tests,** which are expected to fail. "The text of an unexpected exception stays out of the caller's error", in `overrun.test.ts`.
+An error that a Go handler returns still reaches its caller. So does any other `Error` in TypeScript, since nothing tells a library's class from the program's own. A handler that lets a library's error out has given it to its caller, in either language.
+
+**Tests.** `TestTheTextOfAPanicGoesOnlyToTheLog` in `actor/actortest`, with a mutant; `exceptions.test.ts`; and the story `fail` of `TestConformance`.
+
+**Cost.** A developer reads the host's log to see what went wrong. That includes TypeScript's refusals of a state that cannot be saved, which are a `TypeError`; tests that looked for their text in the caller's error now look in the log.

@@ -22,5 +22,6 @@ And a type of another module decides which of its unexported fields are its valu
 **Tests.** `actor/lost_fields_test.go`, and two mutants. Five cases in `actor/state_test.go` demanded a guess, and now demand a refusal: "inside a struct" and "a list that moves", which moved to
 `TestACallFailsIfUnknownFieldsAreInDoubt`, and three lines of `TestUnknownFieldsStayWithTheirValues`.
 
-**The cost.** While a rollback lasts, calls that change a nested struct with a newer field fail. So do those of a program that has dropped a nested field which saved states still have: keep it with `omitempty`, and clear it.
+**The cost.** While a rollback lasts, calls that change a nested struct with a newer field fail. So do those of a program that has dropped a nested field which saved states still have: keep it with `omitzero`, and clear it (`TestANestedFieldCanBeDroppedOnPurpose`).
+A struct behind an unchanged pointer gets no exception, since `*p = other` replaces it too.
 A write walks the state up to three more times if the saved bytes are not this program's own encoding.

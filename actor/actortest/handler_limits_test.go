@@ -99,7 +99,6 @@ func TestACallTimeoutIsHonouredOrRefused(t *testing.T) {
 
 // A change to the typed state after its handler has returned is lost, and must be reported, at least in a unit test.
 func TestALateChangeToAValueOfAMapIsReported(t *testing.T) {
-	knownbug.Expect(t, "late-write-is-silent")
 	type state struct{ Scores map[string]int }
 	for name, key := range map[string]string{"a new key": "bob", "a key that it has": "ann"} {
 		t.Run(name, func(t *testing.T) {

@@ -54,7 +54,7 @@ func keepWhatIsLeft(_ *actor.Context, b *board) error {
 }
 
 func join(ctx *actor.Context, b *board, conn actor.Conn, r actor.ConnectRequest) error {
-	if b.People++; b.People > maxPeople {
+	if b.People = countPeople(ctx); b.People > maxPeople {
 		return errors.New("the board is crowded")
 	}
 	if b.Edition == "" {
@@ -69,9 +69,17 @@ func join(ctx *actor.Context, b *board, conn actor.Conn, r actor.ConnectRequest)
 }
 
 func leave(ctx *actor.Context, b *board, conn actor.Conn, _ int, _ string) error {
-	b.People--
+	b.People = countPeople(ctx)
 	ctx.Broadcast(event{Left: conn.ID()}.message())
 	return nil
+}
+
+// countPeople starts afresh each time. A count that went up and down would drift, since a close hook that fails saves nothing.
+func countPeople(ctx *actor.Context) (people int) {
+	for range ctx.Conns() {
+		people++
+	}
+	return people
 }
 
 // hear handles one message. An error closes that socket, and changes nothing.

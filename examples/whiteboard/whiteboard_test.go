@@ -2,6 +2,7 @@ package whiteboard
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -165,6 +166,20 @@ func TestNonsenseClosesOnlyItsOwnSocket(t *testing.T) {
 		t.Fatal(err)
 	}
 	bob.sees("0:p1")
+}
+
+// A connection goes though its close hook fails, as one does that overruns, and that hook's changes are dropped.
+func TestAFailedCloseHookDoesNotLeaveSomebodyOnTheBoard(t *testing.T) {
+	kind := Kind().(actor.Spec[board])
+	kind.OnClose = func(*actor.Context, *board, actor.Conn, int, string) error { return errors.New("no") }
+	h := actortest.NewHost(kind)
+	t.Cleanup(h.Close)
+	a := h.Actor("whiteboard", "harbour")
+	visit(t, a, "", 0).Close(1000, "")
+	visit(t, a, "", 0)
+	if people := actortest.State[board](a).People; people != 1 {
+		t.Errorf("%d people are on the board, which has one socket", people)
+	}
 }
 
 func TestPeopleComeAndGo(t *testing.T) {

@@ -76,13 +76,14 @@ func nameOf(command []string) string {
 }
 
 // HostEnvironment returns the variables from which every SDK's host and client learn where they are.
+// They also have a Go host look more closely for late changes to a typed state than it would in production.
 func HostEnvironment(m Manifest, dc, name string) []string {
 	var addresses, urls []string
 	for _, p := range m.Nodes(dc) {
 		addresses, urls = append(addresses, p.Address), append(urls, p.URL)
 	}
 	return []string{
-		"BERTH_HOST_NAME=" + name, "BERTH_CA=" + m.CA,
+		"BERTH_HOST_NAME=" + name, "BERTH_CA=" + m.CA, "BERTH_HOST_CHECK_STATE=1",
 		"BERTH_NODES=" + strings.Join(addresses, ","), "BERTH_URL=" + strings.Join(urls, ","),
 	}
 }

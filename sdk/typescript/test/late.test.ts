@@ -6,6 +6,16 @@ import { setImmediate } from "node:timers/promises";
 import { actor, type Connection, type Context } from "@berth/sdk";
 import { TestCluster } from "@berth/sdk/testing";
 
+/** Returns a log, and a check that a call fails as a bug does, with the reason in that log. */
+function watchedLog() {
+  const errors: string[] = [];
+  const failsWith = async (call: Promise<unknown>, reason: RegExp) => {
+    await rejects(call, { code: "actor_panic" });
+    match(errors.splice(0).join(), reason);
+  };
+  return { log: { info() {}, warn() {}, error: (text: string) => void errors.push(text) }, failsWith };
+}
+
 type Act = (c: Context<{ list: number[] }, string>, kept: Connection<string>) => unknown;
 
 /** A room with two sockets. `late` acts through the context and connection of the first one's onConnect. */
@@ -135,10 +145,11 @@ test("a property may be deleted, unless its initial value would come back", asyn
     state: { name: "Ada" } as Record<string, string>,
     methods: { set: (c, key: string) => (c.state[key] = "x"), remove: (c, key: string) => delete c.state[key] },
   });
-  const ada = new TestCluster([user], { log: { info() {}, warn() {}, error() {} } }).actor(user, "k");
+  const { log, failsWith } = watchedLog();
+  const ada = new TestCluster([user], { log }).actor(user, "k");
   await ada.call.set("other");
   await ada.call.remove("other");
-  await rejects(ada.call.remove("name"), { detail: /state.name was deleted/ });
+  await failsWith(ada.call.remove("name"), /state.name was deleted/);
   deepEqual(ada.state, { name: "Ada" });
 });
 
@@ -179,11 +190,11 @@ for (const [name, value] of Object.entries(unsaveable)) {
       onConnect: (_, connection) => connection.attach(nested),
       onAlarm() {},
     });
-    const log = { info() {}, warn() {}, error() {} };
+    const { log, failsWith } = watchedLog();
     const kept = new TestCluster([keeper], { log }).actor(keeper, "k");
     const detail = name === "circular" ? /circular/ : new RegExp(`\\.a\\[0\\]\\.b.* ${name}`);
     for (const attempt of [kept.call.state, kept.call.kv, kept.call.alarm, () => kept.connect()]) {
-      await rejects(attempt(), { code: "actor_panic", detail });
+      await failsWith(attempt(), detail);
     }
     deepEqual(kept.state, {});
     const methods = { get() {} };
@@ -197,9 +208,10 @@ test("a property may be undefined, unless its initial value would come back", as
     state: { name: "Ada" } as Record<string, string | undefined>,
     methods: { unset: (c, key: string) => (c.state[key] = undefined) },
   });
-  const ada = new TestCluster([user], { log: { info() {}, warn() {}, error() {} } }).actor(user, "k");
+  const { log, failsWith } = watchedLog();
+  const ada = new TestCluster([user], { log }).actor(user, "k");
   await ada.call.unset("other");
-  await rejects(ada.call.unset("name"), { detail: /state.name is undefined/ });
+  await failsWith(ada.call.unset("name"), /state.name is undefined/);
 });
 
 // The compiler is the test of this one.

@@ -156,7 +156,7 @@ test("a late send closes its socket though the actor has slept", async () => {
   notEqual(socket.closed, undefined, `the socket is open, and has had only ${JSON.stringify(socket.messages)}`);
 });
 
-knownBug("exception-text-leaks", "the text of an unexpected exception stays out of the caller's error", async () => {
+test("the text of an unexpected exception stays out of the caller's error", async () => {
   const vault = actor({
     name: "vault",
     methods: {

@@ -10,6 +10,7 @@ import { type Calls, callStubs } from "../stubs.js";
 import { activeTrace, type Trace } from "../tracing.js";
 import { alarmsOf } from "./alarms.js";
 import { Caller } from "./caller.js";
+import { trapAssignments } from "./defaults.js";
 import { keyValuesOf } from "./kv.js";
 import { isLate, logLate, watchObjects } from "./late.js";
 import type { Log } from "./options.js";
@@ -37,7 +38,9 @@ export class ActorContext implements Context<unknown, unknown> {
   readonly #turn: Turn;
   readonly #program: Program;
   readonly #trace: Trace | undefined;
-  #state: { value: unknown; before: string | undefined; loaded: Set<object> } | undefined;
+  #state: { value: unknown; before: string | undefined; loaded: Set<object>; hasDefaults: boolean } | undefined;
+  /** The handler has assigned to a part of the state that was only the initial one, and had never been saved. */
+  #assignedDefault = false;
   /** The handler has returned, so no change to the state can be saved any more. */
   #finished = false;
   #kv: KeyValues | undefined;
@@ -55,7 +58,9 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   set state(value: unknown) {
-    this.#loadState().value = value;
+    const state = this.#loadState();
+    state.value = value;
+    this.#assignedDefault ||= state.hasDefaults && value !== undefined;
   }
 
   get kv(): KeyValues {
@@ -178,7 +183,7 @@ export class ActorContext implements Context<unknown, unknown> {
     const after: string | undefined = JSON.stringify(value);
     const { actor } = this.#turn;
     if (added.length > 0) actor.watch = watchObjects(added, actor.key, this.#program.log);
-    if (after === before || this.#onlyRespells(after)) return;
+    if (!this.#assignedDefault && (after === before || this.#onlyRespells(after))) return;
     actor.encodedState = after === undefined ? undefined : fromText(after);
     this.#turn.write(STATE_KEY, actor.encodedState ?? null);
   }
@@ -212,16 +217,25 @@ export class ActorContext implements Context<unknown, unknown> {
     if (!this.#state) {
       const saved = this.#turn.draft.get(STATE_KEY);
       const before = saved === undefined ? this.#program.initialState : toText(saved);
-      const value = parseState(before, this.#program.initialState);
-      this.#state = { value, before, loaded: objectsIn(value) };
+      const unsaved = saved === undefined ? [...this.#program.initialProperties] : [];
+      const value = parseState(before, this.#program.initialState, unsaved);
+      this.#state = { value, before, loaded: objectsIn(value), hasDefaults: saved === undefined || unsaved.length > 0 };
+      if (unsaved.length > 0) {
+        trapAssignments(value as object, unsaved, () => {
+          this.#assignedDefault = true;
+        });
+      }
     }
     return this.#state;
   }
 }
 
-/** A newer version of a kind may have properties that a saved state lacks. */
-export function parseState(saved: string | undefined, initial: string | undefined): unknown {
+/** A newer version of a kind may have properties that a saved state lacks. Their names are added to `lacking`. */
+export function parseState(saved: string | undefined, initial: string | undefined, lacking?: string[]): unknown {
   if (saved === undefined) return undefined;
   const merges = saved !== initial && saved[0] === "{" && initial?.[0] === "{";
-  return merges ? { ...JSON.parse(initial), ...(parseStored(saved) as object) } : parseStored(saved);
+  if (!merges) return parseStored(saved);
+  const [defaults, own] = [JSON.parse(initial), parseStored(saved) as object];
+  for (const key in defaults) if (!Object.hasOwn(own, key)) lacking?.push(key);
+  return { ...defaults, ...own };
 }

@@ -24,8 +24,10 @@ type Spec = ActorSpec<string, unknown, unknown, Record<string, Handler>>;
 
 const MAX_DETAIL = 1000;
 const HOOKS = { $restore: "onStateLost", $wake: "onWake", $sleep: "onSleep", $destroy: "onDestroy" } as const;
-/** What the language itself throws. These are bugs, and anything else is the handler's way of saying no. */
-const BUGS = [TypeError, ReferenceError, RangeError, SyntaxError];
+/** What the language itself throws. */
+const BUGS = [TypeError, ReferenceError, RangeError, SyntaxError, URIError, EvalError, AggregateError];
+/** All that a caller hears of an unexpected exception. Nobody chose its text for callers, so that may hold secrets. */
+const PANIC_DETAIL = "the handler failed unexpectedly: see its host's log";
 
 export function compile(definitions: readonly ActorDefinition[], log: Log): Map<string, Kind> {
   const kinds = new Map<string, Kind>();
@@ -166,7 +168,7 @@ class DefinedKind implements Kind, Program {
   }
 
   #failure({ actor, task: { job }, over }: Turn, error: unknown): Failure {
-    const bug = BUGS.some((type) => error instanceof type);
+    const bug = isUnexpected(error);
     // Nobody else hears of these failures.
     const unheard = job.type === "alarm" || job.type === "hook" || (job.type === "socket" && job.event.code !== 0);
     if (!over && (bug || unheard)) {
@@ -174,10 +176,20 @@ class DefinedKind implements Kind, Program {
         `berth: ${actor.key}: ${"name" in job ? job.name : `its ${job.type} hook`} failed: ${inspect(error)}`,
       );
     }
-    const detail = error instanceof Error ? String(error.message) : typeof error === "string" ? error : inspect(error);
-    const code = error instanceof BadRequest ? "bad_request" : bug ? "actor_panic" : "actor_error";
-    return new Failure(code, detail.slice(0, MAX_DETAIL));
+    if (bug) return new Failure("actor_panic", PANIC_DETAIL);
+    const detail = String(error instanceof Error ? error.message : error);
+    return new Failure(error instanceof BadRequest ? "bad_request" : "actor_error", detail.slice(0, MAX_DETAIL));
   }
+}
+
+/** A string, or an Error that is not the language's or Node's own, is the handler's way of saying no. */
+function isUnexpected(error: unknown): boolean {
+  if (!(error instanceof Error)) return typeof error !== "string";
+  if (error instanceof BadRequest) return false;
+  const { code, errno, syscall } = error as NodeJS.ErrnoException;
+  const fromNode =
+    errno !== undefined || syscall !== undefined || (typeof code === "string" && code.startsWith("ERR_"));
+  return fromNode || BUGS.some((type) => error instanceof type);
 }
 
 async function emit(turn: Turn, part: Uint8Array): Promise<void> {
