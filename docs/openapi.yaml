@@ -680,7 +680,7 @@ components:
       in: header
       description: |
         Repeating a request to the same actor under the same key does not do it twice. The key's next actor has
-        not heard of it, so pin the repeat as well; but a repeat of one of the key's last 16 destroys spares later actors. An actor remembers a call for 10 minutes of awake time, and its
+        not heard of it, so pin the repeat as well; but a repeat of a destroy spares later actors for at least 10 minutes. An actor remembers a call for 10 minutes of awake time, and its
         last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
         token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}
@@ -750,7 +750,7 @@ components:
         | 413 | `too_large` | no | Something exceeds its limit. |
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
-        | 500 | `actor_panic` | no | The handler panicked. The call saved nothing. |
+        | 500 | `actor_panic` | no | The handler panicked, and only its host's log says how. The call saved nothing. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |

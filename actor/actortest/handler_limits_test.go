@@ -13,10 +13,8 @@ import (
 	"berth.dev/berth/internal/knownbug"
 )
 
-// P8: "If a message may have been lost, it closes and says so." The actor has slept in between, so the send is only logged,
-// and the socket goes on past the gap.
+// P8: "If a message may have been lost, it closes and says so." That holds when the generation that kept the connection has ended.
 func TestALateSendClosesItsSocketThoughTheActorHasSlept(t *testing.T) {
-	knownbug.Expect(t, "socket-drops-silently")
 	for name, sleeps := range map[string]bool{"awake": false, "asleep": true} {
 		t.Run(name, func(t *testing.T) {
 			captureLog(t)
@@ -101,7 +99,6 @@ func TestACallTimeoutIsHonouredOrRefused(t *testing.T) {
 
 // A change to the typed state after its handler has returned is lost, and must be reported, at least in a unit test.
 func TestALateChangeToAValueOfAMapIsReported(t *testing.T) {
-	knownbug.Expect(t, "late-write-is-silent")
 	type state struct{ Scores map[string]int }
 	for name, key := range map[string]string{"a new key": "bob", "a key that it has": "ann"} {
 		t.Run(name, func(t *testing.T) {
