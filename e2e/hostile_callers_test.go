@@ -273,10 +273,10 @@ func securityReadFrame(r io.Reader) (wire.Frame, error) {
 
 // docs/security.md: "Each subject has a rate of its own."
 //
-// A stream's Flow frames count against no rate and no account, and the gateway passes each one on to the host. One user's token
-// for one key can send so many that the host, which serves all the other users too, falls 4 s behind and is disconnected.
+// If the gateway passed on every Flow of a stream, one user's token for one key could send so many that the host, which serves
+// all the other users too, would fall 4 s behind and be disconnected.
 func TestOneUsersFlowsCannotDisconnectAHost(t *testing.T) {
-	knownBugInSoak(t, "limits-shared-by-tenants")
+	soak(t)
 	const key = "acme/room/mine"
 	p := securityStart(t, 1024)
 	p.sh("berth namespace create acme --dir cluster")

@@ -1,9 +1,16 @@
-# One tenant can use up a shard's limits
+# One tenant could use up a shard's limits
 
-**Open.** One tenant can take all of a shard's room for sockets, destroys or quarantines, and one user's stream frames can disconnect a host.
+**How it showed.** A tenant whose host took no closes filled a gateway's 65,536 sockets. One whose host ignored orders to stop filled a home's 1,024 destroys, moves and reschedules.
+One whose host died with 8,192 calls unanswered filled its suspects, so another namespace's poison call killed host after host. And one user's `Flow` frames disconnected the host of all the others.
 
-**Cause.** Those limits are for a whole shard or connection, and not for each namespace or subject.
+**Cause.** Those limits were for a whole shard. A gateway passed on every `Flow`, and charged nobody for it.
 
-**Fix.** None has been tried yet.
+**Fix.** Sockets, changes, restores, suspects and the quarantines that the status shows are counted by namespace, under the rule that requests and streams already had (`valve.Weigh`).
+Once a limit is reached, it refuses only a namespace that has an equal part or more. The rule for connections, four fifths of what is free, lost: it takes a fifth from a namespace that is alone, and five tenants would leave a sixth nothing.
 
-**Tests,** which are expected to fail. `shared_limits_test.go`, in `internal/shard` and in `internal/hostile`.
+A gateway passes a `Flow` on if it is the first, cancels, takes a quarter of the window, or follows the last by half a second. An honest reader sends no others. The rest are charged as refused requests.
+
+**Tests.** `shared_limits_test.go` in `internal/shard` and `internal/hostile`, `TestEachNamespaceGetsItsPartOfALimit` in `internal/valve`, and `TestAReaderCannotFloodAHostWithFlows` in `internal/gateway`.
+On a cluster, in the soak, `TestOneUsersFlowsCannotDisconnectAHost`.
+
+**Cost.** With n namespaces that each take all they can, a shard holds up to 1 + ln(n) times a limit.

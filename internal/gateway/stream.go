@@ -3,6 +3,7 @@ package gateway
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/stream"
 	"berth.dev/berth/internal/timer"
@@ -39,7 +40,9 @@ type relay struct {
 	maybe          bool // another attempt at the call may take effect, whatever becomes of this one
 	silence        timer.Timer
 	tenant         *tenant
-	passed, taken  int // costs
+	passed, taken  int           // costs
+	told           int           // what the source last heard had been taken
+	quietUntil     time.Duration // before which only news that matters is passed on
 }
 
 type relays struct {
@@ -103,16 +106,23 @@ func (g *Gateway) afford(l *relay, cost int) bool {
 	return within
 }
 
-// Flow passes on what a stream's reader says.
-func (g *Gateway) Flow(caller wire.Addr, m *wire.Flow) {
-	if l := g.byCaller[hop{caller, m.Seq}]; l != nil {
-		taken := max(l.taken, int(min(m.Taken, uint64(l.passed))))
-		g.use(l.tenant, usage{unread: l.taken - taken})
-		if l.taken = taken; m.Cancel {
-			g.closeRelay(l)
-		}
-		g.transmit(l.source.addr, &wire.Flow{Seq: l.source.seq, Taken: m.Taken, Cancel: m.Cancel})
+// Flow passes on what a stream's reader says, and reports whether it did. It leaves out what an honest reader would not have
+// said so soon. No queue refuses a Flow, so one reader could otherwise flood a host, or the link to another datacenter.
+func (g *Gateway) Flow(caller wire.Addr, m *wire.Flow) bool {
+	l := g.byCaller[hop{caller, m.Seq}]
+	if l == nil {
+		return false
 	}
+	taken := max(l.taken, int(min(m.Taken, uint64(l.passed))))
+	g.use(l.tenant, usage{unread: l.taken - taken})
+	if l.taken = taken; m.Cancel {
+		g.closeRelay(l)
+	} else if taken-l.told < stream.FlowStep && g.now < l.quietUntil {
+		return false
+	}
+	l.told, l.quietUntil = taken, g.now+stream.FlowEvery/2
+	g.transmit(l.source.addr, &wire.Flow{Seq: l.source.seq, Taken: m.Taken, Cancel: m.Cancel})
+	return true
 }
 
 // HangUp cancels the streams of a caller that has gone.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (t *tenants) use(own *tenant, more usage) {
 }
 
 // weigh returns what a namespace is judged by, given how much of something there is in all, and how much is its own.
-func (t *tenants) weigh(all, own int) int { return min(all, own*t.busy) }
+func (t *tenants) weigh(all, own int) int { return valve.Weigh(all, own, t.busy) }
 
 // review works out which namespaces are modest, and forgets the idle. Nothing in it depends on the map's order.
 func (t *tenants) review(now time.Duration) {

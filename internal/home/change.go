@@ -102,8 +102,7 @@ func (h *Home) Change(request Change) {
 		return
 	}
 	c := &change{Change: request}
-	c.resend.Fire = func() { h.nudge(c) }
-	h.changes[key] = c
+	h.begin(c)
 	if c.Op == wire.Op_RESCHEDULE {
 		h.stop(c)
 		return
@@ -112,9 +111,16 @@ func (h *Home) Change(request Change) {
 	h.dir.Mark(key, func() { h.stop(c) })
 }
 
+// begin counts a change until finish.
+func (h *Home) begin(c *change) {
+	c.resend.Fire = func() { h.nudge(c) }
+	h.changes[c.Binding.Key] = c
+	h.changing.Add(wire.NamespaceOf(c.Binding.Key), 1)
+}
+
 // refuse turns a change away, before anything is stopped, if it is known that it cannot finish.
 func (h *Home) refuse(c Change) *wire.Error {
-	if len(h.changes) >= maxChanges {
+	if !h.changing.Admits(wire.NamespaceOf(c.Binding.Key), maxChanges) {
 		return wire.Errorf(wire.CodeOverloaded, "too many actors are being destroyed, moved or rescheduled")
 	}
 	if c.Op == wire.Op_RESCHEDULE {
@@ -261,6 +267,9 @@ func (h *Home) propose(c *change, successor *wire.Binding) {
 // finish ends a change. It calls answer, or if that is nil has the asker retry, and then lets the requests that were held go
 // on. That may end the batch, so the caller must have written all that belongs together.
 func (h *Home) finish(c *change, answer func()) {
+	if h.changes[c.Binding.Key] != nil {
+		h.changing.Add(wire.NamespaceOf(c.Binding.Key), -1)
+	}
 	delete(h.changes, c.Binding.Key)
 	h.t.Timers.Stop(&c.resend)
 	h.endCopy(c)

@@ -30,6 +30,7 @@ import (
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/outbox"
+	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -47,6 +48,7 @@ type Home struct {
 
 	awake    map[string]*actor // filled from the store as actors are asked for
 	changes  map[string]*change
+	changing valve.Shares // counts those
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
 	tickets  tickets

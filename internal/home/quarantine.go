@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -44,13 +45,14 @@ const (
 	// maxSuspectBytes bounds the batch that records a host's death. An actor that is left out becomes a suspect when
 	// its call or alarm is repeated: see NoteUnanswered.
 	maxSuspectBytes = 4 << 20
-	// maxReported bounds the quarantines that one shard shows in the status.
+	// maxReported bounds the quarantines that one shard shows in the status. Namespaces share it, up to four times as many in all.
 	maxReported = 8
 )
 
 // suspects is a copy of the table of that name.
 type suspects struct {
 	byKey    map[string]*wire.Suspect
+	shares   valve.Shares                // of those
 	missing  map[wire.Addr]*wire.Suspect // by each of their LostHosts
 	reported *[]*wire.Suspect            // replaced and never changed, since other threads read it
 	timer    timer.Timer
@@ -81,6 +83,7 @@ func (h *Home) loadSuspects() {
 		record := new(wire.Suspect)
 		lead.Decode(value, record)
 		h.suspects.byKey[record.Key] = record
+		h.suspects.shares.Add(wire.NamespaceOf(record.Key), 1)
 		for _, host := range record.LostHosts {
 			h.suspects.missing[wire.Addr(host)] = record
 		}
@@ -172,15 +175,16 @@ func (h *Home) findSuspects(s *session) {
 	}
 }
 
-// addSuspect counts the death of a generation's host, once. It returns nil if that would take a record beyond the limit.
+// addSuspect counts the death of a generation's host, once. It returns nil if that would take a record beyond its namespace's part of the limit.
 func (h *Home) addSuspect(key string, generation uint64, limit int) *wire.Suspect {
 	record := h.suspects.byKey[key]
 	switch {
-	case record == nil && len(h.suspects.byKey) >= limit:
+	case record == nil && !h.suspects.shares.Admits(wire.NamespaceOf(key), limit):
 		return nil
 	case record == nil:
 		record = &wire.Suspect{Key: key}
 		h.suspects.byKey[key] = record
+		h.suspects.shares.Add(wire.NamespaceOf(key), 1)
 	case record.Generation == generation:
 		return record
 	}
@@ -332,6 +336,7 @@ func (h *Home) forgetSuspect(key string) {
 	}
 	h.forgetLostHosts(record, len(record.LostHosts))
 	delete(h.suspects.byKey, key)
+	h.suspects.shares.Add(wire.NamespaceOf(key), -1)
 	h.t.Delete(lead.Suspects, key)
 	if record.QuarantinedUntil != 0 {
 		h.sweepSuspectsBy(h.t.Age())
@@ -351,13 +356,15 @@ func (h *Home) sweepSuspects() {
 	now := h.t.Age()
 	next := now + sweepSuspectsEvery
 	var reported []*wire.Suspect
+	var shown valve.Shares
 	for _, key := range slices.Sorted(maps.Keys(h.suspects.byKey)) {
 		record := h.suspects.byKey[key]
 		switch {
 		case now >= time.Duration(record.Expires):
 			h.forgetSuspect(key)
 			h.t.FlushIfFull()
-		case h.lastQuarantine(key) != nil && len(reported) < maxReported:
+		case h.lastQuarantine(key) != nil && shown.Admits(wire.NamespaceOf(key), maxReported) && len(reported) < 4*maxReported:
+			shown.Add(wire.NamespaceOf(key), 1)
 			reported = append(reported, record.CloneVT())
 			next = now + time.Second // a deploy may end it with no other event
 		}

@@ -78,7 +78,7 @@ func (h *Home) Restore(r Restore) {
 		r.Done(wire.Verdict_INTACT)
 	case !h.restorable(r.Binding, r.writtenUntil()) && !h.mayOverwrite(&r):
 		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.writtenUntil()))
-	case r.Page > 0 || len(h.changes) >= maxChanges/2: // the other half is for callers
+	case r.Page > 0 || !h.changing.Admits(wire.NamespaceOf(r.Key), maxChanges/2): // the other half is for callers
 		r.Done(startAgain)
 	default:
 		h.startRestore(r)
@@ -95,8 +95,7 @@ func (h *Home) startRestore(r Restore) {
 		Binding: r.Binding, Token: r.Token,
 		Failed: func(*wire.Error) { in.answer(startAgain) }, Retry: func() { in.answer(startAgain) },
 	}}
-	c.resend.Fire = func() { h.nudge(c) }
-	h.changes[r.Key] = c
+	h.begin(c)
 	h.stop(c)
 }
 

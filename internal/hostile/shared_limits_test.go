@@ -5,17 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
 // docs/operations/limits.md: "set `connections` for [a tenant] that you do not trust".
 //
-// A gateway holds at most 65,536 sockets, of all namespaces together. One whose client has gone still counts until its actor has
-// taken the close, and that is never given up while another socket to the actor is open. It no longer counts as a connection.
-// So with two connections, and a host that takes no closes, a tenant can keep every other namespace from opening a socket.
+// A gateway's limit is 65,536 sockets. One whose client has gone still counts until its actor has taken the close, and that is
+// never given up while another socket to the actor is open. So a tenant whose host takes no closes can reach the limit.
 func TestOneTenantCannotTakeEverySocket(t *testing.T) {
-	knownbug.Expect(t, "limits-shared-by-tenants")
 	w := newTenants(t)
 	open := func(key string, h *host) (*visitor, func()) {
 		v := new(visitor)
@@ -64,10 +61,9 @@ func TestOneTenantCannotTakeEverySocket(t *testing.T) {
 	}
 }
 
-// A home has at most 1,024 destroys, moves and reschedules under way, of all namespaces together. Each lasts 7 s if the
-// actor's host ignores its order to stop. So 150 requests a second keep every other namespace from destroying or moving anything.
+// A home's limit is 1,024 destroys, moves and reschedules under way. Each lasts 7 s if the actor's host ignores its order
+// to stop. So with 150 requests a second a tenant stays at the limit.
 func TestOneTenantCannotStopAllDestroys(t *testing.T) {
-	knownbug.Expect(t, "limits-shared-by-tenants")
 	const actors = 1100
 	w := newTenants(t)
 	askEach := func(op wire.Op) {

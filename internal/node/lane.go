@@ -100,10 +100,10 @@ func (l *lane) stream(request *wire.Request, caller gateway.Caller, done func(*w
 	l.gateway.Stream(clock.Now(), request, caller, done)
 }
 
-func (l *lane) flow(caller wire.Addr, m *wire.Flow) {
+func (l *lane) flow(caller wire.Addr, m *wire.Flow) (passedOn bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.gateway.Flow(caller, m)
+	return l.gateway.Flow(caller, m)
 }
 
 func (l *lane) hangUp(caller wire.Addr) {

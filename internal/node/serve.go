@@ -11,6 +11,7 @@ import (
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -95,7 +96,9 @@ func (n *node) serveClient(g *guest) {
 		case acknowledge != nil:
 			n.lanes[shard].acknowledge(acknowledge)
 		case flow != nil:
-			n.lanes[shard].flow(caller, flow)
+			if !n.lanes[shard].flow(caller, flow) {
+				conn.Charge(limit.RefusalPrice)
+			}
 		case request.Op == wire.Op_LIST:
 			n.list(g.pass, request, func(reply *wire.Reply) { tell(conn, shard, reply) })
 		case !n.allows(g, shard, request):

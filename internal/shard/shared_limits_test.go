@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -33,7 +32,6 @@ func homeOtherTenant(s *backupStage, actors int) (keys []string, stop func()) {
 
 // A host that misbehaves "can break these promises only in its own namespace". This one never answers a STOP.
 func TestOneNamespaceCannotStopAnothersDestroys(t *testing.T) {
-	knownbug.Expect(t, "limits-shared-by-tenants")
 	for _, reschedules := range []int{1000, 1024} {
 		t.Run(fmt.Sprint(reschedules, " reschedules"), func(t *testing.T) {
 			s := newBackupStage(t)
@@ -53,7 +51,6 @@ func TestOneNamespaceCannotStopAnothersDestroys(t *testing.T) {
 
 // A call "is given up after it has killed or frozen two hosts", whatever has happened to another namespace's host before.
 func TestOneNamespaceCannotSwitchOffAnothersQuarantine(t *testing.T) {
-	knownbug.Expect(t, "limits-shared-by-tenants")
 	for _, unanswered := range []int{8000, 8192} {
 		t.Run(fmt.Sprint(unanswered, " unanswered calls"), func(t *testing.T) {
 			s := newPoisonStage(t)

@@ -72,7 +72,7 @@ func (p *party) add(k *Socket) {
 	k.party, k.id, k.phase = p, p.name+"-"+strconv.FormatUint(p.numbered, 10), connecting
 	p.sockets[k.id] = k
 	p.connecting++
-	p.s.count++
+	p.s.count.Add(wire.NamespaceOf(p.key), 1)
 }
 
 // remove forgets a socket that is not open.
@@ -87,7 +87,7 @@ func (p *party) forget(k *Socket) {
 	k.phase = over
 	p.s.timers.Stop(&k.retry)
 	delete(p.sockets, k.id)
-	if p.s.count--; len(p.sockets) == 0 {
+	if p.s.count.Add(wire.NamespaceOf(p.key), -1); len(p.sockets) == 0 {
 		p.disband()
 	}
 }

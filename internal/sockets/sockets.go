@@ -15,6 +15,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -60,7 +61,7 @@ type Client interface {
 type Sockets struct {
 	Config
 	timers   timer.Queue
-	count    int
+	count    valve.Shares
 	joinable map[string]*party          // by key
 	parties  map[string]*party          // by name
 	channels []*channel                 // by datacenter; nil unless something is followed there
@@ -85,8 +86,8 @@ func (s *Sockets) Open(m *wire.Request, query string, client Client) *Socket {
 	switch {
 	case s.stopped:
 		k.refuse(&wire.Reply{Error: errStopping})
-	case s.count >= maxSockets:
-		k.refuse(&wire.Reply{Error: wire.Errorf(wire.CodeOverloaded, "this node holds too many sockets")})
+	case !s.count.Admits(wire.NamespaceOf(m.Key), maxSockets):
+		k.refuse(&wire.Reply{Error: wire.Errorf(wire.CodeOverloaded, "this node holds too many of the namespace's sockets")})
 	default:
 		k.connect(m, query)
 		return k
@@ -161,7 +162,7 @@ func (s *Sockets) Stop() {
 }
 
 // Count says how many sockets there are. One counts until its actor knows that it has closed.
-func (s *Sockets) Count() int { return s.count }
+func (s *Sockets) Count() int { return s.count.Total() }
 
 func (s *Sockets) after(t *timer.Timer, d time.Duration) { s.timers.Set(t, s.Now()+d) }
 

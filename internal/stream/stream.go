@@ -18,6 +18,8 @@ const (
 	MaxPart = 256 << 10
 	// FlowEvery is how often a reader says that it is still there. The host answers each time.
 	FlowEvery = time.Second
+	// FlowStep is how much a reader takes before it says so without waiting for that.
+	FlowStep = Window / 4
 	// Patience is how long a silence may last, from either end. It outlasts an election.
 	Patience = 5 * time.Second
 
@@ -84,7 +86,7 @@ func (r *Reader) Take(now time.Duration) *wire.Part {
 	}
 	body := r.parts[0]
 	r.parts[0], r.parts = nil, r.parts[1:]
-	if r.taken += Cost(body); r.end == nil && r.taken-r.told >= Window/4 {
+	if r.taken += Cost(body); r.end == nil && r.taken-r.told >= FlowStep {
 		r.tell(now)
 	}
 	return &wire.Part{Body: body}
