@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 )
 
 // The catalog lists what each datacenter's hosts have ever run, so that a mistyped name or method creates nothing.
+// A method leaves it only when no host has that method, and another of its namespace needs the room.
 
 // The whole catalog goes with a Renew when it has changed. It is bounded, or one namespace's hosts could make that too large
 // to send, and so end everybody's leases.
@@ -23,7 +26,7 @@ const (
 )
 
 func (d *Directory) loadCatalog() {
-	d.catalogSize = catalogSize{byNamespace: map[string]int{}}
+	d.catalogSize = catalogSize{byNamespace: map[string]int{}, users: map[string]int{}, inUse: map[string]int{}}
 	d.t.Scan(lead.Catalog, "", nil, func(method, _ []byte) bool {
 		d.methods = append(d.methods, string(method))
 		d.catalogSize.add(string(method))
@@ -48,9 +51,6 @@ func (d *Directory) newsFor(p *peer) []string {
 	}
 	return d.methods
 }
-
-// Lists reports whether this datacenter's catalog has a "namespace/name".
-func (d *Directory) Lists(kind string) bool { return anyWithPrefix(d.methods, kind+"/") }
 
 func anyWithPrefix(sorted []string, prefix string) bool {
 	i, _ := slices.BinarySearch(sorted, prefix)
@@ -87,6 +87,73 @@ func (d *Directory) Announce(methods []string) (rebuiltBytes int) {
 	return d.catalogSize.total
 }
 
+// Use keeps those of a host's methods that the catalog has from leaving it, until they are given to Release.
+func (d *Directory) Use(methods []string) (listed []string) {
+	for _, method := range methods {
+		if i, known := slices.BinarySearch(d.methods, method); known {
+			listed = append(listed, d.methods[i]) // the host's own copy need not stay in memory
+			d.catalogSize.use(d.methods[i], 1)
+		}
+	}
+	return listed
+}
+
+// Release undoes a Use.
+func (d *Directory) Release(listed []string) {
+	for _, method := range listed {
+		d.catalogSize.use(method, -1)
+	}
+}
+
+// MakeRoom takes methods that are not in use out of the catalog, longest first, as far as a host's new ones need their room.
+// Otherwise one bad host would keep its namespace from ever adding a method. It returns what Announce does.
+func (d *Directory) MakeRoom(methods []string) (rebuiltBytes int) {
+	defer d.Release(d.Use(methods))
+	wanted := map[string]int{}
+	for _, method := range slices.Compact(slices.Sorted(slices.Values(methods))) {
+		if _, known := slices.BinarySearch(d.methods, method); !known {
+			wanted[wire.NamespaceOf(method)] += len(method)
+		}
+	}
+	c, removed := &d.catalogSize, map[string]bool{}
+	for _, namespace := range slices.Sorted(maps.Keys(wanted)) {
+		// Each new method takes up to four times its length from what is free, and so a little from every namespace's part.
+		fits := func() bool { return c.hasRoom(namespace, wanted[namespace], 4*wanted[namespace]) }
+		if fits() || c.inUse[namespace] == c.byNamespace[namespace] {
+			continue
+		}
+		for _, method := range d.unused(namespace) {
+			if fits() {
+				break
+			}
+			c.remove(method)
+			removed[method] = true
+			d.t.Write(kv.Delete, lead.Catalog, method, nil, nil)
+		}
+	}
+	if len(removed) == 0 {
+		return 0
+	}
+	d.methods = slices.DeleteFunc(slices.Clone(d.methods), func(method string) bool { return removed[method] }) // the old list may be in a Renew
+	d.methodsSum = checksum(d.methods)
+	return c.total
+}
+
+// unused returns a namespace's methods that are not in use, longest first.
+func (d *Directory) unused(namespace string) (methods []string) {
+	first, _ := slices.BinarySearch(d.methods, namespace+"/")
+	for _, method := range d.methods[first:] {
+		if wire.NamespaceOf(method) != namespace {
+			break
+		}
+		if d.catalogSize.users[method] == 0 {
+			methods = append(methods, method)
+		}
+	}
+	slices.SortStableFunc(methods, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	return methods
+}
+
 // Kinds yields each "namespace/name" in this datacenter's catalog.
 func (d *Directory) Kinds(yield func(string) bool) {
 	last := ""
@@ -103,12 +170,33 @@ func (d *Directory) Kinds(yield func(string) bool) {
 type catalogSize struct {
 	byNamespace map[string]int
 	total       int
+	users       map[string]int // by method
+	inUse       map[string]int // the bytes of the methods that have users, by namespace
 }
 
 func (c *catalogSize) fits(method string) bool {
-	namespace, _, _ := wire.SplitKey(method)
-	free := maxCatalogBytes - c.total
-	return c.byNamespace[namespace]+len(method) <= min(maxPartBytes, free/partOfFree)
+	return c.hasRoom(wire.NamespaceOf(method), len(method), 0)
+}
+
+// hasRoom reports whether a namespace could add so many bytes, if so many fewer were free.
+func (c *catalogSize) hasRoom(namespace string, bytes, less int) bool {
+	free := maxCatalogBytes - c.total - less
+	return c.byNamespace[namespace]+bytes <= min(maxPartBytes, free/partOfFree)
+}
+
+func (c *catalogSize) use(method string, users int) {
+	if c.users[method] == 0 {
+		c.inUse[wire.NamespaceOf(method)] += len(method)
+	}
+	if c.users[method] += users; c.users[method] == 0 {
+		c.inUse[wire.NamespaceOf(method)] -= len(method)
+		delete(c.users, method)
+	}
+}
+
+func (c *catalogSize) remove(method string) {
+	c.byNamespace[wire.NamespaceOf(method)] -= len(method)
+	c.total -= len(method) + methodOverhead
 }
 
 func (c *catalogSize) add(method string) {

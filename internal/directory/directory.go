@@ -71,7 +71,7 @@ type Directory struct {
 	mustReopen bool          // see Outdated
 	reopenAt   time.Duration // if actors are still in doubt by then
 
-	methods     []string // the catalog: all that hosts of this datacenter have ever announced, sorted
+	methods     []string // the catalog: what hosts of this datacenter have announced, sorted
 	methodsSum  uint64
 	catalogSize catalogSize
 	namespaces  namespaces

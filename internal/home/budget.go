@@ -103,7 +103,12 @@ func (h *Home) announce(b *budget, m *wire.Heartbeat) bool {
 		return false
 	}
 	cost += m.SizeVT()
-	cost += min(h.dir.Announce(m.Methods), maxCatalogCost)
+	rebuilt := 0
+	// Until then a host may be running and have no session here, and its methods would seem to be out of use.
+	if h.dir.ServingAsHome() && h.t.Now >= max(h.freeSessionsUntil, h.t.Inherited(sessionLength)) {
+		rebuilt = h.dir.MakeRoom(m.Methods)
+	}
+	cost += min(max(rebuilt, h.dir.Announce(m.Methods)), maxCatalogCost)
 	if h.t.Now >= h.freeSessionsUntil {
 		b.charge(h.t.Now, cost)
 	}

@@ -17,6 +17,8 @@ const (
 	sessionLength = lead.LongestLease
 	// A host that has missed two heartbeats keeps its actors, but gets no more.
 	doubtAfter = 1200 * time.Millisecond
+	// A host whose methods did not all fit the catalog has them tried again this often.
+	relistEvery = 5 * time.Second
 )
 
 // session is one host's standing with this shard. Placements name a session, so
@@ -39,6 +41,9 @@ type session struct {
 	used      bool     // an actor may have been placed on it, in this term or an earlier one
 	trial     trial
 	unasked   loadLine
+
+	listed   []string      // those of its methods that the catalog has
+	relistAt time.Duration // when the others are tried again, or 0 if there are none
 
 	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
 
@@ -71,17 +76,12 @@ func (h *Home) loadSessions() {
 }
 
 // addSession assumes that the host has just been given a full lease.
-// It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
 func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	s := &session{number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
 	s.usualLease = leaseLength(stored.Lease)
 	s.lease = s.usualLease
-	seen := map[string]bool{}
+	h.list(s, stored.Methods)
 	for _, method := range stored.Methods {
-		if kind := wire.KindOf(method); !seen[kind] && h.dir.Lists(kind) {
-			s.kinds, seen[kind] = append(s.kinds, kind), true
-			h.byKind[kind] = h.byKind[kind].with(s)
-		}
 		if kind, ok := strings.CutSuffix(method, "/"+wire.MethodDestroy); ok {
 			s.hooked = append(s.hooked, kind)
 		}
@@ -91,6 +91,38 @@ func (h *Home) addSession(number uint64, stored *wire.Session) *session {
 	h.sessions[number], h.byHost[s.host] = s, s
 	h.heard(s)
 	return s
+}
+
+// list has a session keep its methods in the catalog, and run their kinds.
+// It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
+func (h *Home) list(s *session, methods []string) {
+	h.dir.Release(s.listed)
+	if s.listed, s.relistAt = h.dir.Use(methods), 0; len(s.listed) < len(methods) {
+		s.relistAt = h.t.Now + relistEvery
+	}
+	seen := map[string]bool{}
+	for _, kind := range s.kinds {
+		seen[kind] = true
+	}
+	for _, method := range s.listed {
+		if kind := wire.KindOf(method); !seen[kind] {
+			s.kinds, seen[kind] = append(s.kinds, kind), true
+			h.byKind[kind] = h.byKind[kind].with(s)
+		}
+	}
+}
+
+// relist tries again to add a host's methods to the catalog, since the hosts that had filled it may have gone.
+// That is not charged to the budget for sessions, or a host with too many methods would keep others from starting.
+func (h *Home) relist(s *session, m *wire.Heartbeat) {
+	s.relistAt = h.t.Now + relistEvery
+	if b := &h.budgetsOfHost(m).announcements; !h.overdrawn(b) {
+		var stored wire.Session
+		h.t.Get(lead.Sessions, lead.Number(s.number), &stored)
+		if h.announce(b, &wire.Heartbeat{Methods: stored.Methods}) {
+			h.list(s, stored.Methods)
+		}
+	}
 }
 
 func (h *Home) heard(s *session) {
@@ -141,6 +173,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 	}
+	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
+		h.relist(s, m)
+	}
 	s.load, s.placed = m.Load, 0
 	s.full = m.Full
 	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
@@ -172,6 +207,8 @@ func (h *Home) endSession(s *session) {
 	h.endSilence(s)
 	delete(h.sessions, s.number)
 	delete(h.byHost, s.host)
+	h.dir.Release(s.listed)
+	s.listed = nil
 	for _, kind := range s.kinds {
 		h.byKind[kind] = slices.DeleteFunc(h.byKind[kind], func(other *session) bool { return other == s })
 		if len(h.byKind[kind]) == 0 {

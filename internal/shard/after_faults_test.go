@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -176,7 +175,6 @@ func TestAMissedCreateIsLearnedWithinSecondsWhileItsMakerIsAway(t *testing.T) {
 // A host's token that has leaked, or a bad deploy, announces 256 KiB of names once. That host is then gone for good.
 // The namespace must be able to deploy a new method afterwards.
 func TestANamespaceCanAddAMethodAfterABadHostHasGone(t *testing.T) {
-	knownbug.Expect(t, "method-list-full")
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
 	announce := func(h *host, methods []string) {
@@ -213,5 +211,49 @@ func TestANamespaceCanAddAMethodAfterABadHostHasGone(t *testing.T) {
 	answer := s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: kind + "new", Method: method, Create: true, Home: dcA}).(*wire.Answer)
 	if answer.Error != nil {
 		t.Fatalf("a running host has the method, and its call fails (retryable: %v): %v", answer.Error.Retryable(), answer.Error)
+	}
+}
+
+// The good host starts while a bad one still fills the list, and is not restarted.
+func TestARunningHostGetsItsMethodsListedOnceThereIsRoom(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(6 * time.Second)
+	var junk []string
+	for i := range 2800 {
+		junk = append(junk, fmt.Sprintf("default/junk/%s%04d", strings.Repeat("x", 80), i))
+	}
+	method, badRuns := strings.Repeat("m", 100), true
+	s.homeEvery(500*time.Millisecond, func() {
+		beat := func(host uint64, methods ...string) {
+			s.deliver(wire.Frame{From: wire.HostAddr(host), To: wire.LeaderAddr(0), Body: &wire.Heartbeat{Methods: methods, AskedAt: int64(s.now)}}, tick)
+		}
+		if badRuns {
+			beat(1000, junk...)
+		}
+		beat(1001, "default/next/"+method)
+	})
+	call := func() *wire.Error {
+		return s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: "default/next/k", Method: method, Create: true, Home: dcA}).(*wire.Answer).Error
+	}
+	s.run(2 * time.Second)
+	if call().GetCode() != wire.CodeUnknownName {
+		t.Fatal("the list is not full")
+	}
+	if s.run(20 * time.Second); s.leaders[dcA].dir.NeedMethod(dcA, "default/junk/k", strings.TrimPrefix(junk[0], "default/junk/")) != nil {
+		t.Fatal("a running host has lost a method")
+	}
+
+	badRuns = false
+	s.run(10 * time.Second)
+	if err := call(); err != nil {
+		t.Fatalf("the bad host has gone, and the call fails: %v", err)
+	}
+	if s.leaders[dcB].dir.NeedMethod(dcA, "default/next/k", method) != nil || s.leaders[dcA].dir.NeedMethod(dcA, savedKey, "") != nil {
+		t.Error("another datacenter lacks the new method, or one that is in use has gone")
+	}
+	s.changeLeader(dcA)
+	s.run(3 * time.Second)
+	if err := call(); err != nil {
+		t.Fatalf("under the next leader: %v", err)
 	}
 }
