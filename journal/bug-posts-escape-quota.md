@@ -19,4 +19,4 @@ An outbox is in the table of audiences for as long as it may have posts, so ever
 - The fix let a host have a range erased with every Save, by going back each time, and a node's shards share one store. Only the first Save in a term can be an honest repeat,
   so any later one that goes back is refused: `TestAHostCannotHaveARangeErasedWithEverySave`.
 
-**What is left.** Posts have a limit of their own, and are not shown in a namespace's usage. Those that a leader inherits, that came with a move, or that are among a destroyed actor's remains are [not counted](bug-posts-go-uncounted.md), for at most 40 s.
+Posts that a leader inherited, that came with a move, or that were among a destroyed actor's remains were [counted later](bug-posts-go-uncounted.md).

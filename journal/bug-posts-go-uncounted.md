@@ -1,12 +1,18 @@
-# Posts that a leader inherits are not counted
+# Posts that a leader inherited were not counted
 
-**Open.** It is what [posts-escape-quota](bug-posts-escape-quota.md) left.
+It is what [posts-escape-quota](bug-posts-escape-quota.md) left.
 
-**How it shows.** A namespace has stored all the posts that a shard allows it. The leader changes, and it stores as many again: 48 MiB in the test, where the limit is 24. They are trimmed within 40 s.
-Posts that came with a move, or are among a destroyed actor's remains, are not counted either, and none show in a namespace's usage. The test covers only the change of leader.
+**How it showed.** A namespace had stored all the posts that a shard allows it. The leader changed, and it stored as many again: 48 MiB, where the limit is 24.
+Posts that came with a move, or were among a destroyed actor's remains, were not counted either.
 
-**The cause.** A leader counts, in memory, the posts that it has stored itself.
+**Cause.** A leader counted, in memory, only the posts that it had stored itself.
 
-**What a fix needs.** The table of audiences could have each outbox's size. That has not been tried.
+**Fix.** The table of audiences has the size of each outbox, and is rewritten when that is wrong by more than an eighth. A new leader starts from those sizes.
+The next home of a moving actor counts its posts, or drops them if the namespace has no room there. A destroy erases them at once, since nobody reads them again.
 
-**Test.** `TestPostsThatALeaderInheritsCountAgainstTheirNamespace` in `internal/shard` is expected to fail.
+Posts keep a limit of their own, which fails no call, and so are no part of the `state_bytes` that a namespace's usage shows.
+
+**Tests.** `uncounted_posts_test.go` in `internal/shard`.
+
+**Cost.** A new field in two stored records. A few more small writes in each 20 s for an actor that posts, in batches that are made anyway. One more erasure of a range for a destroyed actor that has posts.
+After an election a namespace can pass its limit by up to a seventh.

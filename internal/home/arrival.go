@@ -68,6 +68,11 @@ func notePage(arrival *wire.Arrival, m *wire.Copy) {
 		size := wire.SizeOf(m.Entries)
 		arrival.StateBytes += size.State
 		arrival.ReceiptBytes += size.Receipts
+		for _, e := range m.Entries {
+			if len(e.Key) > 0 && e.Key[0] == wire.PostsPrefix {
+				arrival.PostBytes += int64(len(e.Value))
+			}
+		}
 	}
 	for page := arrival.HighestPage + 1; page < m.Page; page++ {
 		arrival.MissingPages = append(arrival.MissingPages, page)
@@ -115,7 +120,7 @@ func (h *Home) settleArrival(b *wire.Binding) {
 		return
 	}
 	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})
-	h.outboxes.Arrive(b)
+	h.outboxes.Arrive(b, int(arrival.PostBytes))
 	if h.listAlarm(b) {
 		h.t.Note("took over an alarm")
 	}

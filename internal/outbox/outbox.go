@@ -52,7 +52,7 @@ type Outboxes struct {
 	channels map[channelID]*channel
 	// abandoned is the memory of the outboxes that have absent parties, by namespace. See HasRoomFor.
 	abandoned map[string]int
-	// posted is the bytes of the posts that this term has stored and not trimmed, by namespace. See mayStorePosts.
+	// posted is the bytes of the posts that are stored and not trimmed, by namespace. See mayStorePosts.
 	posted map[string]int
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
@@ -79,6 +79,7 @@ type box struct {
 	mark     uint64 // the posts before this are trimmed next
 	bytes    int    // stored since the mark
 	older    int    // and before it
+	saving   int    // and those that are yet to commit
 	outran   bool   // a follower has fallen behind since the mark
 	filled   bool   // it may have posts, and so trimming is set
 	trimming timer.Timer
@@ -95,6 +96,7 @@ func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) b
 		lead.Decode(value, stored)
 		x := o.add(string(key), stored)
 		x.listed = true
+		o.countPosts(x, int(stored.PostBytes), 0)
 		o.review(x)
 		return true
 	})
@@ -236,17 +238,17 @@ func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	if o.setParties(x, m.Parties); len(m.Posts) == 0 {
 		return
 	}
-	if !x.listed {
-		o.list(x)
-	}
 	stored := 0
 	if o.mayStorePosts(x.key) {
 		value := wire.Marshal(&wire.Outbox{Posts: m.Posts})
 		o.t.Write(kv.Put, lead.States, x.prefix, []byte(postsKey(m.Next)), value)
 		stored = len(value)
 	}
+	if x.saving += stored; !x.listed || x.misstated() {
+		o.list(x)
+	}
 	o.t.Then(func() {
-		x.committing -= len(m.Posts)
+		x.committing, x.saving = x.committing-len(m.Posts), x.saving-stored
 		if o.publish(x, m); o.boxes[x.key] != x {
 			return
 		}
@@ -277,11 +279,14 @@ func (o *Outboxes) trim(x *box) {
 		o.t.Erase(lead.States, x.prefix+postsKey(0), x.prefix+postsKey(x.mark+1))
 	}
 	next := o.head(x.prefix).Next
-	newer := next > x.mark
+	newer, left := next > x.mark, x.bytes
+	if x.mark == 0 { // the posts that it came with are still there
+		left += x.older
+	}
 	x.mark, x.outran, x.filled = next, false, false
 	o.t.Timers.Stop(&x.trimming)
 	if newer {
-		o.countPosts(x, x.bytes, 0)
+		o.countPosts(x, left, 0)
 		o.fill(x)
 	} else {
 		o.countPosts(x, 0, 0)
@@ -291,7 +296,18 @@ func (o *Outboxes) trim(x *box) {
 			o.push(f, &wire.Push{}) // or it would one day ask for posts that never concerned it, and find them gone
 		}
 	}
-	o.review(x)
+	if o.review(x); o.boxes[x.key] == x && x.listed && x.misstated() {
+		o.list(x)
+	}
+}
+
+func (x *box) postBytes() int64 { return int64(x.older + x.bytes + x.saving) }
+
+// misstated reports whether a later leader would count an outbox's posts wrongly by more than an eighth.
+// To keep the count exact would take one more write for every Save.
+func (x *box) misstated() bool {
+	off := x.postBytes() - x.stored.PostBytes
+	return max(off, -off) > x.postBytes()/8
 }
 
 func (o *Outboxes) setParties(x *box, parties []string) {
@@ -304,7 +320,7 @@ func (o *Outboxes) setParties(x *box, parties []string) {
 }
 
 func (o *Outboxes) list(x *box) {
-	x.listed = true
+	x.listed, x.stored.PostBytes = true, x.postBytes()
 	o.t.Put(lead.Audiences, x.key, x.stored)
 }
 
@@ -372,10 +388,16 @@ func (o *Outboxes) remove(x *box) {
 }
 
 // Arrive takes on the connections and the posts of an actor that has just moved here.
-func (o *Outboxes) Arrive(b *wire.Binding) {
+// Its posts are dropped if the namespace has no room for them, as those of a Save would be.
+func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
 	if head := o.head(b.Id + lead.Number(b.Generation)); head.Epoch != 0 || head.Next != 0 {
 		x := o.box(b)
 		x.stored.Parties = head.Parties
+		if postBytes > 0 && !o.mayStorePosts(x.key) {
+			o.erasePosts(x.prefix)
+		} else {
+			o.countPosts(x, postBytes, 0)
+		}
 		o.list(x)
 		o.review(x)
 	}
@@ -384,6 +406,9 @@ func (o *Outboxes) Arrive(b *wire.Binding) {
 // Depart tells an actor's followers that it has moved or been destroyed, after all that it posted here.
 func (o *Outboxes) Depart(next *wire.Binding) {
 	if x := o.boxes[next.Key]; x != nil {
+		if next.Destroyed && x.postBytes() > 0 { // nobody reads them again, and its remains are charged to nobody
+			o.erasePosts(x.prefix)
+		}
 		o.end(x, next)
 	}
 }
@@ -395,8 +420,12 @@ func (o *Outboxes) Erase(b *wire.Binding) {
 		o.end(x, nil)
 	}
 	prefix := b.Id + lead.Number(b.Generation)
-	o.t.Erase(lead.States, prefix+string(rune(wire.PostsPrefix)), prefix+string(rune(wire.PostsPrefix+1)))
+	o.erasePosts(prefix)
 	o.t.Write(kv.Delete, lead.States, prefix, []byte{wire.OutboxKey}, nil)
+}
+
+func (o *Outboxes) erasePosts(prefix string) {
+	o.t.Erase(lead.States, prefix+string(rune(wire.PostsPrefix)), prefix+string(rune(wire.PostsPrefix+1)))
 }
 
 // Clear ends every actor's sockets, after a loss of data that affects them all.

@@ -427,6 +427,7 @@ type Arrival struct {
 	// The size of the pages that have come.
 	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	PostBytes     int64 `protobuf:"varint,62,opt,name=post_bytes,json=postBytes,proto3" json:"post_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +507,13 @@ func (x *Arrival) GetStateBytes() int64 {
 func (x *Arrival) GetReceiptBytes() int64 {
 	if x != nil {
 		return x.ReceiptBytes
+	}
+	return 0
+}
+
+func (x *Arrival) GetPostBytes() int64 {
+	if x != nil {
+		return x.PostBytes
 	}
 	return 0
 }
@@ -1404,7 +1412,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"lost_hosts\x18) \x03(\x06R\tlostHosts\x12\x18\n" +
 	"\aexpires\x18\n" +
-	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\xeb\x01\n" +
+	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\x8a\x02\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1415,7 +1423,9 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xe1\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1d\n" +
+	"\n" +
+	"post_bytes\x18> \x01(\x03R\tpostBytes\"\xe1\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +

@@ -131,6 +131,7 @@ func (m *Arrival) CloneVT() *Arrival {
 	r.HasLastPage = m.HasLastPage
 	r.StateBytes = m.StateBytes
 	r.ReceiptBytes = m.ReceiptBytes
+	r.PostBytes = m.PostBytes
 	if rhs := m.MissingPages; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -733,6 +734,13 @@ func (m *Arrival) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PostBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ReceiptBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptBytes))
@@ -1703,6 +1711,9 @@ func (m *Arrival) SizeVT() (n int) {
 	}
 	if m.ReceiptBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiptBytes))
+	}
+	if m.PostBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PostBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3072,6 +3083,25 @@ func (m *Arrival) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceiptBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PostBytes", wireType)
+			}
+			m.PostBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PostBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -439,8 +439,10 @@ type Audience struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The generation that names the copy of the state.
-	Copy          uint64   `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
-	Parties       []string `protobuf:"bytes,3,rep,name=parties,proto3" json:"parties,omitempty"`
+	Copy    uint64   `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	Parties []string `protobuf:"bytes,3,rep,name=parties,proto3" json:"parties,omitempty"`
+	// The bytes of its stored posts, to within an eighth.
+	PostBytes     int64 `protobuf:"varint,4,opt,name=post_bytes,json=postBytes,proto3" json:"post_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *Audience) GetParties() []string {
 		return x.Parties
 	}
 	return nil
+}
+
+func (x *Audience) GetPostBytes() int64 {
+	if x != nil {
+		return x.PostBytes
+	}
+	return 0
 }
 
 // Follow goes from a gateway to the leader of an actor's home, which answers it and then pushes each new post.
@@ -850,11 +859,13 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
 	"\aparties\x18\x03 \x03(\tR\aparties\x12$\n" +
-	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\"H\n" +
+	"\x05posts\x18\x04 \x03(\v2\x0e.berth.v1.PostR\x05posts\"g\n" +
 	"\bAudience\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x18\n" +
-	"\aparties\x18\x03 \x03(\tR\aparties\"\xed\x01\n" +
+	"\aparties\x18\x03 \x03(\tR\aparties\x12\x1d\n" +
+	"\n" +
+	"post_bytes\x18\x04 \x01(\x03R\tpostBytes\"\xed\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\x04R\achannel\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +

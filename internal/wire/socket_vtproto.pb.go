@@ -140,6 +140,7 @@ func (m *Audience) CloneVT() *Audience {
 	r := new(Audience)
 	r.Id = m.Id
 	r.Copy = m.Copy
+	r.PostBytes = m.PostBytes
 	if rhs := m.Parties; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -564,6 +565,11 @@ func (m *Audience) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PostBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostBytes))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Parties) > 0 {
 		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
@@ -1000,6 +1006,9 @@ func (m *Audience) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PostBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PostBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2068,6 +2077,25 @@ func (m *Audience) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Parties = append(m.Parties, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PostBytes", wireType)
+			}
+			m.PostBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PostBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
