@@ -94,7 +94,9 @@ func TestInheritedPostsCountUntilTheyAreTrimmed(t *testing.T) {
 			a.post("", 1<<20)
 		}
 	}
+	quotas := a.leaders[dcA].t.Elsewhere
 	(&backupStage{stage: a.stage, T: t}).changeLeader(dcA)
+	a.leaders[dcA].t.Elsewhere = quotas
 	a.run(25 * time.Second) // past the first trim, which erases nothing
 	a.turnTo("later")
 	before := a.storedMiB(dcA)
