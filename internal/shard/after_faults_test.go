@@ -175,6 +175,7 @@ func TestAMissedCreateIsLearnedWithinSecondsWhileItsMakerIsAway(t *testing.T) {
 // A host's token that has leaked, or a bad deploy, announces 256 KiB of names once. That host is then gone for good.
 // The namespace must be able to deploy a new method afterwards.
 func TestANamespaceCanAddAMethodAfterABadHostHasGone(t *testing.T) {
+	t.Parallel()
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
 	announce := func(h *host, methods []string) {
@@ -216,6 +217,7 @@ func TestANamespaceCanAddAMethodAfterABadHostHasGone(t *testing.T) {
 
 // The good host starts while a bad one still fills the list, and is not restarted.
 func TestARunningHostGetsItsMethodsListedOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
 	s := newBackupStage(t)
 	s.run(6 * time.Second)
 	var junk []string

@@ -12,6 +12,7 @@ import (
 
 // As in TestANamespacesPostsStayNearItsQuota, but the leader changes once the limit has been reached.
 func TestPostsThatALeaderInheritsCountAgainstTheirNamespace(t *testing.T) {
+	t.Parallel()
 	const quota = 1 << 20
 	a := newAudience(t)
 	for term := range 2 {
@@ -63,6 +64,7 @@ func (a *audience) storedMiB(dc wire.DC) int {
 }
 
 func TestPostsThatLeaveWithAMoveOrADestroyStayWithinTheLimit(t *testing.T) {
+	t.Parallel()
 	for op, left := range map[wire.Op]int{wire.Op_MOVE: 24, wire.Op_DESTROY: 0} {
 		t.Run(op.String(), func(t *testing.T) {
 			a := newTightAudience(t)
@@ -87,6 +89,7 @@ func TestPostsThatLeaveWithAMoveOrADestroyStayWithinTheLimit(t *testing.T) {
 }
 
 func TestInheritedPostsCountUntilTheyAreTrimmed(t *testing.T) {
+	t.Parallel()
 	a := newTightAudience(t)
 	for i := range 4 {
 		a.turnTo(fmt.Sprint("k", i))
