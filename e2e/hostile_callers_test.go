@@ -44,7 +44,7 @@ func TestClosedSocketsKeepToTheMemoryBudgetControl(t *testing.T) {
 
 func securityLeaveMessages(t *testing.T, closes bool) {
 	const sockets = 600 // of the 2,000 that one subject may have
-	p := securityStart(t, 512)
+	p := securityStartMeasured(t, 512)
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create acme --dir cluster")
 	kind := actor.Spec[int]{

@@ -29,11 +29,22 @@ import (
 type securityPlant struct {
 	*plant
 	budgetMiB int
+	program   string // of its nodes
 	nodes     []*exec.Cmd
 }
 
 func securityStart(t *testing.T, budgetMiB int) *securityPlant {
-	p := &securityPlant{plant: newPlant(t), budgetMiB: budgetMiB}
+	return (&securityPlant{plant: newPlant(t), budgetMiB: budgetMiB, program: binary}).found()
+}
+
+// securityStartMeasured is for a test of the budget. Its nodes never have the race detector, which takes more memory than they do.
+func securityStartMeasured(t *testing.T, budgetMiB int) *securityPlant {
+	p := &securityPlant{plant: newPlant(t), budgetMiB: budgetMiB, program: filepath.Join(t.TempDir(), "berth")}
+	run(t, ".", "go", "build", "-o", p.program, "../cmd/berth")
+	return p.found()
+}
+
+func (p *securityPlant) found() *securityPlant {
 	p.sh("berth init plan.json")
 	var err error
 	p.manifest, err = provision.ReadManifest(filepath.Join(p.dir, "cluster", provision.ManifestFile))
@@ -65,7 +76,7 @@ func (p *securityPlant) launch(node int) {
 	log, err := os.OpenFile(p.logOf(node), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	p.must(err)
 	defer log.Close()
-	command := exec.Command(binary, "node", "--config", provision.ConfigPath("cluster", p.manifest.Processes[node].Name))
+	command := exec.Command(p.program, "node", "--config", provision.ConfigPath("cluster", p.manifest.Processes[node].Name))
 	command.Dir, command.Stderr = p.dir, log
 	command.Env = append(os.Environ(), fmt.Sprintf("BERTH_NODE_MEMORY=%dMiB", p.budgetMiB))
 	p.must(command.Start())

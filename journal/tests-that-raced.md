@@ -21,6 +21,7 @@ the socket was interrupted at 11,734 ms, the assertion came at 11,940 ms, and th
 | `TestOlderStateIsKeptAndTheLossIsShown` | The same, after all nodes restart | Each call has a key | The same counts are required. |
 | `TestConformance`: resend and flush | That the shard of the actor that a handler calls has heard of the kind. Until then the inner call fails for good. | They first wait until it serves, as the story of relays does | Only a wait is added, before the story begins. |
 | `TestABackupBringsADatacenterBack`, `TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry` | That all of a wiped node's shards have rejoined once one has. The restore and the release were tried once. | They wait until the node is ready | Only a wait is added. The actors must still be held before it. |
+| `TestClosedSocketsKeepToTheMemoryBudget` | That a node with the race detector fits its budget. It held 1,036 MiB of 512 with the bug fixed, so the test could only fail in CI. | Its nodes are built without the detector | The same budget is checked, in CI too. |
 
 ## Running side by side
 
