@@ -20,6 +20,8 @@ const dueLength = 8
 func (l listing) due() uint64 { return binary.BigEndian.Uint64([]byte(l[:dueLength])) }
 func (l listing) key() string { return string(l[dueLength:]) }
 
+func (l listing) namespace() string { return wire.NamespaceOf(l.key()) }
+
 func dueKey(b *wire.Binding) string { return statePrefix(b.Id, b.Generation) + wire.DueKey }
 
 // listingOf returns where an actor belongs in the index, or "" if it has no alarms.

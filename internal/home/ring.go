@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -21,8 +22,10 @@ const (
 	ringWindow = 32
 	// The rear reads at least this many in a step.
 	rearShare = ringWindow / 4
-	// maxRings bounds those that are in line or unanswered.
+	// maxRings bounds those that are in line or unanswered. Namespaces share it.
 	maxRings = 8 << 10
+	// In a step the front passes over at most this many alarms of namespaces that have their share, and leaves them to the rear.
+	maxPassed = 1 << 10
 
 	// A ring is repeated after firstRepeat, since the host's clock may be a little behind, and then after twice as long each time.
 	firstRepeat = 25 * time.Millisecond
@@ -39,7 +42,8 @@ const (
 // ringer is a shard's alarms that are due.
 type ringer struct {
 	rings  map[listing]*ring
-	line   []*ring // yet to be sent, oldest first; some may have ended
+	line   ringLine
+	shares valve.Shares // of the rings that are in either of those
 	recent int
 
 	front listing // all before it have been rung, or left to the rear
@@ -58,15 +62,46 @@ type ring struct {
 	listing listing
 	tries   int
 	repeat  timer.Timer
+	inLine  bool
 
 	generation uint64 // that was last rung, or 0
 }
 
 func (r *ring) recent() bool { return 0 < r.tries && r.tries <= recentTries }
 
+// ringLine has the rings that are yet to be sent, of which some may have ended. Namespaces take turns, each with its oldest.
+type ringLine struct {
+	byNamespace map[string][]*ring
+	turns       []string
+	length      int
+}
+
+func (q *ringLine) push(r *ring) {
+	namespace := r.listing.namespace()
+	if len(q.byNamespace[namespace]) == 0 {
+		q.turns = append(q.turns, namespace)
+	}
+	q.byNamespace[namespace] = append(q.byNamespace[namespace], r)
+	r.inLine, q.length = true, q.length+1
+}
+
+func (q *ringLine) pop() *ring {
+	namespace := q.turns[0]
+	own := q.byNamespace[namespace]
+	r := own[0]
+	if own[0], q.turns = nil, q.turns[1:]; len(own) == 1 {
+		delete(q.byNamespace, namespace)
+	} else {
+		q.byNamespace[namespace], q.turns = own[1:], append(q.turns, namespace)
+	}
+	r.inLine, q.length = false, q.length-1
+	return r
+}
+
 func (h *Home) loadAlarms() {
 	k := &h.ringer
 	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(0)), noAlarm, h.stepRinger
+	k.line.byNamespace = map[string][]*ring{}
 	h.t.Scan(lead.Alarms, "", nil, func(first, _ []byte) bool {
 		h.onListed(listing(first))
 		return false
@@ -80,7 +115,7 @@ func (h *Home) onListed(l listing) {
 		return
 	case l >= k.front:
 		k.next = l.due()
-	case k.size() < maxRings/2: // the other half is the cursors', or actors that ring without end could take it all
+	case k.shares.Admits(l.namespace(), maxRings/2): // the other half is the cursors', or actors that ring without end could take it all
 		h.t.Note("rang an alarm that was set for the past")
 		h.lineUp(l)
 	default:
@@ -88,8 +123,6 @@ func (h *Home) onListed(l listing) {
 	}
 	h.armRinger()
 }
-
-func (k *ringer) size() int { return max(len(k.rings), len(k.line)) }
 
 func (k *ringer) miss(l listing) {
 	if k.missed == "" || l < k.missed {
@@ -101,7 +134,7 @@ func (k *ringer) miss(l listing) {
 func (h *Home) armRinger() {
 	k, wait := &h.ringer, glanceEvery
 	switch {
-	case len(k.line) > 0 || k.rear != "":
+	case k.line.length > 0 || k.rear != "":
 		wait = 0
 	case k.next != noAlarm:
 		now := wire.Millis(h.t.Wall())
@@ -128,12 +161,13 @@ func (h *Home) stepRinger() {
 		h.stepRear()
 	}
 	if k.next <= now {
-		k.front, k.next = h.readIndex(k.front, listing(lead.Number(now+1)), 2*ringWindow)
+		k.front, k.next = h.readIndex(k.front, listing(lead.Number(now+1)), 2*ringWindow, maxPassed)
 	}
-	for room := ringWindow - k.recent; room > 0 && len(k.line) > 0 && !h.t.Congested(); room-- {
-		r := k.line[0]
-		if k.line[0], k.line = nil, k.line[1:]; k.rings[r.listing] == r {
+	for room := ringWindow - k.recent; room > 0 && k.line.length > 0 && !h.t.Congested(); room-- {
+		if r := k.line.pop(); k.rings[r.listing] == r {
 			h.ring(r)
+		} else {
+			k.shares.Add(r.listing.namespace(), -1)
 		}
 	}
 	h.armRinger()
@@ -142,27 +176,31 @@ func (h *Home) stepRinger() {
 func (h *Home) stepRear() {
 	k := &h.ringer
 	var next uint64
-	k.rear, next = h.readIndex(k.rear, k.front, max(rearShare, ringWindow-len(k.line)))
+	k.rear, next = h.readIndex(k.rear, k.front, max(rearShare, ringWindow-k.line.length), 0)
 	if next != 0 {
 		h.t.Note("went back over alarms that had not run")
 		k.rear, k.rearAt = "", h.t.Now+rearPause
 	}
 }
 
-// readIndex lines up a number of the listings in [from, to). It returns where to go on,
+// readIndex lines up a number of the listings in [from, to), and may pass over some that have no room. It returns where to go on,
 // and when the first at or after to is due, or 0 if it did not get that far.
-func (h *Home) readIndex(from, to listing, limit int) (_ listing, next uint64) {
+func (h *Home) readIndex(from, to listing, limit, mayPass int) (_ listing, next uint64) {
 	next = noAlarm
-	limit = min(limit, maxRings-h.ringer.size())
 	h.t.Scan(lead.Alarms, "", []byte(from), func(key, _ []byte) bool {
 		switch l := listing(key); {
 		case l >= to:
 			next = max(1, l.due())
 		case limit <= 0:
 			next = 0
-		default:
+		case h.ringer.shares.Admits(l.namespace(), maxRings):
 			h.lineUp(l)
 			from, limit = l+"\x00", limit-1
+		case mayPass > 0:
+			h.ringer.miss(l)
+			from, mayPass = l+"\x00", mayPass-1
+		default:
+			next = 0
 		}
 		return next == noAlarm
 	})
@@ -173,7 +211,9 @@ func (h *Home) lineUp(l listing) {
 	if k := &h.ringer; k.rings[l] == nil {
 		r := &ring{listing: l}
 		r.repeat.Fire = func() { h.ring(r) }
-		k.rings[l], k.line = r, append(k.line, r)
+		k.rings[l] = r
+		k.line.push(r)
+		k.shares.Add(l.namespace(), 1)
 	}
 }
 
@@ -237,5 +277,8 @@ func (h *Home) giveUp(r *ring) {
 func (h *Home) endRing(r *ring) {
 	h.setTries(r, 0)
 	h.t.Timers.Stop(&r.repeat)
+	if h.ringer.rings[r.listing] == r && !r.inLine {
+		h.ringer.shares.Add(r.listing.namespace(), -1)
+	}
 	delete(h.ringer.rings, r.listing)
 }

@@ -85,3 +85,11 @@ func TestActorsThatRingWithoutEndStarveNoOthers(t *testing.T) {
 	s.hook(func(h *host, m *wire.Ring) { s.setAlarm(h, m, prologue) }) // long past
 	s.wantRung(t, time.Second, 600, 600)
 }
+
+// setFor wakes an actor, and sets its alarm.
+func (s *alarmStage) setFor(key string, due time.Duration) {
+	leader := s.leaders[0]
+	b := leader.dir.Binding(key)
+	route, _ := leader.home.Wake(b, 0)
+	s.setAlarm(&host{addr: route.Host, term: leader.t.Number()}, &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation}, due)
+}

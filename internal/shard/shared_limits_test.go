@@ -75,3 +75,37 @@ func TestOneNamespaceCannotSwitchOffAnothersQuarantine(t *testing.T) {
 		})
 	}
 }
+
+// The other namespace has more alarms due than a shard rings at a time, and its host answers none.
+func TestOneNamespaceCannotHoldUpAnothersAlarms(t *testing.T) {
+	t.Parallel()
+	const neighbour = kind + "neighbour"
+	s := newBackupStage(t)
+	alarms := &alarmStage{stage: s.stage, rungAt: map[string]time.Duration{}}
+	keys, _ := homeOtherTenant(s, 10_000)
+	s.wake("neighbour")
+	term, answers := s.leaders[0].t, false
+	term.Transmit = func(f wire.Frame) {
+		m, rings := f.Body.(*wire.Ring)
+		if !rings {
+			s.send(f)
+		} else if alarms.rungAt[m.Key] = s.now; answers {
+			alarms.setAlarm(&host{addr: f.To, term: term.Number()}, m, 0)
+		}
+	}
+	alarms.due = s.now + 100*time.Millisecond
+	for _, key := range keys {
+		alarms.setFor(key, alarms.due)
+	}
+	alarms.setFor(neighbour, alarms.due+time.Millisecond)
+	s.run(2100 * time.Millisecond)
+	if len(alarms.rungAt) < 500 {
+		t.Fatal("the other namespace's alarms are not being rung")
+	}
+	if _, rung := alarms.rungAt[neighbour]; !rung {
+		t.Fatal("an alarm has not rung 2 s after it was due")
+	}
+
+	answers = true
+	alarms.wantRung(t, 6*time.Second, len(keys)+1, len(keys)+1) // also those that were passed over
+}
