@@ -221,7 +221,7 @@ func (c *conn) unwatch() {
 // lapse makes a connection a stranger's again, because its last token is no longer good. Otherwise a revoked subject could keep
 // all its namespace's connections. It is not closed, since a proxy or a client with a new token may be sending on it just now.
 func (c *conn) lapse(gate *auth.Gate) {
-	stranger := limit.Strangers().Enter(c.meter.Conn, 0, maxWait) // which may sleep
+	stranger := limit.Strangers().Enter(c.meter.Conn, 0, maxStrangersWait) // which may sleep
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
