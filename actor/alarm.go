@@ -69,7 +69,7 @@ func (c *Context) CancelAlarm(name string) {
 func (c *Context) Alarm(name string) (_ Alarm, ok bool) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	if saved := c.shard.core.Alarm(c.call, name); saved != nil {
+	if saved := c.shard.core.Alarm(c.call.View(), name); saved != nil {
 		return newAlarm(name, saved), true
 	}
 	return Alarm{}, false
@@ -80,8 +80,8 @@ func (c *Context) Alarms() []Alarm {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	var alarms []Alarm
-	for _, name := range c.shard.core.AlarmNames(c.call) {
-		alarms = append(alarms, newAlarm(name, c.shard.core.Alarm(c.call, name)))
+	for _, name := range c.shard.core.AlarmNames(c.call.View()) {
+		alarms = append(alarms, newAlarm(name, c.shard.core.Alarm(c.call.View(), name)))
 	}
 	return alarms
 }

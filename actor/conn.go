@@ -102,7 +102,7 @@ func (c *Context) Conns() iter.Seq[Conn] {
 func (c *Context) withCall(use func(*host.Call)) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	use(c.call)
+	use(c.call.View())
 }
 
 func (s Spec[S]) takesSockets() bool {

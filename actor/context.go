@@ -32,8 +32,10 @@ const stateKey = ""
 // generation ends, or the caller of its stream goes away.
 // If the caller traces, it holds the handler's span, which is made by OpenTelemetry's global provider.
 //
-// Nothing that is written or sent through it after that takes effect. If the handler had returned, the host
-// logs an error, and closes each socket that so lost a message. To act later, set an alarm.
+// A pause of the host does not count against the handler, so it may be done later than Deadline has said.
+//
+// Nothing that is written or sent through it after that takes effect, though reads through it still see those writes.
+// If the handler had returned, the host logs an error, and closes each socket that so lost a message. To act later, set an alarm.
 // Do not keep the pointer to the typed state either: a late change there is lost too. It is logged if it comes before the actor's
 // next handler, unless it only replaces a value in a map.
 type Context struct {
@@ -146,7 +148,7 @@ func (c *Context) From(start string) iter.Seq2[string, []byte] {
 func (c *Context) get(key string) ([]byte, bool) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	return c.call.Get(key)
+	return c.call.View().Get(key)
 }
 
 func (c *Context) put(key string, value []byte) {
@@ -156,7 +158,7 @@ func (c *Context) put(key string, value []byte) {
 func (c *Context) seek(from string) (string, []byte, bool) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	return c.call.Seek(from)
+	return c.call.View().Seek(from)
 }
 
 // Deadline implements [context.Context].
@@ -173,11 +175,7 @@ func (c *Context) Value(key any) any { return c.context().Value(key) }
 
 func (c *Context) context() context.Context {
 	c.once.Do(func() {
-		ctx, cancel := context.WithTimeout(cmp.Or(c.ctx, c.shard.server.values), c.call.Deadline-c.shard.server.now())
-		c.ctx = ctx
-		c.shard.mu.Lock()
-		defer c.shard.mu.Unlock()
-		c.call.OnEnd(cancel)
+		c.ctx = newTurnContext(cmp.Or(c.ctx, c.shard.server.values), c.shard, c.call)
 	})
 	return c.ctx
 }

@@ -23,6 +23,7 @@ func newHarnessed(world harness.World, kinds any) (harness.Host, error) {
 		return harness.Host{}, err
 	}
 	s.cfg.Name, s.cfg.Wall = world.Name, world.Wall
+	s.logOverruns()
 	h := &harnessed{shard{server: s, datacenter: world.Datacenter}, world}
 	h.core = host.NewShard(&s.cfg, 0, h)
 	return harness.Host{Kinds: s.cfg.Kinds, Do: h.do}, nil

@@ -10,13 +10,11 @@ import (
 // write makes a change as part of the handler's call, and reports whether it came after the handler had returned.
 //
 // That is a bug in the program, which no caller will hear of, so it is logged. A panic would end the whole host, since
-// it would be in a goroutine of the program's own. A handler that is only past its deadline is not logged: its call has failed.
+// it would be in a goroutine of the program's own. The writes of a handler that is only past its deadline are not logged: its overrun is.
 func (c *Context) write(operation string, change func(*host.Call)) (late bool) {
-	c.withCall(func(call *host.Call) {
-		if call.Running() {
-			change(call)
-		}
-		late = call.Returned()
+	c.withCall(func(view *host.Call) {
+		change(view)
+		late = c.call.Returned()
 	})
 	if late {
 		c.logLate(operation)

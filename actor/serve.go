@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"berth.dev/berth/internal/bearer"
@@ -54,7 +55,7 @@ type Config struct {
 	TuneCollector bool
 	// Ready, if set, is called once every shard can place actors here. A rolling deploy should wait for that. It must not block.
 	Ready func()
-	// Log hears of connections and of panics in handlers. If nil it is slog.Default().
+	// Log hears of connections and of handlers that panic or overrun. If nil it is slog.Default().
 	Log *slog.Logger
 }
 
@@ -112,12 +113,14 @@ type server struct {
 
 	receipts int // in all shards, at the last tick
 	beatNow  chan struct{}
+	idle     atomic.Bool // it ticks only at each heartbeat
+	tickNow  chan struct{}
 	links
 	relief
 }
 
 func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error) {
-	s := &server{values: values, now: clock.Now, beatNow: make(chan struct{}, 1)}
+	s := &server{values: values, now: clock.Now, beatNow: make(chan struct{}, 1), tickNow: make(chan struct{}, 1)}
 	if err := s.compile(kinds); err != nil {
 		return nil, err
 	}
@@ -128,6 +131,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	s.log = cfg.Log.With("host", cfg.Name)
+	s.logOverruns()
 	s.tokens = bearer.Keep(cfg.Token)
 	s.watchMemory(cfg)
 	s.connect(cfg.Nodes, cfg.TLS)
@@ -220,13 +224,25 @@ func (s *server) run(ctx context.Context, done func() bool) {
 			return
 		case <-s.beatNow:
 			s.heartbeat()
+		case <-s.tickNow:
+			if period != host.TickEvery {
+				period = host.TickEvery
+				ticker.Reset(period)
+				if s.now()-lastBeat >= host.HeartbeatEvery-host.TickEvery { // the reset would put it off
+					lastBeat = s.now()
+					s.heartbeat()
+				}
+			}
 		case <-ticker.C:
 			// Ticks are dropped during a pause, so counting them would delay the heartbeat just when it is most needed.
 			if now := s.now(); now-lastBeat >= host.HeartbeatEvery-host.TickEvery/2 {
 				lastBeat = now
 				next := host.TickEvery
+				s.idle.Store(true) // first, or a handler that starts meanwhile would not ask for ticks
 				if s.routineHeartbeat() {
 					next = host.HeartbeatEvery // each tick wakes a thread
+				} else {
+					s.idle.Store(false)
 				}
 				if next != period {
 					period = next
@@ -234,6 +250,16 @@ func (s *server) run(ctx context.Context, done func() bool) {
 				}
 			}
 			s.tick()
+		}
+	}
+}
+
+// resumeTicks is called as a handler starts. The rare ticks of an idle host would look like pauses, and give it extra time.
+func (s *server) resumeTicks() {
+	if s.idle.Load() && s.idle.Swap(false) {
+		select {
+		case s.tickNow <- struct{}{}:
+		default:
 		}
 	}
 }

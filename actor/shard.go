@@ -48,6 +48,7 @@ func (sh *shard) Heartbeat() {
 
 // Run implements host.Driver. A handler that returns at once has cost no hand-off, and the loop goes on without one that does not.
 func (sh *shard) Run(call *host.Call) {
+	sh.server.resumeTicks()
 	ctx := &Context{shard: sh, call: call}
 	ctx.task.Stage, ctx.task.Do = loop.Handle, ctx.handle
 	ctx.task.Wake()

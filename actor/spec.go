@@ -36,7 +36,8 @@ type Spec[S any] struct {
 
 	// SleepAfter is how long an idle actor stays in memory: 30 s if zero. See also [Context.SleepAfter].
 	SleepAfter time.Duration
-	// CallTimeout bounds each run of a handler: 5 s if zero. The caller's own timeout, at most 10 s, does too.
+	// CallTimeout bounds each run of a handler: 5 s if zero, and at most 10 s. A caller's own timeout, at most 10 s, does too.
+	// Time in which the host was paused does not count.
 	CallTimeout time.Duration
 	// StreamTimeout takes the place of both when the caller asks for a stream: 5 minutes if zero. See [Context.Emit].
 	StreamTimeout time.Duration
@@ -145,6 +146,8 @@ func (s Spec[S]) compile() (*program, error) {
 		return nil, fmt.Errorf("%s has no methods", p.kind.Name)
 	case min(s.SleepAfter, s.CallTimeout, s.StreamTimeout, s.StreamIdle) < 0:
 		return nil, fmt.Errorf("%s has a negative SleepAfter or time limit", p.kind.Name)
+	case s.CallTimeout > wire.MaxTimeout:
+		return nil, fmt.Errorf("%s has a CallTimeout of %v, and the most is %v: stream the reply, or split the work among alarms", p.kind.Name, s.CallTimeout, wire.MaxTimeout)
 	}
 	for name, method := range s.Methods {
 		if method == nil {

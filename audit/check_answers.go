@@ -94,8 +94,8 @@ func (c *checker) proper(o *op) bool {
 		return !o.Retryable && o.Borrows != 0
 	case "state_lost":
 		return !o.Retryable
-	case "actor_timeout": // no handler here overruns, unless it is frozen
-		return !c.timed || c.during(o.Start, o.End, func(f *fault) bool { return f.Kind == hostFroze })
+	case "actor_timeout": // no handler here overruns
+		return !c.timed
 	case "unknown_actor_name": // true only until the first hosts have registered
 		return c.during(o.Start, o.End, func(f *fault) bool { return f.Kind == outage && f.Process == "" })
 	case notSent, noAnswer:

@@ -30,9 +30,7 @@ func (c *checker) checkCloseCode(o *op, l *life, homes stays) {
 		proper = !slices.ContainsFunc(l.sightings, func(seen *op) bool { return seen.Start > s.Ended }) &&
 			slices.ContainsFunc(c.changes[l.key], func(d *op) bool { return d.Kind == destroy && d.Start < s.Ended && (d.ok() || d.Maybe) })
 	case client.CloseFailed: // a handler that overruns fails too
-		proper = s.Fails != 0 || s.Overruns || !c.timed || c.during(s.Ended-unheard, s.Ended, func(f *fault) bool {
-			return f.Kind == hostFroze && homes.allow(f.DC, f.Start, s.Ended)
-		})
+		proper = s.Fails != 0 || s.Overruns || !c.timed
 	case client.CloseLost, client.CloseBroken:
 	default: // these clients never read slowly
 		proper = s.Code == client.CloseTooSlow && !c.timed

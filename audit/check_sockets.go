@@ -77,8 +77,7 @@ func (c *checker) checkListed(e *execution, conns map[string]connection) {
 // closeHookOverran reports whether a connection may have closed with its hook's own writes dropped.
 func (c *checker) closeHookOverran(conn string) bool {
 	return slices.ContainsFunc(c.hooksOf[conn], func(e *execution) bool {
-		return e.Method == closed && c.witness[e] == nil && (!c.timed || e.Void || e.Overdue ||
-			c.during(e.At-time.Second, e.At+time.Second, func(f *fault) bool { return f.Kind == hostFroze && f.Process == e.Host }))
+		return e.Method == closed && c.witness[e] == nil && (!c.timed || e.Void || e.Overdue)
 	})
 }
 

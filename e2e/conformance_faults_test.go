@@ -215,6 +215,7 @@ func tellFail(s *story) {
 	s.fails("fail", `"error"`, "actor_error")
 	s.fails("fail", `"panic"`, "actor_panic")
 	s.fails("fail", `"large"`, "too_large")
+	s.fails("fail", `"large, then drain"`, "too_large")
 	s.fails("fail", `{not json`, "bad_request")
 	s.fails("missing", "", "unknown_method")
 	s.until("a handler is cut off by its caller's timeout", func() bool {

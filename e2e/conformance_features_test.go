@@ -170,6 +170,7 @@ func tellOverrun(s *story) {
 	}
 	ada.closes(1011)
 	allHear("ada left with 1011", bob)
+	s.first.logs("ran out of time")
 }
 
 func tellLate(s *story) {

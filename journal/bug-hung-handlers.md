@@ -1,9 +1,15 @@
 # Handlers that never return stop their actor
 
-**Open.** Eight handlers that never return stop their actor for good, and 1,024 stop every actor of that host's shard, while `berth status` says that all is well.
+**How it showed.** After eight tries of an alarm's hook had hung on an outside service, the actor refused every call as `overloaded`, for good. In a Go host 1,024 such handlers stopped every actor of their shard.
+The host logged nothing, and `berth status` said that all was well.
 
-**Cause.** A host counts the handlers that it has given up on, and refuses calls at those limits until one returns.
+**Cause.** A host counted the handlers that it had given up on, and started no more at those limits until one returned. None ever did.
 
-**Fix.** None has been tried yet.
+**Fix.** Both hosts have dropped the limits. Only running the next handler can show that the cause has passed, so any limit ends in refusing an actor that could serve. Ending the generation at the limit would bound nothing either, since the handlers outlive it.
+A handler that was given up on still saves nothing. Each overrun is logged. Once an actor's handlers have run on for 5 s, the host logs an error and names the actor in its heartbeats, and `berth status` shows a warning until they return or the host ends.
 
-**Tests,** which are expected to fail. `TestAnActorOutlivesAnAlarmHookThatHangs` and `TestHandlersThatNeverReturnStopNoOtherActor` in `internal/host`, and one in `overrun.test.ts`.
+**Tests.** `TestAnActorOutlivesAnAlarmHookThatHangs`, `TestHandlersThatNeverReturnStopNoOtherActor` and `TestHandlersThatDoNotReturnAreReportedUntilTheyDo` in `internal/host`, twins in `overrun.test.ts`, and `hang` in `TestConformance`.
+The third replaces `TestRunawayHandlersAreBounded`, which demanded the refusal. `TestAHandlerStartsOnlyForAReaderAndUnderALease` now looks at the count itself.
+
+**Cost.** `Heartbeat` and `HostReport` have two more fields. Only the host's memory budget now bounds such handlers: each keeps its goroutine and its request, and a host that they fill says `full` and sheds its actors like any other.
+Nothing bounds the processor time of Go handlers that spin for ever.

@@ -8,12 +8,10 @@ import (
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/knownbug"
 )
 
-// Once a call has broken a limit, its writes are ignored while its reads go on. A loop that empties a queue must still end.
+// Once a call has broken a limit, none of its writes will be saved. A loop that empties a queue must still end.
 func TestACallThatWritesTooMuchEnds(t *testing.T) {
-	knownbug.Expect(t, "ignored-writes-spin")
 	const endless = 1000 // only the test has this bound
 	for name, test := range map[string]struct {
 		jobs int

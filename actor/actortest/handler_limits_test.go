@@ -48,7 +48,6 @@ func TestALateSendClosesItsSocketThoughTheActorHasSlept(t *testing.T) {
 // An alarm whose hook overruns is repeated for ever, with its outside effects, and none of its writes is ever saved.
 // No caller hears of that. So the host must say so, as it does if the hook returns an error.
 func TestAnAlarmThatKeepsOverrunningIsLogged(t *testing.T) {
-	knownbug.Expect(t, "call-timeout-ignored")
 	logged := captureLog(t)
 	var tries atomic.Int32
 	h := actortest.NewHost(actor.Spec[actor.NoState]{
@@ -75,7 +74,6 @@ func TestAnAlarmThatKeepsOverrunningIsLogged(t *testing.T) {
 
 // No handler gets more than 10 s. A longer CallTimeout must be honoured or refused.
 func TestACallTimeoutIsHonouredOrRefused(t *testing.T) {
-	knownbug.Expect(t, "call-timeout-ignored")
 	defer func() { _ = recover() }() // NewHost panics if a kind is invalid
 	var given time.Duration
 	h := actortest.NewHost(actor.Spec[actor.NoState]{

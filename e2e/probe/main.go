@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,9 +30,13 @@ type none = struct{}
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	err := actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
+	callTimeout, err := time.ParseDuration(cmp.Or(os.Getenv("PROBE_CALL_TIMEOUT_MS"), "9000") + "ms")
+	if err != nil {
+		log.Fatal(err)
+	}
+	err = actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
 		Name:        os.Args[1],
-		CallTimeout: 9 * time.Second,
+		CallTimeout: callTimeout,
 		Methods: actor.Methods[state]{
 			"add":  actor.JSON(func(c *actor.Context, s *state, _ none) (int, error) { return s.add(c), nil }),
 			"get":  actor.JSON(func(_ *actor.Context, s *state, _ none) (*state, error) { return s, nil }),
@@ -39,7 +44,7 @@ func main() {
 			"pad":  actor.JSON(func(c *actor.Context, s *state, n int) (string, error) { s.add(c); return strings.Repeat("x", n), nil }),
 			"hold": actor.JSON(addAndHold), "block": actor.JSON(block), "fail": actor.JSON(fail),
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
-			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),
+			"hang": hang, "crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
 			"note": actor.JSON(note), "tell": actor.JSON(tell),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
@@ -114,12 +119,22 @@ func fail(c *actor.Context, s *state, how string) (_ none, err error) {
 	switch how {
 	case "large":
 		c.Put("large", make([]byte, 3<<20))
+	case "large, then drain":
+		c.Put("large", make([]byte, 3<<20))
+		for _, left := c.Get("failed"); left; _, left = c.Get("failed") {
+			c.Delete("failed")
+		}
 	case "panic":
 		panic("a bug")
 	default:
 		err = errors.New("no")
 	}
 	return none{}, err
+}
+
+func hang(*actor.Context, *state, []byte) ([]byte, error) {
+	fmt.Println("hanging")
+	select {}
 }
 
 // exitIf ends the host, as a fatal error would. Version 2 of the program is the one with the fix.

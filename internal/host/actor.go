@@ -45,7 +45,6 @@ type actor struct {
 	stateAsOf  uint64        // while lost: the time up to which its state is complete, if it has any
 
 	phase    phase
-	runaways uint8
 	restored bool // while lost: its state is from a backup
 	lost     bool // its state was lost, and no hook has dealt with that
 	garbled  bool // some of its state cannot be read, so it runs nothing

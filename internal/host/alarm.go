@@ -119,7 +119,7 @@ func (s *Shard) CancelAlarm(c *Call, name string) {
 }
 
 func (s *Shard) writeAlarm(c *Call, name string, alarm *wire.Alarm) {
-	if !c.running() || c.err != nil {
+	if !c.writable() || c.alarms.size() > maxUnsaved && s.Alarm(c, name) == nil {
 		return
 	}
 	if c.alarms == nil {
@@ -137,9 +137,9 @@ func (s *Shard) writeAlarm(c *Call, name string, alarm *wire.Alarm) {
 	own.writes = own.writes.set(name, alarm)
 	switch own.bytes += alarmSize(name, alarm); {
 	case len(name) > MaxAlarmName || len(alarm.GetPayload()) > MaxAlarmPayload:
-		c.err = wire.Errorf(wire.CodeTooLarge, "an alarm's name is at most %d bytes, and its payload %d", MaxAlarmName, MaxAlarmPayload)
+		c.reject(wire.Errorf(wire.CodeTooLarge, "an alarm's name is at most %d bytes, and its payload %d", MaxAlarmName, MaxAlarmPayload))
 	case len(s.alarms[c.actor])+own.added > MaxAlarms:
-		c.err = wire.Errorf(wire.CodeTooLarge, "an actor has at most %d alarms", MaxAlarms)
+		c.reject(wire.Errorf(wire.CodeTooLarge, "an actor has at most %d alarms", MaxAlarms))
 	default:
 		c.checkWrites()
 	}

@@ -9,21 +9,22 @@ import (
 // Call is one call of an actor, however many attempts at it have arrived, and its
 // handler's view of the state: the actor's, with the call's own writes laid over it.
 //
-// Its exported fields do not change once it runs. Its methods belong to its Shard,
-// and must not run at the same time as the Shard's.
+// Its exported fields do not change once it runs, except that a pause of the host moves Deadline. That and its methods belong to its Shard,
+// and must not be used at the same time as the Shard's.
 type Call struct {
 	Request  *wire.Request // the first attempt
 	Deadline time.Duration // of the handler
 	Hook     bool          // it has no caller, and its method is one of the hooks
 
-	// The flags are together, so that a Call fits in 256 bytes.
-	hurried bool // the caller left the handler less than its CallTimeout, so an overrun is not the actor's fault
-	runaway bool // its handler was given up on, and has not returned
-	effect  bool // it wrote, now or in an earlier attempt
-	riding  bool // the reply to its first attempt is in the Save in flight
-	saves   bool // its result waits for a Save
-	repeat  bool // one of its attempts says that others may be on their way
-	fenced  bool // its fence is saved, or will be before its result leaves
+	// The flags are together, to keep a Call small.
+	hurried  bool // the caller left the handler less than its CallTimeout, so an overrun is not the actor's fault
+	runaway  bool // its handler was given up on, and has not returned
+	detached bool // it is the View of another call
+	effect   bool // it wrote, now or in an earlier attempt
+	riding   bool // the reply to its first attempt is in the Save in flight
+	saves    bool // its result waits for a Save
+	repeat   bool // one of its attempts says that others may be on their way
+	fenced   bool // its fence is saved, or will be before its result leaves
 
 	actor      *actor
 	state      *table
@@ -33,6 +34,8 @@ type Call struct {
 	sleepAfter time.Duration
 	onEnd      func()
 	stream     *outflow
+	extended   time.Duration // how far pauses of the host have moved its deadline
+	view       *Call         // see View
 
 	attempts []attempt  // those not yet answered
 	first    [1]attempt // spares most calls an allocation
@@ -79,21 +82,66 @@ func (c *Call) Put(key string, value []byte) { c.write(key, present(value)) }
 func (c *Call) Delete(key string) { c.write(key, nil) }
 
 func (c *Call) write(key string, value []byte) {
-	switch {
-	case !c.running() || c.err != nil:
-	case len(key) > MaxStateKey:
-		c.err = wire.Errorf(wire.CodeTooLarge, "a state key of %d bytes is over the limit of %d", len(key), MaxStateKey)
-	default:
-		c.writes.set(key, value)
-		c.checkWrites()
+	if !c.writable() {
+		return
 	}
+	if len(key) > MaxStateKey {
+		c.reject(wire.Errorf(wire.CodeTooLarge, "a state key of %d bytes is over the limit of %d", len(key), MaxStateKey))
+	}
+	if c.writes.size > maxUnsaved {
+		if _, exists := c.Get(key); !exists {
+			return
+		}
+	}
+	c.writes.set(key, value)
+	c.checkWrites()
 }
 
 func (c *Call) checkWrites() {
-	if c.written() > MaxWrites {
-		c.err = wire.Errorf(wire.CodeTooLarge, "the call wrote more than the limit of %d bytes", MaxWrites)
+	if c.err == nil && c.written() > MaxWrites {
+		c.reject(wire.Errorf(wire.CodeTooLarge, "the call wrote more than the limit of %d bytes", MaxWrites))
 	}
 }
+
+// reject fails the call, whatever its handler goes on to do. The handler still sees its own writes,
+// or a loop that deletes until nothing is left would never end.
+func (c *Call) reject(err *wire.Error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+// View returns the call through which the handler is to read and write. While its turn lasts, that is c.
+// Afterwards it is one that no queue holds, so that the handler still sees its own writes, and they can never be saved.
+func (c *Call) View() *Call {
+	if c.view == nil && !c.running() {
+		c.view = c.newView()
+	}
+	if c.view != nil {
+		return c.view
+	}
+	return c
+}
+
+func (c *Call) newView() *Call {
+	return &Call{Request: c.Request, detached: true, actor: c.actor, state: c.state, err: errTurnOver()}
+}
+
+// detach moves all that a handler has written to its View, because it is being given up on.
+func (c *Call) detach() {
+	v := c.newView()
+	c.view, v.writes, c.writes = v, c.writes, writes{}
+	if c.socket != nil {
+		v.socket = &socketCall{socketWrites: socketWrites{connections: c.socket.connections}}
+		c.socket.socketWrites = socketWrites{}
+	}
+	if own := c.alarms; own != nil {
+		v.alarms = &alarmCall{writes: own.writes, added: own.added, bytes: own.bytes}
+		own.writes, own.added, own.bytes = nil, 0, 0
+	}
+}
+
+func (c *Call) writable() bool { return c.detached || c.running() }
 
 // present keeps an empty value from reading as a deletion.
 func present(value []byte) []byte {

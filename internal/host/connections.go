@@ -51,9 +51,9 @@ func (c *Call) Attachment(id string) []byte {
 // Attach replaces an open connection's attachment.
 func (c *Call) Attach(id string, attachment []byte) {
 	switch entry := c.entry(id); {
-	case entry == nil || entry.Closing || c.err != nil:
+	case entry == nil || entry.Closing:
 	case len(attachment) > wire.MaxAttachment:
-		c.err = wire.Errorf(wire.CodeTooLarge, "an attachment of %d bytes is over the limit of %d", len(attachment), wire.MaxAttachment)
+		c.reject(wire.Errorf(wire.CodeTooLarge, "an attachment of %d bytes is over the limit of %d", len(attachment), wire.MaxAttachment))
 	default:
 		entry.Attachment = attachment
 		c.socket.connections.set(id, wire.Marshal(entry))
@@ -77,15 +77,16 @@ func (c *Call) Broadcast(data []byte, text bool, except []string) {
 
 // Disconnect closes a connection after what has been posted to it. Its hook runs once its gateway has done so.
 func (c *Call) Disconnect(id string, code int, reason string) {
-	switch entry := c.entry(id); {
-	case entry == nil || entry.Closing || c.err != nil:
-	case code != 1000 && (code < 3000 || code > 4999) || len(reason) > wire.MaxReason || !utf8.ValidString(reason):
-		c.err = wire.Errorf(wire.CodeActorError, "a close takes the code 1000 or 3000 to 4999, and at most %d bytes of UTF-8", wire.MaxReason)
-	default:
-		entry.Closing = true
-		c.socket.connections.set(id, wire.Marshal(entry))
-		c.post(&wire.Post{To: id, Code: uint32(code), Reason: reason})
+	entry := c.entry(id)
+	if entry == nil || entry.Closing {
+		return
 	}
+	if code != 1000 && (code < 3000 || code > 4999) || len(reason) > wire.MaxReason || !utf8.ValidString(reason) {
+		c.reject(wire.Errorf(wire.CodeActorError, "a close takes the code 1000 or 3000 to 4999, and at most %d bytes of UTF-8", wire.MaxReason))
+	}
+	entry.Closing = true
+	c.socket.connections.set(id, wire.Marshal(entry))
+	c.post(&wire.Post{To: id, Code: uint32(code), Reason: reason})
 }
 
 func (c *Call) post(post *wire.Post) {

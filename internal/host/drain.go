@@ -21,7 +21,8 @@ type drain struct {
 func (s *Shard) Drain(now, grace time.Duration) {
 	d := &drain{left: slices.Sorted(maps.Keys(s.actors)), next: now}
 	d.gap = min(grace/2/time.Duration(len(d.left)+1), slowestDrain)
-	s.now, s.drain = now, d
+	s.setTime(now)
+	s.drain = d
 	s.stopDue()
 }
 

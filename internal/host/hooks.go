@@ -91,7 +91,7 @@ func (s *Shard) bidFarewell(a *actor) {
 	case w.running != nil, w.backlog.size() >= maxBacklog:
 	case w.farewell == sleepOwed:
 		if w.farewell = nothingOwed; a.woken && s.leased() {
-			s.runHook(a, HookSleep, s.now+sleepLimit, nil)
+			s.runHook(a, HookSleep, s.now+wire.MaxTimeout, nil)
 		}
 	case w.farewell != destroyOwed:
 	case w.load != nil: // it was stopped before it had loaded, so its home must wake another
@@ -105,6 +105,6 @@ func (s *Shard) bidFarewell(a *actor) {
 		if w.parting = true; hook == "" {
 			hook = HookDestroy
 		}
-		s.runHook(a, hook, s.now+destroyLimit, nil)
+		s.runHook(a, hook, s.now+wire.MaxTimeout, nil)
 	}
 }

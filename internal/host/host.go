@@ -14,7 +14,7 @@
 //
 // A frame comes in at shard.go. run.go queues a call, runs it and releases its result; state.go loads and saves;
 // actor.go is one generation's life. receipts.go, slots.go and recall.go are how a repeat gets the first answer.
-// memory.go puts actors to sleep when memory is short.
+// overrun.go has handlers' deadlines, and those that run on past them. memory.go puts actors to sleep when memory is short.
 // trial.go runs, one at a time, the actors that may have killed their last host.
 //
 // docs/host-protocol.md gives the same rules in prose.
@@ -31,7 +31,8 @@ const (
 	// HeartbeatEvery is the time between heartbeats to each node.
 	HeartbeatEvery = 500 * time.Millisecond
 	// TickEvery is the time between calls of Shard.Tick, and so the precision of every timeout.
-	// A host that has done nothing since its last heartbeat may tick only at the next.
+	// A host that has done nothing since its last heartbeat may tick only at the next, but not while a handler runs:
+	// a Shard takes missing ticks for a pause.
 	TickEvery = 100 * time.Millisecond
 )
 
@@ -61,13 +62,13 @@ const (
 	// A write fails while its host's receipts, with its own actor's counted twice, reach this.
 	// One actor can so take only half of what the others leave: 30 s of 280,000 writes a second.
 	maxReceipts = 16 << 20
-	// No handler starts while this many that were given up on are still running.
-	maxActorRunaways, maxShardRunaways = 8, 1 << 10
 
 	// No call starts while an actor has this much unsent, so a Save is at most
 	// maxBacklog + MaxWrites + one receipt: about 4 MB.
 	maxBacklog = 1 << 20
-	// Nor while this much of its replies is waiting for a Save or a lease.
+	// A handler whose call has failed can add no more keys once it has written this much, none of which will be saved.
+	maxUnsaved = 16 * MaxWrites
+	// No call starts while this much of an actor's replies is waiting for a Save or a lease.
 	maxHeldBytes = 8 << 20
 )
 
@@ -85,6 +86,10 @@ type Config struct {
 	Trials *TrialSlot
 	// OutOfMemory is optional. While it reports true, new calls are refused and no actor is loaded.
 	OutOfMemory func() bool
+	// Overran is optional, and hears of each handler that runs out of time. Hung is too, and hears of an actor whose handlers
+	// run on long after they were given up on. Neither may block or call back into a Shard.
+	Overran func(*Call, *wire.Error)
+	Hung    func(key string, handlers int)
 }
 
 // Kind describes the actors of one name.

@@ -63,7 +63,7 @@ func (s *Shard) closeLate(now time.Duration, a *actor, to string, except []strin
 	if a.phase > stopping { // the generation can save nothing more
 		return
 	}
-	s.now = now
+	s.setTime(now)
 	post := &wire.Post{To: to, Except: except, Code: wire.CloseLost, Reason: lateReason}
 	// Nothing slows late sends as a full backlog does calls. One close for everybody keeps the Save within its limit.
 	if s.engage(a).backlog.size()+post.SizeVT() >= maxBacklog {

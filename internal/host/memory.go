@@ -70,7 +70,7 @@ func (s *Shard) AddIdleness(now time.Duration, h *Idleness) {
 
 // SleepIdle has the actors that have been idle for so long go to sleep at the next Tick, as if their time had come.
 func (s *Shard) SleepIdle(now, idle time.Duration) {
-	s.now = now
+	s.setTime(now)
 	var due []*actor
 	for _, a := range s.actors {
 		if a.phase == serving && a.work == nil && now-a.lastUsed >= idle {

@@ -47,7 +47,7 @@ type outcall struct {
 // Call has a running handler call another actor. It calls done exactly once, by the end
 // of the handler's turn. done must not block or call the Shard, and body must not change.
 func (s *Shard) Call(now time.Duration, c *Call, key, method string, body []byte, trace *wire.Trace, done func(*wire.Reply)) {
-	s.now = now
+	s.setTime(now)
 	if err := c.mayCall(key, body); err != nil {
 		done(&wire.Reply{Error: err})
 		return

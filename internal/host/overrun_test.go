@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -34,7 +33,6 @@ func knownSettle(s *story) {
 // The hook waits for an outside service with no timeout of its own, and the first few tries never return. A caller reads the
 // actor every 20 s for five minutes, and then nobody does. The home rings whenever the alarm is due.
 func TestAnActorOutlivesAnAlarmHookThatHangs(t *testing.T) {
-	knownbug.Expect(t, "hung-handlers")
 	for _, hangs := range []int{7, 8} {
 		t.Run(fmt.Sprint(hangs, " tries hang"), func(t *testing.T) {
 			s := leasedStory(t)
@@ -80,7 +78,6 @@ func TestAnActorOutlivesAnAlarmHookThatHangs(t *testing.T) {
 // P8: "The close hook runs for every connection that was accepted", and P7: a pause costs time and nothing else.
 // The hook needs no time at all, but its host is paused just as it starts, for less than its lease.
 func TestACloseHooksWritesOutlastAPauseOfItsHost(t *testing.T) {
-	knownbug.Expect(t, "pause-counts-as-overrun")
 	for _, pause := range []time.Duration{900 * time.Millisecond, 1100 * time.Millisecond} {
 		t.Run(pause.String(), func(t *testing.T) {
 			s := connectedStory(t)
@@ -104,9 +101,8 @@ func TestACloseHooksWritesOutlastAPauseOfItsHost(t *testing.T) {
 }
 
 // P8: a message whose handler "overran its deadline" closes its socket with 1011, and is not handled again.
-// With a CallTimeout of 10 s or more, the host takes every overrun for the caller's, and the gateway repeats the message.
+// Its request's time is up just before a CallTimeout of 10 s is. That must not excuse the handler, or the gateway repeats the message.
 func TestAMessageThatOverrunsIsNotHandledAgainWhateverTheCallTimeout(t *testing.T) {
-	knownbug.Expect(t, "call-timeout-ignored")
 	for _, limit := range []time.Duration{5 * time.Second, 10 * time.Second} {
 		t.Run(limit.String(), func(t *testing.T) {
 			s := connectedStory(t)
@@ -156,7 +152,6 @@ func TestTheCallsOfASecondDestroysHookTakeEffect(t *testing.T) {
 // Handlers of other actors have hung for good, as on a lock or a call with no timeout. The host still has its lease, so the home
 // goes on waking actors there. It must run this one, or give it up so that it can wake elsewhere.
 func TestHandlersThatNeverReturnStopNoOtherActor(t *testing.T) {
-	knownbug.Expect(t, "hung-handlers")
 	for _, hung := range []int{1000, 1024} {
 		t.Run(fmt.Sprint(hung, " have hung"), func(t *testing.T) {
 			s := leasedStory(t)
@@ -177,4 +172,121 @@ func TestHandlersThatNeverReturnStopNoOtherActor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHandlersThatDoNotReturnAreReportedUntilTheyDo(t *testing.T) {
+	s := awakeStory(t)
+	overruns, hung := 0, ""
+	s.shard.cfg.Overran = func(*Call, *wire.Error) { overruns++ }
+	s.shard.cfg.Hung = func(key string, _ int) { hung += key }
+	reported := func() string {
+		beat := new(wire.Heartbeat)
+		s.shard.ReportHung(beat)
+		return fmt.Sprint(beat.HungActors, beat.HungKeys)
+	}
+	var calls []*Call
+	for i := range 300 {
+		s.call(fmt.Sprint(i))
+		calls = append(calls, s.running)
+		s.write("x=1")
+		s.pass(s.kind.CallTimeout)
+		s.want(fmt.Sprint("run ", i), fmt.Sprintf("#%d actor_timeout", s.seq))
+		if i == 0 && reported() != "0 []" {
+			t.Error("a handler is reported before it has had time to return")
+		}
+	}
+	s.restart()
+	if got := reported(); overruns != len(calls) || hung != testKey || got != "1 ["+testKey+"]" {
+		t.Errorf("the log has %d overruns and %q as hung, and a heartbeat %s", overruns, hung, got)
+	}
+	s.call("a")
+	for _, c := range calls {
+		c.View().Put("y", nil)
+		s.shard.Finish(s.now, c, nil, nil)
+	}
+	s.sees("")
+	s.finish("A")
+	s.want("run a", "#301 A")
+	if got := reported(); got != "0 []" {
+		t.Errorf("all have returned, and a heartbeat has %s", got)
+	}
+}
+
+func TestAPauseOfTheHostIsNotAnOverrun(t *testing.T) {
+	failure := wire.Errorf(wire.CodeActorError, "context deadline exceeded")
+	for name, test := range map[string]struct {
+		pause, then time.Duration
+		err         *wire.Error
+		want        string
+	}{
+		"within its own time":        {2 * time.Second, 400 * time.Millisecond, nil, "#1 A"},
+		"past its own time":          {2 * time.Second, 500 * time.Millisecond, nil, "#1 actor_timeout"},
+		"past its caller's time":     {8 * time.Second, 0, nil, "#1 timeout"},
+		"failed by the pause":        {2 * time.Second, 0, failure, "#1 timeout"},
+		"failed in spite of a pause": {200 * time.Millisecond, 0, failure, "#1 actor_error"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := awakeStory(t)
+			s.kind.CallTimeout = time.Second
+			s.call("a")
+			s.pass(500 * time.Millisecond)
+			s.now += test.pause
+			s.renew()
+			s.pass(test.then)
+			s.shard.Finish(s.now, s.running, []byte("A"), test.err)
+			s.want("run a", test.want)
+		})
+	}
+}
+
+// A handler that has been told of its deadline may return with half of its work done.
+func TestAPauseDoesNotReviveAHandlerThatIsOutOfTime(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.spend(s.kind.CallTimeout)
+	s.now += time.Second
+	s.renew()
+	s.finish("A", "x=1")
+	s.want("run a", "#1 actor_timeout")
+}
+
+func TestTheWritesOfAHookForSleepOutlastAPauseOfItsHost(t *testing.T) {
+	s := awakeStory(t)
+	s.kind.Sleeps = true
+	s.edit(s.request("a"), "", "x=0")
+	s.order(wire.Order_STOP)
+	s.now += sleepLimit
+	s.finish("", "x=1")
+	s.want("sleep", "save 2 in term 1: x=1")
+}
+
+// A loop that runs until nothing is left must end, and nothing that it does may be saved.
+func TestAHandlerThatWasGivenUpOnSeesItsWritesAndSavesNone(t *testing.T) {
+	s := connectedStory(t)
+	s.call("a")
+	s.set("ring", 3_600_000)
+	s.finish("", "x=1", "y=1")
+	s.ack()
+	s.message(1)
+	s.write("-x")
+	late := s.running
+	s.pass(s.kind.CallTimeout)
+	s.ack()
+	s.call("b")
+	s.skip()
+
+	view := late.View()
+	view.Delete("y")
+	view.Disconnect(visitor, 1000, "")
+	s.shard.CancelAlarm(view, "ring")
+	if key, _, some := view.Seek(""); some || view.Connected(visitor) || len(s.shard.AlarmNames(view)) > 0 {
+		t.Errorf("it still sees the key %q, its connection or its alarm", key)
+	}
+	s.shard.Finish(s.now, late, nil, nil)
+	s.sees("x=1 y=1")
+	if !s.running.Connected(visitor) || s.shard.Alarm(s.running, "ring") == nil {
+		t.Error("the next handler sees what it did")
+	}
+	s.finish("B")
+	s.want(fmt.Sprintf("#%d B", s.seq))
 }

@@ -133,8 +133,6 @@ func (s *Shard) startNext(a *actor) bool {
 		s.recall(c)
 	case fence != 0 && fence != c.fence:
 		s.hold(w.queued.pop(), nil, &wire.Error{Code: wire.CodeUnavailable, Detail: "another attempt at this call has been answered", Fence: fence})
-	case a.runaways >= maxActorRunaways || s.runaways >= maxShardRunaways:
-		s.hold(w.queued.pop(), nil, wire.Errorf(wire.CodeOverloaded, "too many handlers are running on past their deadlines"))
 	case c == w.ring && !s.pickAlarm(c):
 		s.forget(w.queued.pop())
 	case s.needsTrial(a, c):
@@ -155,12 +153,7 @@ func (s *Shard) startNext(a *actor) bool {
 }
 
 func (s *Shard) run(c *Call) {
-	limit := c.Kind().CallTimeout
-	if c.closes() {
-		limit = min(limit, maxCloseHook)
-	}
-	c.Deadline = min(c.expires, s.now+limit)
-	c.hurried = c.Deadline < s.now+limit
+	s.setDeadline(c)
 	s.coverByTrial(c)
 	if c.actor.work.running = c; c.stream != nil {
 		s.offerStream(c)
@@ -172,31 +165,22 @@ func (s *Shard) run(c *Call) {
 // Finish takes what a call's handler returned. Its writes count only if err is nil.
 // A handler that was given up on may finish at any time, and changes nothing.
 func (s *Shard) Finish(now time.Duration, c *Call, reply []byte, err *wire.Error) {
-	s.now = now
+	s.setTime(now)
 	if c.running() {
 		s.settle(c, reply, err)
 	} else if c.runaway {
-		c.runaway, c.actor.runaways, s.runaways = false, c.actor.runaways-1, s.runaways-1
+		s.runawayReturned(c)
 	}
 	s.advanceTrials()
-}
-
-// abandon counts a handler that is given up on until it returns.
-func (s *Shard) abandon(c *Call) {
-	if c.stream != nil && !c.stream.started {
-		return
-	}
-	c.runaway, c.actor.runaways, s.runaways = true, c.actor.runaways+1, s.runaways+1
 }
 
 func (s *Shard) settle(c *Call, reply []byte, err *wire.Error) {
 	a := c.actor
 	s.dropReceipts(a, s.now)
-	switch {
-	case s.now >= c.Deadline && c.hurried:
-		err = wire.Errorf(wire.CodeTimeout, "the call ran out of time in its handler")
-	case s.now >= c.Deadline:
-		err = wire.Errorf(wire.CodeActorTimeout, "the handler overran its deadline")
+	switch overrun := s.overrun(c, err != nil); {
+	case overrun != nil:
+		err = overrun
+		s.reportOverrun(c, err)
 	case c.err != nil:
 		err = c.err
 	case err == nil && len(reply) > wire.MaxBody:

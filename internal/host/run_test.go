@@ -43,7 +43,7 @@ func TestAFailedCallLeavesNoTrace(t *testing.T) {
 		"error": {func(s *story) {
 			s.shard.Finish(s.now, s.running, []byte("A"), wire.Errorf(wire.CodeActorError, "no"))
 		}, "actor_error"},
-		"late":        {func(s *story) { s.now += s.kind.CallTimeout; s.renew(); s.finish("A") }, "actor_timeout"},
+		"late":        {func(s *story) { s.spend(s.kind.CallTimeout); s.renew(); s.finish("A") }, "actor_timeout"},
 		"never":       {func(s *story) { s.pass(s.kind.CallTimeout) }, "actor_timeout"},
 		"large reply": {func(s *story) { s.finish(strings.Repeat("A", wire.MaxBody+1)) }, "too_large"},
 		"large write": {func(s *story) { s.finish("A", "y="+strings.Repeat("1", MaxWrites), "y=1") }, "too_large"},
@@ -92,19 +92,6 @@ func TestTheQueueIsBounded(t *testing.T) {
 		s.call(fmt.Sprint(i))
 	}
 	s.want("run 0", fmt.Sprintf("#%d overloaded", s.seq))
-}
-
-func TestRunawayHandlersAreBounded(t *testing.T) {
-	s := awakeStory(t)
-	for i := range maxActorRunaways {
-		s.call(fmt.Sprint(i))
-		s.pass(s.kind.CallTimeout)
-	}
-	s.skip()
-	s.call("a")
-	s.finish("at last")
-	s.call("b")
-	s.want("#9 overloaded", "run b")
 }
 
 func TestSavesAreBounded(t *testing.T) {

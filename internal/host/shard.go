@@ -1,6 +1,7 @@
 package host
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -37,7 +38,6 @@ type Shard struct {
 	receipts int // that its actors have in memory
 
 	receiptsShared, receiptsElsewhere int // see ShareReceipts
-	runaways                          int // handlers that were given up on, and have not returned
 	spare                             *work
 
 	streams     map[streamKey]*Call // that are open
@@ -47,6 +47,9 @@ type Shard struct {
 
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
+
+	runaways map[string]*runaways // by key
+	hung     list.List            // of those that have lasted
 
 	quotas map[string]*quota // by namespace
 	trials trials
@@ -64,13 +67,14 @@ func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 		outcalls: make(map[uint64]*outcall),
 		locals:   make(map[*actor][]*local),
 		alarms:   make(map[*actor]alarms),
+		runaways: make(map[string]*runaways),
 		quotas:   make(map[string]*quota),
 	}
 }
 
 // Receive takes a frame from the node that f.From names.
 func (s *Shard) Receive(now time.Duration, f wire.Frame) {
-	s.now = now
+	s.setTime(now)
 	term := s.term
 	switch m := f.Body.(type) {
 	case *wire.Request:
@@ -117,7 +121,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 
 // Tick enforces deadlines, repeats unanswered questions and puts idle actors to sleep.
 func (s *Shard) Tick(now time.Duration) {
-	s.now = now
+	s.setTime(now)
 	s.eachBusy(s.expire)
 	if s.drain != nil {
 		s.stopDue()
@@ -134,7 +138,7 @@ func (s *Shard) Reconnected(now time.Duration, node wire.Addr) {
 	if node != s.leader {
 		return
 	}
-	s.now = now
+	s.setTime(now)
 	s.eachBusy(func(a *actor) {
 		a.work.askAt, a.work.repeats = min(a.work.askAt, now), 0
 		s.advance(a)
@@ -151,7 +155,8 @@ func (s *Shard) NextTimer() time.Duration {
 
 // Close gives up the lease for good and fails what is unanswered. After it the host may say that it is gone.
 func (s *Shard) Close(now time.Duration) {
-	s.now, s.closed, s.leasedUntil = now, true, 0
+	s.setTime(now)
+	s.closed, s.leasedUntil = true, 0
 	s.eachActor(s.evict)
 }
 

@@ -92,7 +92,7 @@ func TestAConnectionClosesThoughItsHookHangsForAsLongAsTheKindAllows(t *testing.
 	s := connectedStory(t)
 	s.kind.CallTimeout = time.Minute
 	s.event(&wire.SocketEvent{Kind: wire.SocketEvent_CLOSE})
-	s.now = s.running.Deadline
+	s.spend(s.running.Deadline - s.now)
 	if s.finish(""); len(s.save.Outbox.Parties) > 0 {
 		t.Fatal("the connection stays")
 	}

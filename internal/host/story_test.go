@@ -265,12 +265,18 @@ func (s *story) edit(m *wire.Request, reply string, writes ...string) {
 
 // pass lets time go by under a lease, and lapse with no word from the home. Both end in one tick.
 func (s *story) pass(d time.Duration) {
-	s.now += d
+	s.spend(d)
 	s.renew()
 	s.shard.Tick(s.now)
 }
 
 func (s *story) lapse(d time.Duration) {
-	s.now += d
+	s.spend(d)
 	s.shard.Tick(s.now)
+}
+
+// spend lets time go by in which the host runs, but has nothing to do. It would take a mere change of now for a pause.
+func (s *story) spend(d time.Duration) {
+	s.now += d
+	s.shard.now = s.now
 }

@@ -52,7 +52,7 @@ func (c *Call) Streaming() bool { return c.stream != nil }
 // Emit takes a part, which must not be changed afterwards. If the window is full it does not,
 // and calls retry, which must not block, when it is worth trying again. An error means that the call has failed.
 func (s *Shard) Emit(now time.Duration, c *Call, part []byte, retry func()) (taken bool, _ *wire.Error) {
-	s.now = now
+	s.setTime(now)
 	switch o := c.stream; {
 	case !c.running():
 		return false, errTurnOver()
@@ -186,7 +186,9 @@ func (s *Shard) watchStream(c *Call) {
 	case o.stalled >= maxStall || blocked && idle:
 		s.interrupt(c, wire.Errorf(wire.CodeStreamBroken, "the caller read too slowly"))
 	case idle:
-		s.interrupt(c, wire.Errorf(wire.CodeActorTimeout, "the handler emitted nothing for %v", c.Kind().StreamIdle))
+		err := wire.Errorf(wire.CodeActorTimeout, "the handler emitted nothing for %v", c.Kind().StreamIdle)
+		s.reportOverrun(c, err)
+		s.interrupt(c, err)
 	}
 }
 

@@ -89,10 +89,13 @@ func TestAStreamGoesToOneAttempt(t *testing.T) {
 
 func TestAHandlerStartsOnlyForAReaderAndUnderALease(t *testing.T) {
 	s := streamStory(t)
-	for range maxActorRunaways + 1 { // none of which is left running
+	for range 9 {
 		s.stream("a")
 		s.hear(nodeA, &wire.Flow{Seq: s.seq, Cancel: true})
 		s.want(fmt.Sprintf("#%d opened", s.seq), fmt.Sprintf("#%d END 0 stream_broken", s.seq))
+	}
+	if len(s.shard.runaways) > 0 {
+		t.Error("a handler that never started is counted as running on")
 	}
 	s.stream("a")
 	s.skip()

@@ -135,7 +135,7 @@ func (s *Shard) coverByTrial(c *Call) {
 
 // ResumeTrials is the answer to TrialSlot.Freed.
 func (s *Shard) ResumeTrials(now time.Duration) {
-	s.now = now
+	s.setTime(now)
 	s.advanceTrials()
 }
 

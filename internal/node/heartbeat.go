@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/wire"
 )
@@ -40,6 +41,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	if !h.guest.hosts(m.Methods...) {
 		return
 	}
+	m.HungKeys = h.ownKeys(m.HungKeys)
 	before := h.last.Load()
 	if before == nil {
 		if !h.keep(m) {
@@ -65,6 +67,16 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 			l.post(h.from, f)
 		}
 	}
+}
+
+// ownKeys bounds what a host can make the node keep, and keeps it from blaming another namespace's actors in the status.
+func (h *hostHeartbeats) ownKeys(keys []string) (own []string) {
+	for _, key := range keys[:min(len(keys), wire.MaxHungKeys)] {
+		if len(key) <= wire.MaxKey+2*(wire.MaxName+1) && h.guest.pass.NeedKey(auth.Run, key) == nil {
+			own = append(own, key)
+		}
+	}
+	return own
 }
 
 // keep charges the namespace for a host's first heartbeat, which stays in memory until release. It reports whether there is room.

@@ -84,7 +84,7 @@ func (n *node) reportHosts() (hosts []*wire.HostReport) {
 			Host: uint64(addr.(wire.Addr)), Name: beat.Name, HostVersion: beat.HostVersion, Awake: beat.Load, Draining: beat.Draining,
 			Silent: conn.(*transport.Conn).Silence() > silentAfter,
 		}
-		h.Full = beat.Full
+		h.Full, h.HungActors, h.HungKeys = beat.Full, beat.HungActors, beat.HungKeys
 		for _, method := range beat.Methods {
 			h.Kinds = append(h.Kinds, wire.KindOf(method))
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // playSlowCloseHooks runs seeds without faults in which a close hook has one second, and needs the given time.
-// It returns how many hooks overran, and how many saved their writes.
+// It returns how many runs of a hook saved nothing, and how many saved their writes.
 func playSlowCloseHooks(t *testing.T, takes time.Duration) (overran, saved int) {
 	t.Helper()
 	for seed := range uint64(3) {
@@ -16,10 +16,11 @@ func playSlowCloseHooks(t *testing.T, takes time.Duration) (overran, saved int) 
 		if err := w.play(); err != nil {
 			t.Fatal(err)
 		}
-		overran += len(w.overranClose)
 		for _, d := range w.deeds {
 			if d.kind == buried && d.saved {
 				saved++
+			} else if d.kind == buried {
+				overran++
 			}
 		}
 	}

@@ -67,38 +67,22 @@ const farewell, dismissal = 1000, 4000
 // diceFailure starts the error of a hook that fails on purpose. The number of its message follows.
 const diceFailure = "the dice failed message "
 
-// closeHookLimit is the most time that a close hook gets, whatever its kind allows. See docs/host-protocol.md.
-const closeHookLimit = 5 * time.Second
-
-// runSocketHook runs one of the counter's hooks, and records whether a close hook used up its time limit, as it does if its host
-// pauses. The host then rightly drops the hook's writes, so no deed shows that it ran. The time is measured here and not
-// taken from the call's deadline, so that a host that gives a hook too little time is not excused.
+// runSocketHook runs one of the counter's hooks.
 func (h *host) runSocketHook(c *hosting.Call, shard *hosting.Shard) {
-	w, event, began := h.w, c.Event(), h.clock()
-	closes := event.Kind != wire.SocketEvent_CONNECT && event.Kind != wire.SocketEvent_MESSAGE
 	err := h.handleSocket(c)
-	takes := w.spread(5 * time.Millisecond)
-	if closes {
-		delete(w.overranClose, event.Connection)
-		takes += w.plan.closeHookDelay
+	takes := h.w.spread(5 * time.Millisecond)
+	if c.Event().Kind >= wire.SocketEvent_CLOSE {
+		takes += h.w.plan.closeHookDelay
 	}
-	h.after(takes, func() {
-		if closes && h.clock()-began >= min(w.plan.callTimeout, closeHookLimit) {
-			w.overranClose[event.Connection] = true
-		}
-		shard.Finish(h.clock(), c, nil, err)
-	})
+	h.after(takes, func() { shard.Finish(h.clock(), c, nil, err) })
 }
 
-// closedByOverrun reports whether a connection's last close hook ran out of time, and its actor's disk no longer has the connection.
-func (w *world) closedByOverrun(k *key, connection string) bool {
-	if !w.overranClose[connection] {
-		return false
-	}
+// keepsConnection reports whether the disk of a live actor's home has a connection.
+func (w *world) keepsConnection(k *key, connection string) bool {
 	b := w.latest[k.name]
 	entry := fmt.Appendf(nil, "%c%s%s%c%s", lead.States, b.Id, lead.Number(b.Generation), wire.ConnectionPrefix, connection)
 	_, kept := w.datacenters[b.Home].groups[k.shard].data.Get(entry)
-	return !kept
+	return kept
 }
 
 // handleSocket is the counter's hooks.

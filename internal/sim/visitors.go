@@ -188,7 +188,11 @@ func (w *world) unsettled() string {
 		// Connections are lost with the state. A hook for lost state forgets their deeds, and an actor with none cannot.
 		for d := w.lastDeed(k.name, w.latest[k.name].GetId()); d != nil && d.generation >= w.admin.wentOnIn[d.id]; d = d.before {
 			closed[d.connection] = closed[d.connection] || d.kind == buried
-			if d.kind == accepted && !closed[d.connection] && !held[d.connection] && !w.closedByOverrun(k, d.connection) {
+			// A plan can make every close hook too slow for its limit. All that such a close saves is the connection's removal.
+			if d.kind == accepted && w.plan.closeHookDelay > w.plan.callTimeout {
+				closed[d.connection] = !w.keepsConnection(k, d.connection)
+			}
+			if d.kind == accepted && !closed[d.connection] && !held[d.connection] {
 				return "the close hook has not run for " + d.connection
 			}
 		}

@@ -161,7 +161,7 @@ func (a *assembly) hosts(dc wire.DC) (hosts []Host) {
 	for _, node := range a.cluster.NodesOf(dc) {
 		for _, h := range a.reports[node].GetHosts() {
 			host := Host{Name: h.Name, Version: h.HostVersion, DC: a.dcName(dc), Kinds: append([]string{}, h.Kinds...), Awake: h.Awake, Draining: h.Draining, Silent: h.Silent, Slow: h.Slow}
-			host.Full = h.Full
+			host.Full, host.hungActors, host.hungKeys = h.Full, h.HungActors, h.HungKeys
 			if i, met := index[h.Host]; !met {
 				index[h.Host], hosts = len(hosts), append(hosts, host)
 			} else if hosts[i].Silent {

@@ -46,6 +46,10 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 		} else if !h.Draining {
 			fit++
 		}
+		if h.hungActors > 0 {
+			a.report(Warning, name, fmt.Sprintf("%s still runs handlers that it has given up on, of %s. They can save nothing, but they keep their memory.", h.Name, h.nameHung()),
+				"Read that host's log, and see what the handlers wait for. Make them heed their context or signal. Restart the host to end them.")
+		}
 		if h.Slow && !h.Silent {
 			a.report(Warning, name, h.Name+" answers much more slowly than the other hosts of its kind. It keeps its actors, and gets no new ones.",
 				"See whether it is starved of CPU or memory. Restart it to move its actors.")
@@ -124,4 +128,18 @@ func (a *assembly) diagnoseHold() {
 			return
 		}
 	}
+}
+
+func (h Host) nameHung() string {
+	var names []string
+	for _, key := range h.hungKeys {
+		names = append(names, fmt.Sprintf("%q", key))
+	}
+	switch named := uint64(len(names)); {
+	case named == 0:
+		return "some actors"
+	case h.hungActors > named:
+		names = append(names, fmt.Sprintf("%d more", h.hungActors-named))
+	}
+	return list(names)
 }

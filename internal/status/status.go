@@ -137,4 +137,8 @@ type Host struct {
 	Silent   bool     `json:"silent"`
 	Full     bool     `json:"full"`
 	Slow     bool     `json:"slow"`
+
+	// These are shown as a problem.
+	hungActors uint64
+	hungKeys   []string
 }

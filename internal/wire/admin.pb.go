@@ -1162,8 +1162,11 @@ type HostReport struct {
 	// As in Heartbeat.
 	Full bool `protobuf:"varint,60,opt,name=full,proto3" json:"full,omitempty"`
 	// It is much slower than the other hosts of one of its kinds.
-	Slow          bool   `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
-	HostVersion   uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Slow        bool   `protobuf:"varint,50,opt,name=slow,proto3" json:"slow,omitempty"`
+	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	// As in Heartbeat.
+	HungActors    uint64   `protobuf:"varint,110,opt,name=hung_actors,json=hungActors,proto3" json:"hung_actors,omitempty"`
+	HungKeys      []string `protobuf:"bytes,111,rep,name=hung_keys,json=hungKeys,proto3" json:"hung_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,6 +1262,20 @@ func (x *HostReport) GetHostVersion() uint64 {
 		return x.HostVersion
 	}
 	return 0
+}
+
+func (x *HostReport) GetHungActors() uint64 {
+	if x != nil {
+		return x.HungActors
+	}
+	return 0
+}
+
+func (x *HostReport) GetHungKeys() []string {
+	if x != nil {
+		return x.HungKeys
+	}
+	return nil
 }
 
 // Tally counts the requests of one kind that a node has answered.
@@ -1555,7 +1572,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12\x18\n" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
-	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\xdf\x01\n" +
+	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\x9d\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1566,7 +1583,10 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x06silent\x18\x06 \x01(\bR\x06silent\x12\x12\n" +
 	"\x04full\x18< \x01(\bR\x04full\x12\x12\n" +
 	"\x04slow\x182 \x01(\bR\x04slow\x12!\n" +
-	"\fhost_version\x18d \x01(\x04R\vhostVersion\"s\n" +
+	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x1f\n" +
+	"\vhung_actors\x18n \x01(\x04R\n" +
+	"hungActors\x12\x1b\n" +
+	"\thung_keys\x18o \x03(\tR\bhungKeys\"s\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\x02op\x18\x01 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x1e\n" +

@@ -423,10 +423,16 @@ func (m *HostReport) CloneVT() *HostReport {
 	r.Full = m.Full
 	r.Slow = m.Slow
 	r.HostVersion = m.HostVersion
+	r.HungActors = m.HungActors
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Kinds = tmpContainer
+	}
+	if rhs := m.HungKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HungKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1591,6 +1597,24 @@ func (m *HostReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HungKeys) > 0 {
+		for iNdEx := len(m.HungKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HungKeys[iNdEx])
+			copy(dAtA[i:], m.HungKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HungKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.HungActors != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HungActors))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HostVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostVersion))
 		i--
@@ -2309,6 +2333,15 @@ func (m *HostReport) SizeVT() (n int) {
 	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
+	}
+	if m.HungActors != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HungActors))
+	}
+	if len(m.HungKeys) > 0 {
+		for _, s := range m.HungKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5273,6 +5306,57 @@ func (m *HostReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungActors", wireType)
+			}
+			m.HungActors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HungActors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HungKeys = append(m.HungKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

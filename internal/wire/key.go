@@ -8,6 +8,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// MaxHungKeys bounds the actors that a Heartbeat names as hung.
+const MaxHungKeys = 5
+
 // Limits on what a caller may send, in bytes.
 const (
 	MaxName           = 64 // a namespace, actor name or method

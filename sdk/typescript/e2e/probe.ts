@@ -58,7 +58,7 @@ const probe = actor({
   name,
   state: { count: 0, log: "" },
   attachment: "",
-  callTimeout: 9000,
+  callTimeout: Number(process.env.PROBE_CALL_TIMEOUT_MS ?? 9000),
   methods: {
     add,
     get: (c) => c.state,
@@ -83,8 +83,13 @@ const probe = actor({
     fail(c, how: string) {
       add(c);
       c.kv.put("failed", "");
-      if (how === "large") c.kv.put("large", "x".repeat(3 << 20));
-      else throw how === "panic" ? new TypeError("a bug") : new Error("no");
+      if (!how.startsWith("large")) throw how === "panic" ? new TypeError("a bug") : new Error("no");
+      c.kv.put("large", "x".repeat(3 << 20));
+      while (how === "large, then drain" && c.kv.get("failed") !== undefined) c.kv.delete("failed");
+    },
+    hang() {
+      console.log("hanging");
+      return new Promise<void>(() => {});
     },
     crash: () => exitIf(true),
     async pause(c, ms: number) {

@@ -45,7 +45,10 @@ export interface ActorSpec<Name extends string, S, A, M> {
 
   /** How long an idle actor stays in memory: 30 s if left out. */
   readonly sleepAfter?: number;
-  /** Bounds each run of a handler: 5 s if left out. The caller's own timeout, at most 10 s, does too. */
+  /**
+   * Bounds each run of a handler: 5 s if left out, and at most 10 s. A caller's own timeout, at most 10 s, does too.
+   * Time in which the host was paused does not count.
+   */
   readonly callTimeout?: number;
   /** Takes the place of both when the caller asks for a stream: 5 minutes if left out. */
   readonly streamTimeout?: number;

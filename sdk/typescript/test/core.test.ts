@@ -252,7 +252,7 @@ test("an alarm runs once, though its name is not UTF-8", async () => {
 
 test("an alarm is put off if waking outlasts its ring", async () => {
   const onWake = () => new Promise(() => {});
-  const s = new Story(actor({ name: "slow", callTimeout: 60_000, methods: { get: () => 0 }, onWake, onAlarm() {} }));
+  const s = new Story(actor({ name: "slow", callTimeout: 10_000, methods: { get: () => 0 }, onWake, onAlarm() {} }));
   await s.lease();
   await s.state([dueAlarm(Buffer.from("lname"))]);
   await s.ring();

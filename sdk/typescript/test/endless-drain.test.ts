@@ -1,11 +1,10 @@
-// Once a call has broken a limit or its deadline, its writes are ignored while its reads go on. A loop that empties a queue must still end.
+// Once a call has broken a limit or its deadline, none of its writes will be saved. A loop that empties a queue must still end.
 
 import { equal, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
-import { knownBug } from "./known-bug.js";
 
 const quiet = { info() {}, warn() {}, error() {} };
 /** Only the test has this bound. Without it, the process would never run anything else. */
@@ -40,13 +39,13 @@ test("control: a queue of 1 MB is emptied", async () => {
   equal(seen.rounds, 10);
 });
 
-knownBug("ignored-writes-spin", "a call that writes too much ends", async () => {
+test("a call that writes too much ends", async () => {
   const { handle, seen } = await queueOf(30, 100_000);
   await rejects(handle.call.drain(), { code: "too_large" });
   ok(seen.rounds <= 30, `the handler took ${seen.rounds} jobs from a queue of 30, and would have gone on for ever`);
 });
 
-knownBug("ignored-writes-spin", "a handler that overruns does not take one job for ever", async () => {
+test("a handler that overruns does not take one job for ever", async () => {
   let resume = () => {};
   const slow = new Promise<void>((resolve) => (resume = resolve));
   const { cluster, handle, seen } = await queueOf(3, 1, () => slow);

@@ -2,11 +2,13 @@
 
 import { setImmediate } from "node:timers/promises";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
-import type { Host } from "../src/core/host.js";
+import { type Host, TICK_EVERY } from "../src/core/host.js";
 import { Pacer } from "../src/core/pacer.js";
+import { Pauses } from "../src/core/pauses.js";
 import { Shard } from "../src/core/shard.js";
 import type { ActorDefinition } from "../src/definition.js";
 import { compile } from "../src/host/kind.js";
+import type { Log } from "../src/host/options.js";
 import { type Message, toNanoseconds } from "../src/wire/frame.js";
 import * as wire from "../src/wire/messages.js";
 
@@ -15,6 +17,8 @@ const quiet = { info() {}, warn() {}, error() {} };
 
 export class Story {
   time = 1000;
+  /** The part of that in which the process has computed. */
+  cpuTime = 0;
   term = 1n;
   session = 1n;
   generation = 1n;
@@ -24,17 +28,22 @@ export class Story {
   /** Every Reply and every Request that it has sent. */
   readonly replies: wire.Reply[] = [];
   readonly requests: wire.Request[] = [];
+  readonly #pauses = new Pauses(
+    () => this.time,
+    () => this.cpuTime,
+  );
   #sent: Message[] = [];
   #seq = 0n;
   readonly #key: string;
 
-  constructor(definition: ActorDefinition) {
+  constructor(definition: ActorDefinition, log: Log = quiet) {
     const now = () => this.time;
     const host: Host = {
       name: "host",
       datacenter: "dc",
-      kinds: compile([definition], quiet),
+      kinds: compile([definition], log),
       pacer: new Pacer(now),
+      pauses: this.#pauses,
       receipts: { left: 1000 },
       now,
       wall: now,
@@ -123,7 +132,13 @@ export class Story {
   }
 
   wait(milliseconds: number) {
-    this.time += milliseconds;
+    // In steps, since the host takes a jump of its clock for a pause.
+    const end = this.time + milliseconds;
+    this.#pauses.tick();
+    while (this.time < end) {
+      this.time = Math.min(this.time + TICK_EVERY, end);
+      this.#pauses.tick();
+    }
     this.shard.tick();
     return this.said();
   }

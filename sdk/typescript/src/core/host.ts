@@ -11,6 +11,7 @@
 
 import type { Message } from "../wire/frame.js";
 import type { Pacer } from "./pacer.js";
+import type { Pauses } from "./pauses.js";
 import type { Allowance } from "./receipts.js";
 import type { Trials } from "./trials.js";
 import type { Turn } from "./turn.js";
@@ -25,6 +26,8 @@ export interface Host {
   readonly receipts: Allowance;
   /** Without it, suspects run like any other actor, and so are never quarantined. */
   readonly trials?: Trials;
+  /** Without it, all the time that passes counts against handlers. */
+  readonly pauses?: Pauses;
   /** While it is true, new calls are refused and no actor is loaded. */
   readonly outOfMemory?: boolean;
   /** The clock of leases and deadlines, in milliseconds. */
@@ -50,6 +53,10 @@ export interface Kind {
   readonly streamIdleTimeout: number;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;
+  /** Hears of each handler that runs out of time. */
+  overran(turn: Turn, failure: Failure): void;
+  /** Hears of an actor whose handlers run on long after they were given up on. */
+  hung(key: string, handlers: number): void;
 }
 
 export class Failure {

@@ -21,8 +21,6 @@ import { type Task, Turn } from "./turn.js";
 
 const SLEEP_LIMIT = 1000;
 const DESTROY_LIMIT = 2000;
-/** No handler starts while this many of its actor's that were given up on are still running. */
-const MAX_RUNAWAYS = 8;
 
 const RETURNED = new Failure("", "the handler has returned");
 const LOST = "the actor's home lost its state";
@@ -35,7 +33,6 @@ const NOT_WOKEN = new Failure("actor_error", "the actor's hook for waking failed
 export class Runner {
   readonly #actor: Actor;
   #turn: Turn | undefined;
-  #runaways = 0;
   #deferred = false;
   /** Its hook for waking has succeeded, or a handler has run that needed none. */
   #awake = false;
@@ -78,13 +75,13 @@ export class Runner {
   expire(): void {
     const turn = this.#turn;
     if (!turn) return;
+    const overrun = this.#overrun(turn, false);
     const broken = turn.call?.stream?.trouble();
-    const overrun = this.#overrun(turn);
     if (broken) {
       this.#cutOff(turn, broken);
     } else if (overrun) {
       this.#abandon(turn);
-      this.#settle(turn, overrun);
+      this.#settle(turn, overrun, overrun);
     }
   }
 
@@ -133,9 +130,11 @@ export class Runner {
     calls.queued.shift();
     this.#awake = true;
     if (call.request.stream) return this.#run(kind, task, call, kind.streamTimeout);
-    if (call.ring) return this.#run(kind, task, call, Math.min(kind.callTimeout, MAX_TIMEOUT));
-    if (task.limit) return this.#run(kind, task, call, Math.min(kind.callTimeout, task.limit), call.expires);
-    return this.#run(kind, task, call, kind.callTimeout, call.expires);
+    const limit = Math.min(kind.callTimeout, task.limit ?? kind.callTimeout);
+    // No caller waits for an alarm, a message or a close, and their requests are repeated. If a request's time cut one short,
+    // a handler that always overruns would never be found at fault, and would run again and again.
+    if (task.recover) call.expires = now + limit + MAX_TIMEOUT;
+    return this.#run(kind, task, call, limit, call.expires);
   }
 
   /** Returns what to run for a call, or its outcome if nothing is to be. */
@@ -143,8 +142,6 @@ export class Runner {
     const { storage, shard } = this.#actor;
     const fence = storage.receipts?.fence(idempotencyKey, shard.host.now());
     if (fence && fence !== named) return new Fenced(fence);
-    if (this.#runaways >= MAX_RUNAWAYS)
-      return new Failure("overloaded", "too many handlers run on past their deadlines");
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
       return new Failure("state_lost", storage.stateAsOf === undefined ? LOST : LOST + UNACCEPTED);
@@ -175,8 +172,8 @@ export class Runner {
 
   /** Unless it streams, the handler starts here and now, straight after the lease was checked. */
   #run(kind: Kind, task: Task, call: Call | undefined, limit: number, expires = Number.POSITIVE_INFINITY): false {
-    const own = this.#actor.shard.host.now() + limit;
-    const turn = new Turn(this.#actor, task, call, Math.min(own, expires), expires < own);
+    const turn = new Turn(this.#actor, task, call, this.#now() + limit, expires);
+    this.#actor.shard.host.pauses?.add(turn);
     this.#turn = turn;
     task.prepare?.(turn);
     if (call?.request.stream) {
@@ -201,7 +198,7 @@ export class Runner {
   #onReturn(turn: Turn, outcome: Outcome): void {
     turn.returned = true;
     if (turn.over) {
-      this.#runaways--;
+      this.#actor.shard.runaways.returned(this.#actor.key);
       return;
     }
     this.#settle(turn, outcome);
@@ -211,24 +208,37 @@ export class Runner {
 
   /** Counts a handler that is given up on, until it returns. */
   #abandon({ call }: Turn): void {
-    if (call?.stream?.started !== false) this.#runaways++;
+    const { shard, key, kind } = this.#actor;
+    if (call?.stream?.started !== false) shard.runaways.add(key, (handlers) => kind?.hung(key, handlers));
   }
 
-  #overrun({ deadline, hurried, call }: Turn): Failure | undefined {
-    if (call?.stream?.silent) return new Failure("actor_timeout", "the handler emitted nothing for too long");
-    if (this.#actor.shard.host.now() < deadline) return undefined;
-    return hurried
-      ? new Failure("timeout", "the call ran out of time in its handler")
-      : new Failure("actor_timeout", "the handler overran its deadline");
+  /** Returns the time, once running handlers have been given back any pause up to it. */
+  #now(): number {
+    const { host } = this.#actor.shard;
+    return host.pauses?.check() ?? host.now();
   }
 
-  #settle(turn: Turn, returned: Outcome): void {
+  #overrun(turn: Turn, failed: boolean): Failure | undefined {
+    const now = this.#now();
+    if (turn.call?.stream?.silentAt(now))
+      return new Failure("actor_timeout", "the handler emitted nothing for too long");
+    if (now >= turn.deadline) {
+      return turn.hurried
+        ? new Failure("timeout", "the call ran out of time in its handler")
+        : new Failure("actor_timeout", "the handler overran its deadline");
+    }
+    // Its calls to other actors were given its first deadline.
+    if (!failed || now < turn.deadline - turn.extended) return undefined;
+    return new Failure("timeout", "the handler failed after a pause of its host had used up its time");
+  }
+
+  #settle(turn: Turn, returned: Outcome, overrun = this.#overrun(turn, returned instanceof Failure)): void {
     const { storage, calls, shard } = this.#actor;
-    const { task, call } = turn;
+    const { task, call, draft } = turn;
     storage.receipts?.expire(shard.host.now());
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
-    const failure =
-      this.#overrun(turn) ?? turn.failure ?? this.#judge(turn, returned) ?? shard.quotas.charge(turn, replyBytes);
+    if (overrun) this.#actor.kind?.overran(turn, overrun);
+    const failure = overrun ?? turn.failure ?? this.#judge(turn, returned) ?? shard.quotas.charge(turn, replyBytes);
     let outcome = failure ?? task.reply ?? returned;
     // A gateway repeats a socket's message that finds no disk space.
     const repeated = failure?.code === "timeout" || (failure?.code === "disk_full" && task.job.type === "socket");
@@ -243,6 +253,7 @@ export class Runner {
       if (turn.wrote) storage.commit(turn, outcome);
       if (call) call.wrote = turn.wrote;
     }
+    turn.draft = draft; // a handler that runs on goes on from its own writes
     if (call) calls.hold(call, outcome);
     else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, !task.before);
   }
@@ -282,7 +293,7 @@ export class Runner {
           )
         : new Failure(code, `the actor's hook for waking failed: ${detail}`);
     const alarm = call.ring && alarmTask(storage.entries, call.ring, shard.host);
-    if (alarm) this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY, false), NOT_WOKEN);
+    if (alarm) this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY), NOT_WOKEN);
     else calls.hold(call, failure);
   }
 
@@ -295,6 +306,7 @@ export class Runner {
 
   #end(turn: Turn, failure: Failure | undefined): void {
     this.#turn = undefined;
+    this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
     this.#actor.locals?.endTurn(failure !== undefined);
     turn.call?.stream?.wakeWriter();

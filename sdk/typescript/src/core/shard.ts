@@ -16,6 +16,7 @@ import { Drain } from "./drain.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
 import { Outgoing } from "./outgoing.js";
 import { Quotas } from "./quota.js";
+import { Runaways } from "./runaways.js";
 import type { Stream } from "./stream.js";
 import { Timers } from "./timers.js";
 
@@ -39,6 +40,7 @@ export class Shard {
   readonly bulk = new BulkLine();
   readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
+  readonly runaways = new Runaways(this);
   readonly timers: Timers;
 
   readonly #index: number;

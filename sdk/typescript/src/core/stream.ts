@@ -54,8 +54,8 @@ export class Stream {
   }
 
   /** Whether the handler has emitted nothing for too long, though it could have. */
-  get silent(): boolean {
-    return this.started && !this.#wakeWriter && this.#now() - this.#lastActive >= this.#idleLimit;
+  silentAt(now: number): boolean {
+    return this.started && !this.#wakeWriter && now - this.#lastActive >= this.#idleLimit;
   }
 
   /** Resolves when there is room for another part, or the turn is over. */
@@ -75,6 +75,12 @@ export class Stream {
     this.#wakeWriter();
     this.#wakeWriter = undefined;
     this.#lastActive = this.#now();
+  }
+
+  /** Leaves a pause of the host out of the handler's silence, and of the reader's. */
+  extend(pause: number): void {
+    this.#lastActive += pause;
+    this.#lastChecked += pause;
   }
 
   /** Sends what may leave. */

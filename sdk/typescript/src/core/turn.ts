@@ -9,6 +9,8 @@ import { Draft } from "./table.js";
 
 /** Bounds the keys, values and posts that one turn writes. */
 const MAX_WRITES = 2 << 20;
+/** A turn that has failed can add no more keys once it has written this much. */
+const MAX_UNSAVED = 16 * MAX_WRITES;
 const POST_OVERHEAD = 64;
 
 export const postBytes = (post: Post): number => post.data.length + POST_OVERHEAD * (1 + post.except.length);
@@ -52,6 +54,11 @@ export class Turn {
   /** How many errors have escaped from the timers, promises and callbacks that its handler started. */
   uncaughtErrors = 0;
 
+  /** How far pauses of the host have moved its deadline. */
+  extended = 0;
+
+  #ownDeadline: number;
+  readonly #expires: number;
   #ended: Failure | undefined;
   #controller: AbortController | undefined;
 
@@ -60,12 +67,24 @@ export class Turn {
     readonly task: Task,
     /** A hook has none. */
     readonly call: Call | undefined,
-    readonly deadline: number,
-    /** The caller left it less than its kind's limit, so an overrun is not the actor's fault. */
-    readonly hurried: boolean,
+    /** When its kind's limit is up. */
+    ownDeadline: number,
+    /** When its caller's time is up. */
+    expires = Number.POSITIVE_INFINITY,
   ) {
+    this.#ownDeadline = ownDeadline;
+    this.#expires = expires;
     this.draft = new Draft(actor.storage.entries);
     this.after = actor.storage.latest;
+  }
+
+  get deadline(): number {
+    return Math.min(this.#ownDeadline, this.#expires);
+  }
+
+  /** The caller left it less than its kind's limit, so an overrun is not the actor's fault. */
+  get hurried(): boolean {
+    return this.#expires < this.#ownDeadline;
   }
 
   get over(): boolean {
@@ -90,8 +109,18 @@ export class Turn {
     return this.#controller.signal;
   }
 
+  extend(pause: number): void {
+    this.#ownDeadline += pause;
+    this.extended += pause;
+    this.call?.stream?.extend(pause);
+  }
+
+  /**
+   * The handler sees its own writes even once they can no longer be saved, because the turn has failed or is over.
+   * A loop that deletes until nothing is left would otherwise never end.
+   */
   write(key: Bytes, value: Bytes | null): void {
-    if (this.over || this.failure) return;
+    if ((this.draft.writes?.bytes ?? 0) > MAX_UNSAVED && this.draft.get(key) === undefined) return;
     this.draft.set(key, value);
     this.#checkSize();
   }

@@ -27,7 +27,8 @@ export const alarmsOf = (turn: Turn, program: Program): Alarms => ({
     return alarm && toAlarm(alarm);
   },
   cancel(name) {
-    if (!isLate(turn, program, "alarms.cancel")) cancelAlarm(turn, name);
+    isLate(turn, program, "alarms.cancel");
+    cancelAlarm(turn, name);
   },
   list: () => listAlarms(turn.draft).map(toAlarm),
 });

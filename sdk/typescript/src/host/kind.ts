@@ -2,7 +2,7 @@
 
 import { inspect } from "node:util";
 import { view } from "../core/bytes.js";
-import { Failure, type Hook, type Kind, NO_REPLY, type Outcome } from "../core/host.js";
+import { Failure, type Hook, type Kind, MAX_TIMEOUT, NO_REPLY, type Outcome } from "../core/host.js";
 import { SOCKET_METHOD } from "../core/sockets.js";
 import { MAX_PART } from "../core/stream.js";
 import type { Job, Turn } from "../core/turn.js";
@@ -85,6 +85,22 @@ class DefinedKind implements Kind, Program {
     if (![this.sleepAfter, this.callTimeout, this.streamTimeout, this.streamIdleTimeout].every((time) => time > 0)) {
       throw new Error(`${this.name}: its times must be more than 0`);
     }
+    if (this.callTimeout > MAX_TIMEOUT) {
+      throw new Error(
+        `${this.name}: its callTimeout is ${this.callTimeout} ms, and the most is ${MAX_TIMEOUT}: stream the reply, or split the work among alarms`,
+      );
+    }
+  }
+
+  overran({ actor, task: { job } }: Turn, { detail }: Failure): void {
+    const handler = "name" in job ? job.name : `its ${job.type} hook`;
+    this.log.warn(`berth: ${actor.key}: ${handler} ran out of time, and saved nothing: ${detail}`);
+  }
+
+  hung(key: string, handlers: number): void {
+    this.log.error(
+      `berth: ${key}: handlers that were given up on have not returned (${handlers} so far); they should heed c.signal`,
+    );
   }
 
   run(turn: Turn): Promise<Outcome> {

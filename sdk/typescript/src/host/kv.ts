@@ -52,13 +52,13 @@ class TurnSpace<V> implements Space<V> {
   }
 
   put(key: string, value: V): void {
-    if (isLate(this.#turn, this.#program, "kv.put")) return;
+    isLate(this.#turn, this.#program, "kv.put");
     if (key === "") throw new RangeError("a key cannot be empty");
     this.#write(stored(key), this.#codec.encode(value));
   }
 
   delete(key: string): void {
-    if (isLate(this.#turn, this.#program, "kv.delete")) return;
+    isLate(this.#turn, this.#program, "kv.delete"); // it is never saved, but a loop that empties a queue must see it
     if (key !== "") this.#write(stored(key), null);
   }
 

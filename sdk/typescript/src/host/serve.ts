@@ -4,6 +4,7 @@ import { create } from "@bufbuild/protobuf";
 import { type Host, type Kind, TICK_EVERY } from "../core/host.js";
 import { asHost } from "../core/origin.js";
 import { Pacer } from "../core/pacer.js";
+import { Pauses } from "../core/pauses.js";
 import { sleepLeastRecentlyUsed } from "../core/relief.js";
 import { Shard } from "../core/shard.js";
 import { Trials } from "../core/trials.js";
@@ -20,6 +21,8 @@ import { containHandlerErrors } from "./uncaught.js";
 const HEARTBEAT_EVERY = 500;
 /** A lease with this much left can wait for a lazy answer. */
 const AMPLE_LEASE = 500;
+/** Bounds the actors that a heartbeat names as hung. */
+const MAX_HUNG_KEYS = 5;
 /** Receipts may take about half of the heap. */
 const HEAP_PER_RECEIPT = 2 * 256;
 
@@ -46,12 +49,18 @@ function ended(signal: AbortSignal | undefined): Promise<unknown> {
   });
 }
 
+function cpuTime(): number {
+  const { user, system } = process.cpuUsage();
+  return (user + system) / 1000;
+}
+
 class Server implements Host {
   readonly name: string;
   datacenter = "";
   readonly pacer = new Pacer(now);
   readonly receipts: { left: number };
   readonly trials = new Trials(now);
+  readonly pauses = new Pauses(now, cpuTime);
   readonly now = now;
   readonly wall = Date.now;
 
@@ -133,6 +142,7 @@ class Server implements Host {
   }
 
   #tick(): void {
+    this.pauses.tick();
     this.#relieveMemory();
     if (now() - this.#lastBeat >= HEARTBEAT_EVERY - TICK_EVERY / 2) {
       this.#sendBeat(this.#shards.every((shard) => shard.leaseLeft >= AMPLE_LEASE));
@@ -147,7 +157,10 @@ class Server implements Host {
   }
 
   #beat(): Heartbeat {
+    const hung = this.#shards.flatMap((shard) => [...shard.runaways.hung].reverse());
     return create(HeartbeatSchema, {
+      hungActors: BigInt(hung.length),
+      hungKeys: hung.slice(0, MAX_HUNG_KEYS),
       askedAt: toNanoseconds(now()),
       load: BigInt(this.#awake),
       draining: this.#stage !== "serving",

@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+func (h *probeHost) logs(text string) {
+	h.Helper()
+	h.until(h.name+" logs "+text, func() bool { return strings.Contains(h.output(), text) })
+}
+
+// Handlers that never return cost only their own calls, and the host's log and the status name their actor.
+func tellHang(s *story) {
+	s.call("k", "add", "", "1")
+	s.until("ten handlers hang", func() bool {
+		s.try("k", "hang", "", "Berth-Timeout-Ms", "300")
+		return s.first.said("hanging") >= 10
+	})
+	s.call("k", "add", "", "2")
+	s.first.logs("have not returned")
+	node, _, _ := strings.Cut(s.url("k"), "/v1/")
+	s.until("the status names the actor", func() bool {
+		return strings.Contains(fetch("GET", node+"/v1/status", "").Body, `given up on, of \"default/`+s.kind+`/k\"`)
+	})
+}
+
+// A host stands still in the middle of a handler, for longer than its kind's limit.
+func tellBlink(s *story) {
+	s.first.stop()
+	h := s.host(s.next, s.dc, "PROBE_CALL_TIMEOUT_MS=1000", "BERTH_HOST_LEASE=3s")
+	s.serves(h, s.dc, "k")
+	read, pauses := s.begin("k", "block", strconv.Quote(h.name)), 0
+	s.until("the call is answered", func() bool {
+		if h.said("holding") > pauses { // on a busy machine the call may be repeated
+			pauses++
+			time.Sleep(1100 * time.Millisecond)
+			_, err := h.input.Write([]byte{0})
+			s.must(err)
+		}
+		if pauses == h.said("holding") {
+			h.signal(syscall.SIGCONT)
+		}
+		return len(read) > 0
+	})
+	s.expect(<-read, "")
+}
+
+// A host does not start with a limit that no request lasts long enough for.
+func tellLimit(s *story) {
+	h := s.host(s.next, s.dc, "PROBE_CALL_TIMEOUT_MS=10001")
+	h.logs("and the most is 10")
+	if h.ended() == nil {
+		s.Error("the host ended without an error")
+	}
+}

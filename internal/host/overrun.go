@@ -1,0 +1,141 @@
+package host
+
+import (
+	"container/list"
+	"time"
+
+	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// While a handler runs, its shard is ticked. So a longer gap between two events means that the host was not running.
+	longestGap = TickEvery * 3 / 2
+	// An actor is reported once handlers of its that were given up on have run on for this long.
+	hungAfter = 5 * time.Second
+)
+
+// setTime starts every event. It gives running handlers back the time in which the host did not run,
+// or a pause would give their callers a final error, close their sockets, and drop the writes of their close hooks.
+func (s *Shard) setTime(now time.Duration) {
+	if gap := now - s.now; gap > longestGap {
+		for _, a := range s.busy {
+			// One whose deadline had passed may have been told so, and have stopped halfway.
+			if c := a.work.running; c != nil && s.now < c.Deadline {
+				c.extend(gap)
+			}
+		}
+	}
+	s.now = now
+}
+
+func (c *Call) extend(pause time.Duration) {
+	latest := c.expires
+	if c.stream != nil {
+		latest = never
+		c.stream.emittedAt += pause
+	}
+	extra := min(pause, latest-c.Deadline)
+	c.Deadline, c.extended = c.Deadline+extra, c.extended+extra
+	c.hurried = c.hurried || extra < pause
+}
+
+// setDeadline is for a handler that is about to start.
+func (s *Shard) setDeadline(c *Call) {
+	limit := c.Kind().CallTimeout
+	switch {
+	case c.closes():
+		limit = min(limit, maxCloseHook)
+	case c.Hook && c.actor.work.parting:
+		limit = min(limit, destroyLimit)
+	case c.Request.Method == HookSleep:
+		limit = min(limit, sleepLimit)
+	}
+	// No caller waits for these, and their requests are repeated. If a request's time cut one short,
+	// a handler that always overruns would never be found at fault, and would run again and again.
+	if c.Request.Method == AlarmMethod || c.Event().GetKind() > wire.SocketEvent_CONNECT {
+		c.expires = s.now + limit + wire.MaxTimeout
+	}
+	c.Deadline = min(c.expires, s.now+limit)
+	c.hurried = c.Deadline < s.now+limit
+}
+
+// TimeLeft returns how long a handler has until its deadline. Once that is not positive, the call cannot succeed.
+func (s *Shard) TimeLeft(now time.Duration, c *Call) time.Duration {
+	s.setTime(now)
+	return c.Deadline - now
+}
+
+// overrun returns the error of a call whose handler is out of time, or nil.
+func (s *Shard) overrun(c *Call, failed bool) *wire.Error {
+	switch {
+	case s.now >= c.Deadline && c.hurried:
+		return wire.Errorf(wire.CodeTimeout, "the call ran out of time in its handler")
+	case s.now >= c.Deadline:
+		return wire.Errorf(wire.CodeActorTimeout, "the handler overran its deadline")
+	case failed && s.now >= c.Deadline-c.extended:
+		// It may have passed its first deadline on to something that knows nothing of the pause.
+		return wire.Errorf(wire.CodeTimeout, "the handler failed after a pause of its host had used up its time")
+	}
+	return nil
+}
+
+func (s *Shard) reportOverrun(c *Call, err *wire.Error) {
+	if s.cfg.Overran != nil {
+		s.cfg.Overran(c, err)
+	}
+}
+
+// runaways are the handlers of one key, in any generation, that were given up on and have not returned.
+//
+// They are reported, and nothing is refused for them: they may never return, and only running the next
+// handler can show whether what they wait for works again.
+type runaways struct {
+	key   string
+	count int
+	timer timer.Timer
+	hung  *list.Element // in Shard.hung, once the timer has fired
+}
+
+// abandon counts a handler that is given up on until it returns.
+func (s *Shard) abandon(c *Call) {
+	if c.stream != nil && !c.stream.started {
+		return
+	}
+	c.runaway = true
+	c.detach()
+	r := s.runaways[c.actor.key]
+	if r == nil {
+		r = &runaways{key: c.actor.key}
+		r.timer.Fire = func() {
+			r.hung = s.hung.PushBack(r)
+			if s.cfg.Hung != nil {
+				s.cfg.Hung(r.key, r.count)
+			}
+		}
+		s.runaways[r.key] = r
+		s.timers.Set(&r.timer, s.now+hungAfter)
+	}
+	r.count++
+}
+
+func (s *Shard) runawayReturned(c *Call) {
+	c.runaway = false
+	r := s.runaways[c.actor.key]
+	if r.count--; r.count > 0 {
+		return
+	}
+	delete(s.runaways, r.key)
+	s.timers.Stop(&r.timer)
+	if r.hung != nil {
+		s.hung.Remove(r.hung)
+	}
+}
+
+// ReportHung adds to a heartbeat the actors whose handlers do not return. It names the latest first.
+func (s *Shard) ReportHung(beat *wire.Heartbeat) {
+	beat.HungActors += uint64(s.hung.Len())
+	for e := s.hung.Back(); e != nil && len(beat.HungKeys) < wire.MaxHungKeys; e = e.Prev() {
+		beat.HungKeys = append(beat.HungKeys, e.Value.(*runaways).key)
+	}
+}

@@ -1,0 +1,61 @@
+import { TICK_EVERY } from "./host.js";
+import type { Turn } from "./turn.js";
+
+/** A host is ticked, so a longer gap between two checks means that its event loop was not turning. */
+const LONGEST_GAP = TICK_EVERY * 1.5;
+/** Bounds the time that a handler is given back for code that blocked the event loop, which may have been its own. */
+const MAX_BLOCKED = 3000;
+
+/**
+ * Gives running handlers back the time in which their host did not run, or ran only another handler's code.
+ * A pause would otherwise give their callers a final error, close their sockets, and drop the writes of their close hooks.
+ */
+export class Pauses {
+  readonly #now: () => number;
+  readonly #cpuTime: () => number;
+  /** Each with the time that it has been given back for blocking code. */
+  readonly #running = new Map<Turn, number>();
+  #checkedAt: number;
+  #cpuAtTick: number;
+
+  /** `cpuTime` returns the milliseconds for which the process has computed. */
+  constructor(now: () => number, cpuTime: () => number) {
+    this.#now = now;
+    this.#cpuTime = cpuTime;
+    this.#checkedAt = now();
+    this.#cpuAtTick = cpuTime();
+  }
+
+  /** Comes before a turn's deadline is set, or compared with the time that this returns. */
+  check(): number {
+    const [since, now] = [this.#checkedAt, this.#now()];
+    const gap = now - since;
+    this.#checkedAt = now;
+    if (gap <= LONGEST_GAP) return now;
+
+    const cpuTime = this.#cpuTime();
+    const blocked = cpuTime - this.#cpuAtTick >= gap / 2;
+    this.#cpuAtTick = cpuTime;
+    // Node does not say whose code has blocked it. If only one handler is running, it is taken to be that one's.
+    if (blocked && this.#running.size === 1) return now;
+    for (const [turn, given] of this.#running) {
+      const pause = blocked ? Math.min(gap, MAX_BLOCKED - given) : gap;
+      if (blocked) this.#running.set(turn, given + pause);
+      if (since < turn.deadline) turn.extend(pause);
+    }
+    return now;
+  }
+
+  tick(): void {
+    this.check();
+    this.#cpuAtTick = this.#cpuTime();
+  }
+
+  add(turn: Turn): void {
+    this.#running.set(turn, 0);
+  }
+
+  delete(turn: Turn): void {
+    this.#running.delete(turn);
+  }
+}
