@@ -23,7 +23,7 @@ func tellHang(s *story) {
 	s.first.logs("have not returned")
 	node, _, _ := strings.Cut(s.url("k"), "/v1/")
 	s.until("the status names the actor", func() bool {
-		return strings.Contains(fetch("GET", node+"/v1/status", "").Body, `given up on, of \"default/`+s.kind+`/k\"`)
+		return strings.Contains(fetch("GET", node+"/v1/admin/status", "").Body, `given up on, of \"default/`+s.kind+`/k\"`)
 	})
 }
 
@@ -36,12 +36,13 @@ func tellBlink(s *story) {
 	s.until("the call is answered", func() bool {
 		if h.said("holding") > pauses { // on a busy machine the call may be repeated
 			pauses++
-			time.Sleep(1100 * time.Millisecond)
-			_, err := h.input.Write([]byte{0})
+			h.signal(syscall.SIGSTOP)
+			_, err := h.input.Write([]byte{0}) // so that the handler needs no more time once its host goes on
 			s.must(err)
+			time.Sleep(1100 * time.Millisecond)
 		}
-		if pauses == h.said("holding") {
-			h.signal(syscall.SIGCONT)
+		if pauses > 0 {
+			h.signal(syscall.SIGCONT) // each time, since the Go probe also stops itself, and may be late in that
 		}
 		return len(read) > 0
 	})
