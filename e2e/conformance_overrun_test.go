@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"berth.dev/berth/internal/status"
 )
 
 func (h *probeHost) logs(text string) {
@@ -21,9 +24,10 @@ func tellHang(s *story) {
 	})
 	s.call("k", "add", "", "2")
 	s.first.logs("have not returned")
-	node, _, _ := strings.Cut(s.url("k"), "/v1/")
 	s.until("the status names the actor", func() bool {
-		return strings.Contains(fetch("GET", node+"/v1/admin/status", "").Body, `given up on, of \"default/`+s.kind+`/k\"`)
+		return slices.ContainsFunc(s.status(s.dc).Problems, func(p status.Problem) bool {
+			return strings.Contains(p.Summary, `given up on, of "default/`+s.kind+`/k"`)
+		})
 	})
 }
 
