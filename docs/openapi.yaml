@@ -594,11 +594,20 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Has the node caught up, and is it serving?
+      summary: Has the node caught up, and does every shard serve?
       description: "While all the nodes of a datacenter are ready, any one of them may be stopped. It goes off first when a node is told to stop, and while the node is much slower than the others of its datacenter."
       security: []
       responses:
         "200": {description: It is.}
+        "503": {$ref: "#/components/responses/Problem"}
+  /servingz:
+    get:
+      operationId: serving
+      summary: Should a load balancer send the node requests?
+      description: "It answers as /readyz does, except while some of the datacenter's shards have stopped and others serve. It then fails only if the node is stopping, is slow, or has yet to hear which namespaces there are."
+      security: []
+      responses:
+        "200": {description: It should.}
         "503": {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
@@ -671,7 +680,7 @@ components:
       in: header
       description: |
         Repeating a request to the same actor under the same key does not do it twice. The key's next actor has
-        not heard of it, so pin the repeat as well; but a repeat of one of the key's last 16 destroys spares later actors. An actor remembers a call for 10 minutes of awake time, and its
+        not heard of it, so pin the repeat as well; but a repeat of a destroy spares later actors for at least 10 minutes. An actor remembers a call for 10 minutes of awake time, and its
         last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
         token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}
@@ -741,7 +750,7 @@ components:
         | 413 | `too_large` | no | Something exceeds its limit. |
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
-        | 500 | `actor_panic` | no | The handler panicked. The call saved nothing. |
+        | 500 | `actor_panic` | no | The handler panicked, and only its host's log says how. The call saved nothing. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |

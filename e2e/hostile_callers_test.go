@@ -31,13 +31,12 @@ import (
 // docs/operations/limits.md: a namespace's account is charged for "WebSocket messages until they have been handled".
 // docs/operations/memory.md: "Each node and each host has one memory budget, and stays inside it."
 //
-// When a socket closes, its reservation is given back, but the gateway keeps its unhandled messages, up to 2 MiB, for 20 s or more.
+// When a socket closes, the gateway keeps its unhandled messages, up to 2 MiB, for 20 s or more. They must stay charged.
 func TestClosedSocketsKeepToTheMemoryBudget(t *testing.T) {
-	knownBug(t, "closed-sockets-keep-memory")
 	securityLeaveMessages(t, true)
 }
 
-// The same messages on sockets that stay open are held back, and do no harm. This passes.
+// The same messages on sockets that stay open are held back, and do no harm.
 func TestClosedSocketsKeepToTheMemoryBudgetControl(t *testing.T) {
 	soak(t)
 	securityLeaveMessages(t, false)
@@ -274,10 +273,10 @@ func securityReadFrame(r io.Reader) (wire.Frame, error) {
 
 // docs/security.md: "Each subject has a rate of its own."
 //
-// A stream's Flow frames count against no rate and no account, and the gateway passes each one on to the host. One user's token
-// for one key can send so many that the host, which serves all the other users too, falls 4 s behind and is disconnected.
+// If the gateway passed on every Flow of a stream, one user's token for one key could send so many that the host, which serves
+// all the other users too, would fall 4 s behind and be disconnected.
 func TestOneUsersFlowsCannotDisconnectAHost(t *testing.T) {
-	knownBugInSoak(t, "limits-shared-by-tenants")
+	soak(t)
 	const key = "acme/room/mine"
 	p := securityStart(t, 1024)
 	p.sh("berth namespace create acme --dir cluster")

@@ -15,6 +15,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -41,22 +42,26 @@ type Config struct {
 
 // Client is the other end of a socket. Its methods must not block, or call back.
 type Client interface {
-	// Opened comes first. After an error nothing follows.
+	// Opened comes first. After an error only Ended follows.
 	Opened(*wire.Reply)
 	// Deliver queues a message, which must not be changed, or reports that the client is too far behind.
 	Deliver(*wire.Post) bool
 	// Handled says that the actor has dealt with the client's oldest message, of so many bytes.
 	// The client must bound what it has sent and not seen handled.
 	Handled(bytes int)
-	// Close comes last, and is to follow all that was delivered.
+	// Close is to follow all that was delivered. Messages that the client sent before it may still be Handled or Dropped.
 	Close(code uint32, reason string)
+	// Dropped says that the socket has closed, and that the messages which were not Handled are no longer kept.
+	Dropped()
+	// Ended comes last, and once. Until then the socket takes memory here, even if its client has long gone.
+	Ended()
 }
 
 // Sockets is those of one shard's keys at one node.
 type Sockets struct {
 	Config
 	timers   timer.Queue
-	count    int
+	count    valve.Shares
 	joinable map[string]*party          // by key
 	parties  map[string]*party          // by name
 	channels []*channel                 // by datacenter; nil unless something is followed there
@@ -81,11 +86,13 @@ func (s *Sockets) Open(m *wire.Request, query string, client Client) *Socket {
 	switch {
 	case s.stopped:
 		k.refuse(&wire.Reply{Error: errStopping})
-	case s.count >= maxSockets:
-		k.refuse(&wire.Reply{Error: wire.Errorf(wire.CodeOverloaded, "this node holds too many sockets")})
+	case !s.count.Admits(wire.NamespaceOf(m.Key), maxSockets):
+		k.refuse(&wire.Reply{Error: wire.Errorf(wire.CodeOverloaded, "this node holds too many of the namespace's sockets")})
 	default:
 		k.connect(m, query)
+		return k
 	}
+	client.Ended()
 	return k
 }
 
@@ -155,7 +162,7 @@ func (s *Sockets) Stop() {
 }
 
 // Count says how many sockets there are. One counts until its actor knows that it has closed.
-func (s *Sockets) Count() int { return s.count }
+func (s *Sockets) Count() int { return s.count.Total() }
 
 func (s *Sockets) after(t *timer.Timer, d time.Duration) { s.timers.Set(t, s.Now()+d) }
 

@@ -18,6 +18,8 @@ type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number; 
 
 const name = process.argv[2] as string;
 let overran = false;
+/** A connection that outlives its handler, and its generation. */
+let kept: { send(message: string): void } | undefined;
 
 function note(c: C, event: string): void {
   c.state.log += `${event};`;
@@ -91,6 +93,7 @@ const probe = actor({
       console.log("hanging");
       return new Promise<void>(() => {});
     },
+    sendKept: () => kept?.send("late"),
     crash: () => exitIf(true),
     async pause(c, ms: number) {
       await sleep(ms);
@@ -189,7 +192,9 @@ const probe = actor({
       overran = true;
       await once(c.signal, "abort");
     }
-    if (message === "bye") connection.close(4000, "bye");
+    if (message === "keep") kept = connection;
+    if (message === "keep") c.broadcast("kept");
+    else if (message === "bye") connection.close(4000, "bye");
     else if (message === "fail") throw new Error("no");
     else if (message === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));
     else if (message === "answer late") setTimeout(() => connection.send("late"));

@@ -1,4 +1,4 @@
-// Each of these asserts what the documents promise, in a case that they list as a limit.
+// Handlers that overrun, hang or are paused, and what they do once their turn is over.
 
 import { deepEqual, doesNotMatch, equal, notEqual, ok } from "node:assert/strict";
 import { test } from "node:test";
@@ -14,7 +14,6 @@ import {
   SocketEvent_Kind,
   SocketEventSchema,
 } from "../src/wire/messages.js";
-import { knownBug } from "./known-bug.js";
 import { Story } from "./story.js";
 
 const knownDueAlarm = create(EntrySchema, {
@@ -192,7 +191,7 @@ for (const [name, { pause, computes, fails, rest, want }] of Object.entries({
   });
 }
 
-knownBug("socket-drops-silently", "a late send closes its socket though the actor has slept", async () => {
+test("a late send closes its socket though the actor has slept", async () => {
   let kept: Connection<unknown> | undefined;
   const room = actor({
     name: "room",
@@ -209,7 +208,7 @@ knownBug("socket-drops-silently", "a late send closes its socket though the acto
   notEqual(socket.closed, undefined, `the socket is open, and has had only ${JSON.stringify(socket.messages)}`);
 });
 
-knownBug("exception-text-leaks", "the text of an unexpected exception stays out of the caller's error", async () => {
+test("the text of an unexpected exception stays out of the caller's error", async () => {
   const vault = actor({
     name: "vault",
     methods: {

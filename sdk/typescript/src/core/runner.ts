@@ -140,7 +140,7 @@ export class Runner {
   /** Returns what to run for a call, or its outcome if nothing is to be. */
   #taskFor({ ring, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
     const { storage, shard } = this.#actor;
-    const fence = storage.receipts?.fence(idempotencyKey, shard.host.now());
+    const fence = storage.fence(idempotencyKey);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
