@@ -10,7 +10,6 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
-	"berth.dev/berth/internal/knownbug"
 )
 
 // P8: "If a message may have been lost, it closes and says so." That holds when the generation that kept the connection has ended.
