@@ -18,6 +18,7 @@ import { LossReports } from "./loss-reports.js";
 import { Outgoing } from "./outgoing.js";
 import type { Progress } from "./question.js";
 import { Quotas } from "./quota.js";
+import { Runaways } from "./runaways.js";
 import type { Stream } from "./stream.js";
 import { Timers } from "./timers.js";
 
@@ -42,6 +43,7 @@ export class Shard {
   progress: Progress = { sentAt: 0, until: Number.NEGATIVE_INFINITY };
   readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
+  readonly runaways = new Runaways(this);
   readonly lossReports = new LossReports(this);
   readonly timers: Timers;
 
