@@ -3,8 +3,6 @@ package store
 import (
 	"slices"
 	"testing"
-
-	"berth.dev/berth/internal/knownbug"
 )
 
 // foundAgain moves a replica to d, and switches d off with some commits. The founders' disks then go back to before their first start,
@@ -27,7 +25,7 @@ func foundAgain(s *sim, l *ledger, known int) (committed []string, _ *ledger) {
 	return l.lines, again
 }
 
-// Every founding is in epoch 0 and uses the same terms, so Raft could not tell d's log from the start of a second history.
+// A second history would go on without d's commits.
 func TestFoundersWaitForANodeThatMayHaveTheOnlyCopy(t *testing.T) {
 	s, l := withSpares(t, 4)
 	committed, l := foundAgain(s, l, 4)
@@ -60,7 +58,6 @@ func TestFoundersWaitToHearOfAddedNodes(t *testing.T) {
 
 // The same if the other datacenters have forgotten d too, so that only d itself can tell them.
 func TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain(t *testing.T) {
-	knownbug.Expect(t, "founded-twice")
 	s, l := withSpares(t, 4)
 	committed, l := foundAgain(s, l, 3)
 	l.write(200)
@@ -69,5 +66,7 @@ func TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain(t *testing.T) {
 	}
 	s.start(d)
 	s.run(300)
-	s.wantSetAside(d, committed)
+	if s.wantSetAside(d, committed); l.losses != 1 {
+		t.Fatalf("the loss was reported %d times", l.losses)
+	}
 }
