@@ -194,7 +194,7 @@ func (h *Home) stop(c *change) {
 	case c.Op == wire.Op_DESTROY:
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
-		tombstone.LostLives = nil
+		tombstone.LostLives, tombstone.SecondCopies = nil, nil
 		if c.KeepToken {
 			kept := tombstone.Destroys[max(0, len(tombstone.Destroys)+1-maxDestroys):]
 			tombstone.Destroys = append(kept, &wire.Destroy{Token: c.Token, Id: c.Binding.Id})

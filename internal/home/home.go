@@ -394,6 +394,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		if a != nil && !a.inherited {
 			h.removeAwake(a)
 		}
+		h.reportSecondCopy(old, next)
 		h.t.Delete(lead.Placements, old.Key)
 		h.t.Delete(lead.LastSaves, old.Id)
 		h.charge(old.Key, last.size, wire.Size{})

@@ -37,20 +37,30 @@ func (h *Home) LateLosses() []*wire.Loss { return h.losses.Late }
 
 // OnLateLosses saves any that are new.
 func (h *Home) OnLateLosses(losses []*wire.Loss) {
+	var news []*wire.Loss
 	for _, loss := range losses {
 		same := func(known *wire.Loss) bool {
-			return known.Datacenter == loss.Datacenter && known.FoundIn == loss.FoundIn
+			return known.Datacenter == loss.Datacenter && known.FoundIn == loss.FoundIn &&
+				known.SecondCopyOf == loss.SecondCopyOf && (loss.SecondCopyOf == "" || known.FoundAt == loss.FoundAt)
 		}
 		if !slices.ContainsFunc(h.losses.Late, same) {
-			h.t.Note("learned of a late loss")
-			h.changeLosses(func(all *wire.Losses) { all.Late = append(all.Late, loss) })
-			h.startStopping()
+			news = append(news, loss)
 		}
+	}
+	if len(news) > 0 {
+		h.t.Note("learned of a late loss")
+		h.changeLosses(func(all *wire.Losses) { all.Late = append(all.Late, news...) })
+		h.startStopping()
 	}
 }
 
 // lateLoss returns, merged into one, those of the losses that affect an actor and that no earlier home has marked it for, or nil.
 func lateLoss(losses []*wire.Loss, b *wire.Binding) (merged *wire.Loss) {
+	for _, loss := range losses {
+		if isSecondCopyOf(loss, b) && !slices.Contains(b.SecondCopies, loss.FoundAt) {
+			merged = mergeLosses(merged, loss)
+		}
+	}
 	for _, stay := range b.Stays {
 		for _, loss := range losses {
 			livedThrough := stay.CameIn < loss.Life && stay.LeftIn >= loss.EarliestLife
@@ -95,7 +105,7 @@ func staysAfterLeaving(b *wire.Binding, life uint32, marked *wire.Losses) (stays
 		}
 		stay = stay.CloneVT()
 		for _, loss := range marked.Late {
-			if loss.Datacenter == stay.Datacenter {
+			if loss.Datacenter == stay.Datacenter && loss.SecondCopyOf == "" {
 				stay.MarkedUntil = max(stay.MarkedUntil, loss.FoundIn)
 			}
 		}

@@ -19,14 +19,15 @@ const (
 
 // outgoing is a stopped actor's state on its way to the next home.
 type outgoing struct {
-	generation uint64
-	life       uint32       // of the next home when the copy began
-	pages      uint64       // how many have been read
-	unanswered []*wire.Copy // oldest first
-	next       []byte       // where the next page starts, if there is one
-	overdue    []*wire.Copy // unanswered for so long that they are to be sent again
-	beat       uint64       // the highest in any answer
-	stays      []*wire.Stay // as of the mark in the state that is copied
+	generation   uint64
+	life         uint32       // of the next home when the copy began
+	pages        uint64       // how many have been read
+	unanswered   []*wire.Copy // oldest first
+	next         []byte       // where the next page starts, if there is one
+	overdue      []*wire.Copy // unanswered for so long that they are to be sent again
+	beat         uint64       // the highest in any answer
+	stays        []*wire.Stay // as of the mark in the state that is copied
+	secondCopies []uint64     // likewise
 }
 
 // copier shares the way abroad among a shard's moves.
@@ -49,6 +50,8 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
 	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
+	c.copy.secondCopies = secondCopiesAfterLeaving(c.Binding, h.losses)
+	h.forgetVouchedSave(c.Binding.Id)
 	_, last := h.placement(c.Binding)
 	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
 	h.t.Then(func() {
@@ -155,6 +158,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
 	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Unreleased(c.Binding)
+	moved.SecondCopies = out.secondCopies
 	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)
 }

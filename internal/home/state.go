@@ -89,7 +89,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		}
 		a.saved = m.Seq
 		h.noteSave(a, m.Entries)
-		h.t.PutValue(lead.LastSaves, m.Id, this.encode())
+		h.putLastSave(m.Id, this)
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
 		tickets = h.issueTickets(a, m)

@@ -1,11 +1,11 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -249,7 +249,6 @@ func TestNumbersRiseFromVouchToVouchThoughTheClockGoesBack(t *testing.T) {
 
 // The disks are from before a move, so the operator's word is false, and the actor runs in its old home too.
 func TestAnActorIsToldOfTheWritesThatASecondCopyLost(t *testing.T) {
-	knownbug.Expect(t, "false-vouch-loss-untold")
 	s := newBackupStage(t)
 	old := s.diskOf(dcA)
 	if err := s.moveTo(dcB); err != nil {
@@ -263,5 +262,65 @@ func TestAnActorIsToldOfTheWritesThatASecondCopyLost(t *testing.T) {
 	s.run(prologue)
 	if !s.call(dcB).woken.Lost {
 		t.Fatal("not told: the old home's acknowledged write was dropped, and the actor goes on as if it had lost nothing")
+	}
+}
+
+// writeInASecondCopy has the actor move to b, and then write in a too, on disks from before that.
+func (s *backupStage) writeInASecondCopy(meanwhile func()) {
+	old := s.diskOf(dcA)
+	if err := s.moveTo(dcB); err != nil {
+		s.Fatal(err)
+	}
+	s.write(s.call(dcB), 3, 1)
+	s.restartCutOff(old)
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	s.write(s.call(dcA), 2, 1)
+	meanwhile()
+	s.cut[dcA] = false
+	s.run(prologue)
+}
+
+func TestARunningActorIsToldOnceOfItsSecondCopy(t *testing.T) {
+	for name, named := range map[string]int{"by name": 0, "with all that left": 256} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.writeInASecondCopy(func() {
+				var others []*wire.Loss
+				for i := range named {
+					others = append(others, &wire.Loss{Datacenter: dcC, SecondCopyOf: fmt.Sprint("other", i)})
+				}
+				s.leaders[dcA].home.OnLateLosses(others)
+			})
+			if late := s.leaders[dcB].home.LateLosses(); len(late) != named+1 || (late[named].SecondCopyOf == "*") != (named > 0) {
+				t.Fatalf("b knows of %d late losses", len(late))
+			}
+			if woken := s.wakeAgain(dcB); markOf(woken.Entries) == 0 {
+				t.Fatal("the actor's state has no mark")
+			}
+			s.tell(s.call(dcB))
+			if err := s.moveTo(dcC); err != nil {
+				t.Fatal(err)
+			}
+			if markOf(s.call(dcC).woken.Entries) != 0 {
+				t.Fatal("the actor's next home tells it again")
+			}
+		})
+	}
+}
+
+func TestAnActorThatMovesAfterATrueVouchIsToldNothing(t *testing.T) {
+	s := newBackupStage(t)
+	s.restartCutOff(s.diskOf(dcA))
+	s.leaders[dcA].Vouch()
+	s.run(prologue)
+	s.write(s.call(dcA), 2, 1)
+	s.cut[dcA] = false
+	s.run(prologue)
+	if err := s.moveTo(dcB); err != nil {
+		t.Fatal(err)
+	}
+	if s.run(prologue); s.call(dcB).woken.Lost {
+		t.Fatal("the actor is told of a loss, and took all its writes along")
 	}
 }

@@ -62,8 +62,9 @@ type Binding struct {
 	// The highest of any host that the actor was placed on in its earlier homes.
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// By datacenter: when the actor last left it, by a move or as an orphan, in milliseconds since 1970, or 0.
-	// Only backups read it.
 	LeftAt []uint64 `protobuf:"varint,111,rep,packed,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	// The found_at of each Loss of a second copy for which an earlier home has marked the actor's state.
+	SecondCopies []uint64 `protobuf:"varint,160,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
 	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
 	Stays         []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -219,6 +220,13 @@ func (x *Binding) GetLeftAt() []uint64 {
 	return nil
 }
 
+func (x *Binding) GetSecondCopies() []uint64 {
+	if x != nil {
+		return x.SecondCopies
+	}
+	return nil
+}
+
 func (x *Binding) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
@@ -353,7 +361,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xa0\x04\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xc6\x04\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -377,6 +385,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
+	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
 	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"/\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +

@@ -616,7 +616,10 @@ type Loss struct {
 	// The state that is left has every write that was acknowledged before this. 0 or 1 if nothing is known.
 	CompleteUntil uint64 `protobuf:"varint,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	// It has no write from after this.
-	WrittenUntil  uint64 `protobuf:"varint,5,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	WrittenUntil uint64 `protobuf:"varint,5,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	// Only in a late loss, which then has no lives but found_in: the ID of an actor that had left that datacenter, and wrote there
+	// all the same, on an operator's word. "*" stands for all that left before found_at. See internal/home/secondcopy.go.
+	SecondCopyOf  string `protobuf:"bytes,160,opt,name=second_copy_of,json=secondCopyOf,proto3" json:"second_copy_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +708,13 @@ func (x *Loss) GetWrittenUntil() uint64 {
 		return x.WrittenUntil
 	}
 	return 0
+}
+
+func (x *Loss) GetSecondCopyOf() string {
+	if x != nil {
+		return x.SecondCopyOf
+	}
+	return ""
 }
 
 // Remains notes the state of a key's last destroyed actor, which is yet to be erased.
@@ -1423,7 +1433,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12'\n" +
 	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12 \n" +
-	"\voverwritten\x18x \x03(\tR\voverwritten\"\xf9\x01\n" +
+	"\voverwritten\x18x \x03(\tR\voverwritten\"\xa0\x02\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +
@@ -1434,7 +1444,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"datacenter\x12\x19\n" +
 	"\bfound_at\x18\x03 \x01(\x04R\afoundAt\x12%\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\x04R\rcompleteUntil\x12#\n" +
-	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\"\xc1\x01\n" +
+	"\rwritten_until\x18\x05 \x01(\x04R\fwrittenUntil\x12%\n" +
+	"\x0esecond_copy_of\x18\xa0\x01 \x01(\tR\fsecondCopyOf\"\xc1\x01\n" +
 	"\aRemains\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1e\n" +

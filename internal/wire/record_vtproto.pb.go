@@ -198,6 +198,7 @@ func (m *Loss) CloneVT() *Loss {
 	r.FoundAt = m.FoundAt
 	r.CompleteUntil = m.CompleteUntil
 	r.WrittenUntil = m.WrittenUntil
+	r.SecondCopyOf = m.SecondCopyOf
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -924,6 +925,15 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SecondCopyOf) > 0 {
+		i -= len(m.SecondCopyOf)
+		copy(dAtA[i:], m.SecondCopyOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondCopyOf)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Datacenter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Datacenter))
@@ -1774,6 +1784,10 @@ func (m *Loss) SizeVT() (n int) {
 	}
 	if m.Datacenter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Datacenter))
+	}
+	l = len(m.SecondCopyOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3487,6 +3501,38 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondCopyOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondCopyOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
