@@ -174,6 +174,7 @@ func TestLifeThatWasNeverCommittedCompletesNoEpoch(t *testing.T) {
 // b knows that it lacks commits when the power fails. It has entered a's next epoch, and not yet joined, when a stops for good.
 func TestRefillThatWasCutShortIsRememberedInTheNextEpoch(t *testing.T) {
 	s, l := settled(t)
+	first := s.epoch(a)
 	s.powerOff(c)
 	s.run(100)
 	old := s.copyDisk(b) // as an empty disk is when it has been given this much of the log
@@ -185,7 +186,7 @@ func TestRefillThatWasCutShortIsRememberedInTheNextEpoch(t *testing.T) {
 	s.until("b has synced", s.machines[b].node.replicas[0].quiescent)
 	s.crash(b)
 	s.startAll(a, b)
-	s.until("b is in the next epoch", func() bool { return s.machines[b].node.replicas[0].epoch() != 0 })
+	s.until("b is in the next epoch", func() bool { return s.machines[b].node.replicas[0].epoch() > first })
 	s.powerOff(a)
 	s.start(c)
 	s.run(50)
@@ -193,5 +194,23 @@ func TestRefillThatWasCutShortIsRememberedInTheNextEpoch(t *testing.T) {
 	l.mayLose = true
 	if l.write(1); l.losses == 0 || !l.incomplete {
 		t.Fatalf("commits are gone: %d reports of a loss, and that the epoch is incomplete is %v", l.losses, l.incomplete)
+	}
+}
+
+// a's disk is known to be old, so with c off, b's may lack commits of the other two.
+func TestVoterFromAnEarlierLifeAccountsForNothing(t *testing.T) {
+	s, l := settled(t)
+	old := loseAllDisks(s, l)
+	s.isolate(b)
+	l.write(5)
+	s.powerOff(a, b, c)
+	clear(s.cut)
+	s.replaceDisk(a, old)
+	s.startAll(a, b)
+	s.run(50)
+	l.mayLose = true
+	s.vouchOff(c)
+	if l.write(1); l.losses != 1 || !l.incomplete {
+		t.Fatalf("commits are gone, with %d reports of a loss", l.losses)
 	}
 }

@@ -171,7 +171,7 @@ func (r *replica) drop() {
 	}
 	r.held, r.touched, r.answering = nil, false, nil
 	r.installing, r.applied, r.commit, r.hard.Commit, r.everywhere = true, state.Mark{}, 0, 0, 0
-	r.hard.Lives = raftlog.Lives{}
+	r.hard.Lives, r.hard.Reported = raftlog.Lives{}, raftlog.Witnessed{}
 	r.hard.Dropping = true
 	r.log.SetHard(r.hard)
 	// The log goes first: data without a log is a snapshot, but a log without its data is corruption.

@@ -1,20 +1,17 @@
 package store
 
 import (
+	"slices"
 	"testing"
-
-	"berth.dev/berth/internal/knownbug"
 )
 
 // a shows a loss, and the shard reports it. Later a is put back to that same disk, which has nothing new to show.
 func TestDiskThatHasShownALossDoesNotReportItAgain(t *testing.T) {
-	knownbug.Expect(t, "loss-reported-twice")
 	s, l := settled(t)
 	goOnWithoutA(s, l, 5)
 	old := s.copyDisk(a)
 	if s.converge(); l.losses != 1 {
-		t.Logf("the first report is missing: %d", l.losses)
-		return // a failure here would pass for the known one
+		t.Fatalf("the first report is missing: %d", l.losses)
 	}
 	l.write(5)
 	s.replaceDisk(a, old)
@@ -25,7 +22,6 @@ func TestDiskThatHasShownALossDoesNotReportItAgain(t *testing.T) {
 
 // c restarts, and hears of an entry that only a has. The power then fails, and a really stays off. No disk is old or empty.
 func TestTrueVouchAfterARestartReportsNoLoss(t *testing.T) {
-	knownbug.Expect(t, "vouch-reports-false-loss")
 	s, l := settled(t)
 	s.reach = always
 	l.write(5)
@@ -45,5 +41,107 @@ func TestTrueVouchAfterARestartReportsNoLoss(t *testing.T) {
 	s.vouchOff(a)
 	if l.write(1); l.losses > 0 {
 		t.Fatalf("a loss was reported, and the shard has %d of the %d lines that were committed", len(l.lines)-1, committed)
+	}
+}
+
+// The same after a power cut, when the others have yet to apply their logs.
+func TestDiskThatHasShownALossDoesNotReportItAfterAPowerCut(t *testing.T) {
+	s, l := settled(t)
+	goOnWithoutA(s, l, 5)
+	old := s.copyDisk(a)
+	s.converge()
+	l.write(5)
+	s.run(2)
+	s.powerOff(a, b, c)
+	s.replaceDisk(a, old)
+	if s.converge(); l.losses != 1 {
+		t.Fatalf("one loss was reported %d times", l.losses)
+	}
+}
+
+// The first copy of a's disk has shown a loss, and a later copy shows more.
+func TestDiskWithMoreThanTheLastWitnessIsReported(t *testing.T) {
+	s, l := settled(t)
+	behind := s.copyDisk(b)
+	s.crash(c)
+	l.write(5)
+	early := s.copyDisk(a)
+	l.write(5)
+	late := s.copyDisk(a)
+	s.replaceDisk(a, early)
+	s.replaceDisk(b, behind)
+	s.startAll(b, c)
+	s.run(50)
+	l.mayLose = true
+	s.vouchOff(a)
+	l.write(1)
+	s.converge()
+	s.replaceDisk(a, late)
+	if s.converge(); l.losses != 2 {
+		t.Fatalf("%d reports, for two witnesses", l.losses)
+	}
+}
+
+// The takeover itself reports the loss, since b is empty.
+func TestVoterThatWasLeftOutDoesNotReportTheLossAgain(t *testing.T) {
+	s, l := settled(t)
+	l.write(1)
+	s.run(1)
+	s.crash(c)
+	l.write(5)
+	s.crash(a)
+	s.replaceDisk(b, nil)
+	s.startAll(b, c)
+	s.run(50)
+	l.mayLose = true
+	s.vouchOff(a)
+	l.write(1)
+	if s.converge(); l.losses != 1 {
+		t.Fatalf("one loss was reported %d times", l.losses)
+	}
+}
+
+// c acknowledges an entry that b lacks, and goes back to a disk without it. It joins, and the power fails before it has caught up.
+// If that acknowledgement is held up until a has told c that there was none, it must not count.
+func TestVouchAfterARestartReportsACommitThatMayBeGone(t *testing.T) {
+	for name, heldUp := range map[string]bool{"acknowledged": false, "held up": true} {
+		t.Run(name, func(t *testing.T) {
+			s, l := settled(t)
+			l.write(5)
+			s.run(1)
+			old := s.copyDisk(c)
+			s.cut[[2]int{a, b}] = true
+			before, leader := len(l.lines), s.machines[a].node
+			l.propose(l.terms[0], false)
+			var held []flight
+			for range stepsPerTick {
+				s.step()
+				s.flying = slices.DeleteFunc(s.flying, func(f flight) bool {
+					if heldUp && f.from == c && f.to == a {
+						held = append(held, f)
+						return true
+					}
+					return false
+				})
+			}
+			s.replaceDisk(c, old)
+			s.start(c)
+			s.until("c has joined", func() bool { return s.machines[c].node.replicas[0].joined })
+			s.isolate(c)
+			for _, f := range held {
+				leader.receive(addr(c), f.data)
+			}
+			s.run(2)
+			committed := len(l.lines) > before
+			s.powerOff(a, b, c)
+			clear(s.cut)
+			s.startAll(b, c)
+			s.wantNoLeader(l, b, c)
+			l.mayLose = true
+			s.vouchOff(a)
+			if l.write(1); committed != (l.losses > 0) || !heldUp && !committed {
+				t.Fatalf("committed: %v, and %d reports of a loss", committed, l.losses)
+			}
+		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/store/raftlog"
@@ -108,7 +109,7 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		return nil, err
 	}
 	n := &node{Config: cfg, limits: lim, environment: env, askedAt: map[wire.Addr]time.Duration{}}
-	n.usedBytes = new(atomic.Int64)
+	n.usedBytes, n.openedAt = new(atomic.Int64), cfg.Now()
 	if cfg.MaxBytes > 0 {
 		cfg.FS = cappedFS{cfg.FS, cfg.MaxBytes, n.usedBytes}
 	}
@@ -142,6 +143,42 @@ func openNode(cfg Config, lim limits, env environment) (_ *node, err error) {
 		n.replicas = append(n.replicas, r)
 	}
 	return n, nil
+}
+
+// Preview visits each shard of a store that is not open, with every entry of its log applied, committed or not.
+// An open store shows those only once it has heard from a leader. Its errors are those of Open.
+func Preview(cfg Config, visit func(wire.Shard, kv.Reader)) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	n := &node{Config: cfg}
+	defer func() { err = errors.Join(disk.UnreadableIsCorrupt(err), n.close(false)) }()
+	defer disk.Recover(&err)
+	if n.disk, err = disk.Open(cfg.FS, cfg.Dir, cfg.owner()); err != nil {
+		return err
+	}
+	if n.log, err = raftlog.Open(n.disk, len(cfg.Replicas), defaultLimits.segmentBytes); err != nil || n.log.Durable() == 0 {
+		return err
+	}
+	data := state.Config{Shards: len(cfg.Replicas), CacheBytes: salvageBytes, Log: cfg.Log, Fail: func(error) {}}
+	if n.state, err = state.Inspect(n.disk, data); err != nil {
+		return err
+	}
+	for i := range cfg.Replicas {
+		shard := wire.Shard(i)
+		mark, err := n.state.Mark(shard)
+		if err == nil {
+			err = checkMark(n.log.Shard(shard), mark)
+		}
+		if err == nil {
+			_, err = applyLog(n.state, n.log.Shard(shard), shard, mark)
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+		visit(shard, n.state.Reader(shard))
+	}
+	return nil
 }
 
 // checkData returns ErrCorrupt unless the data goes with the log. It must come before Pebble is opened for writing,

@@ -406,6 +406,7 @@ func (r *replica) install(m *pb.Message) {
 			done: func() {
 				r.installing, r.applied, r.flushed = false, mark, at.Index
 				r.log.Reset(at)
+				r.hard.Reported = mark.Reported
 				r.forgetProposedLife()
 				r.noteLivesOfData()
 				r.persist(m)

@@ -33,12 +33,23 @@ func (n *node) vouched() word {
 	return n.word
 }
 
-// hear ends the word that a node is off once it has answered a later question. It may make commits, and go missing again.
+// hear ends the word that a node is off once it has answered a later question.
+// Another node that has restarted since ends it too: the first may have come back unseen, and made commits that the other's disk now lacks.
 func (w *word) hear(a answer) {
-	if a.askedAt > w.givenAt {
-		w.off = slices.DeleteFunc(w.off, func(node wire.Addr) bool { return node == a.from })
+	if a.askedAt-a.runningFor > w.givenAt {
+		w.off = nil
+	} else if a.askedAt > w.givenAt {
+		w.endFor(a.from)
 	}
 }
+
+// endFor is for a node that has shown itself. It may make commits, and go missing again.
+func (w *word) endFor(node wire.Addr) {
+	w.off = slices.DeleteFunc(w.off, func(off wire.Addr) bool { return off == node })
+}
+
+// runningFor counts from when the store was opened, since it takes an operator's word from then on.
+func (n *node) runningFor() time.Duration { return n.Now() - n.openedAt }
 
 // unexplained returns the missing nodes that the operator has not named.
 func (w word) unexplained(missing []wire.Addr) []wire.Addr {

@@ -123,7 +123,8 @@ func (l *Log) replayFrame(segment uint32, offset int, frame []byte) (ok bool) {
 			s.hard = Hard{
 				Term: field(), Vote: field(), Commit: field(), Loss: field(),
 				Base: Position{Term: field(), Index: field()}, Floor: Position{Term: field(), Index: field()},
-				Lives:   Lives{First: field(), Last: field(), Epoch: field()},
+				Lives:       Lives{First: field(), Last: field(), Epoch: field()},
+				CommitFloor: Position{Term: field(), Index: field()}, Reported: ReadWitnessed(field),
 				Members: ReadMembers(field), Dropping: field() != 0,
 			}
 		case basesRecord:

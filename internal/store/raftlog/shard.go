@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -38,6 +39,33 @@ type Hard struct {
 	Members    Members  // the newest that it has heard of
 	Dropping   bool     // its log has been emptied on purpose, and its data has yet to be erased
 	Lives      Lives
+	// CommitFloor is as Floor, but leaves out the entries that are known not to have been committed.
+	CommitFloor Position
+	Reported    Witnessed // as in its data, which may be yet to be flushed
+}
+
+// Witnessed is the last commits of some replicas that a shard went on without, each of another epoch. The newest is first, and zeros fill the end.
+type Witnessed [4]Position
+
+// Append encodes w as varints.
+func (w Witnessed) Append(buf []byte) []byte {
+	count := slices.Index(w[:], Position{})
+	if count < 0 {
+		count = len(w)
+	}
+	buf = binary.AppendUvarint(buf, uint64(count))
+	for _, at := range w[:count] {
+		buf = binary.AppendUvarint(binary.AppendUvarint(buf, at.Term), at.Index)
+	}
+	return buf
+}
+
+// ReadWitnessed undoes Append, given a function that reads the next varint.
+func ReadWitnessed(field func() uint64) (w Witnessed) {
+	for i := range min(field(), uint64(len(w))) {
+		w[i] = Position{Term: field(), Index: field()}
+	}
+	return w
 }
 
 // Lives says where a replica's data and log stand among all the histories that its shard has had.
@@ -84,8 +112,8 @@ func (s *Shard) SetHard(h Hard) {
 func (s *Shard) recordHard() {
 	h := &s.hard
 	s.log.record(hardRecord, s, h.Term, h.Vote, h.Commit, h.Loss, h.Base.Term, h.Base.Index, h.Floor.Term, h.Floor.Index,
-		h.Lives.First, h.Lives.Last, h.Lives.Epoch)
-	s.log.frame = h.Members.Append(s.log.frame)
+		h.Lives.First, h.Lives.Last, h.Lives.Epoch, h.CommitFloor.Term, h.CommitFloor.Index)
+	s.log.frame = h.Members.Append(h.Reported.Append(s.log.frame))
 	var dropping byte
 	if h.Dropping {
 		dropping = 1

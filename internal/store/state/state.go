@@ -46,6 +46,8 @@ type Mark struct {
 	Written uint64 // the term of the last batch that was not empty
 	Loss    uint64 // the term of the last entry that recorded a loss
 	Lost    bool   // nothing has been written since that entry
+	// Reported is how far the witnesses of the last losses had come.
+	Reported raftlog.Witnessed
 }
 
 func (m Mark) encode() []byte {
