@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/provision"
 	"berth.dev/berth/internal/wire"
 )
@@ -58,7 +57,6 @@ func diskWithOrigins(t *testing.T) *cluster.Config {
 
 // The node starts again after its datacenter was declared lost, and its first link is to a node of the replacement.
 func TestADiskFromALostLifeIsReplacedThoughItsOriginsFileIsGone(t *testing.T) {
-	knownbug.Expect(t, "deleted-origins-file")
 	cfg := diskWithOrigins(t)
 	joins := func() bool {
 		credentials, err := Credentials(cfg)
@@ -67,11 +65,13 @@ func TestADiskFromALostLifeIsReplacedThoughItsOriginsFileIsGone(t *testing.T) {
 		}
 		n := newNode(cfg, credentials, slog.New(slog.DiscardHandler))
 		replacement := &wire.Origins{Shards: map[uint32]*wire.Origin{0: {Life: 70, Replaces: 64}}}
-		return n.loadOrigins(cfg.Data) == nil && n.compareOrigins(wire.NodeAddr(0, 1), replacement)
+		if err := n.loadOrigins(storeConfig(cfg, n.log)); err != nil {
+			t.Fatal(err)
+		}
+		return n.compareOrigins(wire.NodeAddr(0, 1), replacement)
 	}
 	if joins() {
-		t.Log("it joins with its file too, which is another bug")
-		return // a failure here would pass for the known one
+		t.Fatal("it joins with its file")
 	}
 	if err := os.Remove(filepath.Join(cfg.Data, originsFile)); err != nil {
 		t.Fatal(err)

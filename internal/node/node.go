@@ -66,6 +66,7 @@ type node struct {
 	process   uint64                       // see occupant.go
 	linking   sync.Mutex                   // see openLink
 	dismissal atomic.Pointer[finalError]   // why a peer has shown that this node must stop
+	displaced atomic.Bool                  // a neighbour has told this process to start again
 
 	credentials *pki.Credentials
 	tenants     *limit.Tenants

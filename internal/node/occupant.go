@@ -18,6 +18,9 @@ import (
 // So a node is the one process that answers at its address, its occupant. A process that dials is given a link only once this
 // node has found it there. One that has been superseded is never linked again, and is told to stop.
 //
+// A name may lead two neighbours to different machines. Nothing then says which process came later, so the one that a neighbour's
+// news contradicts is displaced: it is never linked again either, and is told to start again as a new process, which has to join.
+//
 // It goes by the process and not by the disk, since a disk can be copied, and one that is put back may have the only copy of some commits.
 
 const (
@@ -29,6 +32,9 @@ const (
 
 var errSuperseded = finalError("another process answers at this node's address: this machine was replaced, or its datacenter " +
 	"was declared lost and replaced. Its data is left as it is. Disable this node, or stop the other and give this machine the address")
+
+var errDisplaced = errors.New("a neighbour has had a link with another process of this node, so this one starts again. " +
+	"If that repeats, this node's name leads to two running machines: stop one")
 
 // finalError ends a node that would only end in the same way if it were started again.
 type finalError string
@@ -43,7 +49,17 @@ type occupancy struct {
 	mu         sync.Mutex
 	occupant   uint64
 	foundAt    time.Duration
-	superseded []uint64
+	superseded []ousted
+}
+
+// ousted is a process that is never to be linked again.
+type ousted struct {
+	process   uint64
+	displaced bool
+}
+
+func (l *link) oustedLocked(process uint64) bool {
+	return slices.ContainsFunc(l.superseded, func(o ousted) bool { return o.process == process })
 }
 
 // found takes in that a process answered a dial that began no earlier than dialledAt. It reports whether that is the occupant.
@@ -51,30 +67,27 @@ func (l *link) found(process uint64, dialledAt time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// An answer that was held up must not supersede the process that came after its sender.
-	if process != l.occupant && dialledAt > l.foundAt && !slices.Contains(l.superseded, process) {
-		l.supersedeLocked(l.occupant)
+	if process != l.occupant && dialledAt > l.foundAt && !l.oustedLocked(process) {
+		l.supersedeLocked(ousted{process: l.occupant})
 		l.occupant, l.foundAt = process, clock.Now()
 	}
 	return process != 0 && process == l.occupant
 }
 
-func (l *link) supersede(process uint64) {
+func (l *link) supersede(o ousted) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.supersedeLocked(process)
+	l.supersedeLocked(o)
 }
 
-func (l *link) supersedeLocked(process uint64) {
-	if process == 0 || slices.Contains(l.superseded, process) {
+func (l *link) supersedeLocked(o ousted) {
+	if o.process == 0 || l.oustedLocked(o.process) {
 		return
 	}
-	l.superseded = append(l.superseded[max(0, len(l.superseded)+1-maxSuperseded):], process)
-	if process == l.occupant {
-		l.vacateLocked()
+	l.superseded = append(l.superseded[max(0, len(l.superseded)+1-maxSuperseded):], o)
+	if o.process != l.occupant {
+		return
 	}
-}
-
-func (l *link) vacateLocked() {
 	l.occupant = 0
 	for _, bulk := range []bool{false, true} {
 		if conn := l.slot(bulk).Load(); conn != nil {
@@ -83,18 +96,18 @@ func (l *link) vacateLocked() {
 	}
 }
 
-// doubt takes in that a neighbour has a link with a process. If that is a stranger, nothing says which of the two came later,
-// so the occupant loses its link until it is found at the address again.
+// doubt takes in that a neighbour has a link with a process. If that is a stranger, it may join, and acknowledge entries
+// that the occupant lacks. The occupant must not vote again as if it had missed nothing, even if it is the one that stays.
 func (l *link) doubt(theirs uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.occupant != 0 && l.occupant != theirs && !slices.Contains(l.superseded, theirs) {
-		l.vacateLocked()
+	if l.occupant != 0 && l.occupant != theirs && !l.oustedLocked(theirs) {
+		l.supersedeLocked(ousted{process: l.occupant, displaced: true})
 		l.foundAt = clock.Now()
 	}
 }
 
-func (l *link) processes() (occupant uint64, superseded []uint64) {
+func (l *link) processes() (occupant uint64, superseded []ousted) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.occupant, slices.Clone(l.superseded)
@@ -162,7 +175,7 @@ func (n *node) confirm(other wire.Addr, process uint64) bool {
 	}
 	if welcome.Process != process {
 		n.log.Warn("refused a process that does not answer at its node's address", "peer", n.name(other))
-		l.supersede(process)
+		l.supersede(ousted{process: process})
 	}
 	return welcome.Process == process
 }
@@ -177,11 +190,14 @@ func (n *node) checkGreeter(other wire.Addr, process uint64) {
 	}
 }
 
-// refuseSuperseded returns the refusal that tells a process to stop, if it has been superseded.
+// refuseSuperseded returns the refusal that tells a process to stop or to start again, if it has been superseded or displaced.
 func (n *node) refuseSuperseded(other wire.Addr, process uint64) error {
 	if l := n.links()[other]; l != nil {
-		if _, superseded := l.processes(); slices.Contains(superseded, process) {
+		switch _, all := l.processes(); {
+		case slices.Contains(all, ousted{process: process}):
 			return &transport.Refusal{Code: wire.CodeSuperseded, Detail: "another process answers at this node's address"}
+		case slices.Contains(all, ousted{process: process, displaced: true}):
+			return &transport.Refusal{Code: wire.CodeDisplaced, Detail: "a neighbour has had a link with another process of this node"}
 		}
 	}
 	return nil
@@ -189,8 +205,11 @@ func (n *node) refuseSuperseded(other wire.Addr, process uint64) error {
 
 // heedRefusal stops this node if a peer has found it superseded. Another datacenter has a say only if this one has no other node.
 func (n *node) heedRefusal(by wire.Addr, refusal *transport.Refusal) {
-	if refusal.Code == wire.CodeSuperseded && (by.DC() == n.self.DC() || len(n.nodes().NodesOf(n.self.DC())) == 1) {
+	switch neighbour := by.DC() == n.self.DC(); {
+	case refusal.Code == wire.CodeSuperseded && (neighbour || len(n.nodes().NodesOf(n.self.DC())) == 1):
 		n.dismissal.CompareAndSwap(nil, &errSuperseded)
+	case refusal.Code == wire.CodeDisplaced && neighbour:
+		n.displaced.Store(true)
 	}
 }
 
@@ -199,8 +218,8 @@ func (n *node) supersededHere() (all []*wire.Process) {
 	for other, l := range n.links() {
 		if other.DC() == n.self.DC() {
 			_, superseded := l.processes()
-			for _, process := range superseded {
-				all = append(all, &wire.Process{Node: uint32(other), Number: process})
+			for _, o := range superseded {
+				all = append(all, &wire.Process{Node: uint32(other), Number: o.process, Displaced: o.displaced})
 			}
 		}
 	}
@@ -210,7 +229,7 @@ func (n *node) supersededHere() (all []*wire.Process) {
 func (n *node) learnSuperseded(all []*wire.Process) {
 	for _, p := range all {
 		if node := wire.Addr(p.Node); node.DC() == n.self.DC() && n.links()[node] != nil {
-			n.links()[node].supersede(p.Number)
+			n.links()[node].supersede(ousted{p.Number, p.Displaced})
 		}
 	}
 }

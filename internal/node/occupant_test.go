@@ -52,19 +52,32 @@ func TestANodeThatRestartsLearnsWhichProcessesWereSuperseded(t *testing.T) {
 	}
 }
 
-func TestNewsOfAnotherProcessCostsTheOccupantOnlyARedial(t *testing.T) {
-	const dead, running, stranger = 1, 2, 3
-	l := newLink()
+// The news may only be late, so the occupant is not told to stop for good.
+func TestNewsOfAnotherProcessMakesTheOccupantStartAgain(t *testing.T) {
+	const dead, running, stranger, next = 1, 2, 3, 4
+	other := wire.NodeAddr(0, 0)
+	neighbour := func(index int) *node {
+		n := &node{self: wire.NodeAddr(0, index)}
+		n.linkTable.Store(&map[wire.Addr]*link{other: newLink()})
+		return n
+	}
+	first, second := neighbour(1), neighbour(2)
+	l := first.links()[other]
 	l.found(dead, clock.Now()+1)
 	l.found(running, clock.Now()+1)
 	if l.doubt(dead); !l.install(nil, running, false) {
 		t.Error("news of a superseded process took the link")
 	}
-	dialledAt := clock.Now()
-	if l.doubt(stranger); l.install(nil, running, false) || l.found(running, dialledAt) {
-		t.Error("the occupant has a link without being found again")
+	if l.doubt(stranger); l.install(nil, running, false) || l.found(running, clock.Now()+1) {
+		t.Error("the occupant has a link without starting again")
 	}
-	if !l.found(running, clock.Now()+1) {
-		t.Error("the process that answers at the address is shut out")
+	second.learnSuperseded(first.supersededHere())
+	for _, n := range []*node{first, second} {
+		if refusal, ok := errors.AsType[*transport.Refusal](n.refuseSuperseded(other, running)); !ok || refusal.Code != wire.CodeDisplaced {
+			t.Errorf("the process is told %v", refusal)
+		}
+	}
+	if !l.found(next, clock.Now()+1) {
+		t.Error("the next process that answers at the address is shut out")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/directory"
+	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
@@ -28,12 +29,26 @@ const (
 var errReplaced = finalError("this node's disk is from before its datacenter was declared lost and replaced: " +
 	"empty its folder, and start it again")
 
-// loadOrigins must come before the first link.
-func (n *node) loadOrigins(dir string) error {
-	return cluster.LoadFile(filepath.Join(dir, originsFile), n.origins.Load())
+// loadOrigins must come before the store is opened, and so before the first link, which is judged only once.
+// Without the file it reads the store and its whole log, or a disk from a lost life would pass for an empty one.
+func (n *node) loadOrigins(storage store.Config) error {
+	path, origins := filepath.Join(storage.Dir, originsFile), n.origins.Load()
+	if err := cluster.LoadFile(path, origins); err != nil || len(origins.Shards) > 0 {
+		return err
+	}
+	origins.Shards = map[uint32]*wire.Origin{}
+	err := store.Preview(storage, func(shard wire.Shard, data kv.Reader) {
+		if origin := directory.OriginOf(data, n.self.DC()); origin != nil {
+			origins.Shards[uint32(shard)] = origin
+		}
+	})
+	if err == nil && len(origins.Shards) > 0 {
+		_ = cluster.SaveFile(path, origins) // or else the next start reads the store again
+	}
+	return err
 }
 
-// keepOrigins saves the origins whenever they change, and quits once a peer has shown that this node was replaced or superseded.
+// keepOrigins saves the origins whenever they change, and quits once a peer has shown that this node was replaced, superseded or displaced.
 func (n *node) keepOrigins(ctx context.Context, dir string, quit func(error)) {
 	defer func() {
 		switch cause := recover().(type) {
@@ -51,6 +66,10 @@ func (n *node) keepOrigins(ctx context.Context, dir string, quit func(error)) {
 		}
 		if why := n.dismissal.Load(); why != nil {
 			quit(*why)
+			return
+		}
+		if n.displaced.Load() {
+			quit(errDisplaced)
 			return
 		}
 		n.origins.Store(n.readOrigins())

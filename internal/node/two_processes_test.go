@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/provision"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
@@ -28,6 +27,10 @@ type thirdNode struct {
 	answers [2]atomic.Uint64 // the process that each neighbour finds at the address, or 0
 	links   sync.Map         // those that are open, by linkEnds
 	opened  [2]atomic.Int64  // how many each neighbour has made
+	dialled [2]atomic.Int64  // and how often it has tried
+	dialler [2]atomic.Uint64 // its own process, as of then
+
+	displaced atomic.Uint64 // a neighbour's process that is to be refused
 }
 
 type linkEnds struct {
@@ -45,6 +48,13 @@ func newThirdNode(t *testing.T) *thirdNode {
 	var admitted sync.Map // by Hello
 	admit := func(hello *wire.Hello, _ tls.ConnectionState) (*wire.Welcome, error) {
 		neighbour := wire.Addr(hello.Addr).Index()
+		if hello.Roster == nil && !hello.Bulk {
+			n.dialled[neighbour].Add(1)
+			n.dialler[neighbour].Store(hello.Process)
+		}
+		if hello.Process != 0 && hello.Process == n.displaced.Load() {
+			return nil, &transport.Refusal{Code: wire.CodeDisplaced, Detail: "displaced"}
+		}
 		process := n.answers[neighbour].Load()
 		if process == 0 {
 			return nil, errors.New("out of reach")
@@ -115,12 +125,32 @@ func TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode(t *testing.T) {
 
 // The same, but the node's name still leads the first neighbour to the old machine, which the second has never met.
 func TestANameThatLeadsToTwoMachinesLinksOnlyOne(t *testing.T) {
-	knownbug.Expect(t, "name-leads-to-two-machines")
 	n := newThirdNode(t)
 	n.link(0, oldProcess)
 	n.link(1, newProcess)
-	if soon(func() bool { return n.opened[0].Load() > 1 && n.opened[1].Load() > 1 }) {
+	// The second dial shows that the first, which found the old process again, has been acted on.
+	dials := n.dialled[0].Load()
+	if !soon(func() bool {
+		return n.opened[0].Load() > 1 || n.dialled[0].Load() >= dials+2 && !n.linked(0, oldProcess)
+	}) {
+		t.Fatal("the old process keeps its link")
+	}
+	if n.opened[0].Load() > 1 || n.opened[1].Load() > 1 {
 		t.Fatal("the two processes take turns, and neither is shut out")
+	}
+}
+
+// A real node, whose neighbour refuses it as displaced.
+func TestADisplacedProcessStartsAgain(t *testing.T) {
+	n := newThirdNode(t)
+	n.link(0, oldProcess)
+	first := n.dialler[0].Load()
+	n.displaced.Store(first)
+	if conn, ok := n.links.Load(linkEnds{0, oldProcess}); ok {
+		conn.(*transport.Conn).Close()
+	}
+	if !soon(func() bool { return n.dialler[0].Load() != first && n.opened[0].Load() > 1 }) {
+		t.Fatal("no new process of that node has made a link")
 	}
 }
 

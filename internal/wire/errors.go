@@ -59,6 +59,7 @@ const (
 	CodeStaleRoute   = "stale_route"   // that generation does not run here, or that binding was replaced
 	CodeConfirmActor = "confirm_actor" // see Request.FailsOver
 	CodeSuperseded   = "superseded"    // another process answers at the address of the node that dials
+	CodeDisplaced    = "displaced"     // a neighbour has had a link with another process of the node that dials
 )
 
 // Errorf makes the error of a request that did not take effect and never will.

@@ -393,9 +393,11 @@ func (x *Origins) GetLinked() []*Process {
 
 // Process is one run of a node. See Hello.
 type Process struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Number uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Among the superseded: it only lost its link to another process, which may be the older. It may start again.
+	Displaced     bool `protobuf:"varint,3,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *Process) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Process) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
 }
 
 type Origin struct {
@@ -910,10 +919,11 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06linked\x18\x03 \x03(\v2\x11.berth.v1.ProcessR\x06linked\x1aK\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.berth.v1.OriginR\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.berth.v1.OriginR\x05value:\x028\x01\"S\n" +
 	"\aProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x06R\x06number\"8\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x1c\n" +
+	"\tdisplaced\x18\x03 \x01(\bR\tdisplaced\"8\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\rR\breplaces\"G\n" +

@@ -120,6 +120,7 @@ func (m *Process) CloneVT() *Process {
 	r := new(Process)
 	r.Node = m.Node
 	r.Number = m.Number
+	r.Displaced = m.Displaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -603,6 +604,16 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Displaced {
+		i--
+		if m.Displaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Number != 0 {
 		i -= 8
@@ -1157,6 +1168,9 @@ func (m *Process) SizeVT() (n int) {
 	}
 	if m.Number != 0 {
 		n += 9
+	}
+	if m.Displaced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2158,6 +2172,26 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Number = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Displaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
