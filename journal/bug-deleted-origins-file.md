@@ -1,13 +1,12 @@
-# A deleted `origins.json` is taken for an empty one
+# A deleted `origins.json` was taken for an empty one
 
-**Open.** A damaged file [leads to a rebuild](bug-damaged-file-crash-loop.md). A missing one does not.
+**How it showed.** A machine of a datacenter that was declared lost was started beside its replacement, and its `origins.json` was gone. It was not refused, and its store talked to the replacement's, whose log it could overwrite.
 
-**How it shows.** A machine of a datacenter that was declared lost is started beside its replacement, and its `origins.json` is gone. It is not refused, and its store talks to the replacement's, whose log it could overwrite.
+**Cause.** A new node has no such file either, so a missing one meant that the disk was from no life. The node wrote the file again from its store, but each link is judged only once, and the first are made before that.
 
-**The cause.** A new node has no such file either, so `cluster.LoadFile` returns nothing for it. The node writes the file again from its store, but each link is judged only once, and the first are made before that.
+**Fix.** Without the file, a node reads its origins from its store and the whole of its log, before it makes any link (`node/origins.go: loadOrigins`, `store/open.go: Preview`). That also covers a crash before the file was first written.
+Counting the store as damaged would have been shorter. But three nodes that had all lost the file would then have set three good stores aside.
 
-**What a fix needs.** The file could be written before the store is created, so that a store without it counts as damaged. That has not been tried.
+**Test.** `TestADiskFromALostLifeIsReplacedThoughItsOriginsFileIsGone` in `internal/node`.
 
-**Until then,** delete no single file from a data folder, and empty the disks of a lost datacenter before its machines can reach the others.
-
-**Test.** `TestADiskFromALostLifeIsReplacedThoughItsOriginsFileIsGone` in `internal/node` is expected to fail. It shows that the link is accepted. No loss of data has been reproduced.
+**Cost.** A start without the file reads the log twice.

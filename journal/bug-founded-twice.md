@@ -1,18 +1,19 @@
 # A shard that was founded again overwrote the only copy of its first history
 
-**Open if the other datacenters have forgotten the added node too.** Fixed otherwise.
-
 **How it showed.** A replica had moved to a fourth node, which was off. The three founders came back on disks from before their first start, or on empty ones with `--create`, and founded the shard again.
 When the fourth returned, a snapshot replaced its data, with nothing set aside and no loss reported. If both logs were equally long it kept its data, and passed for a current replica.
 
-**Cause.** A takeover draws a random epoch, so that two histories never share a term. Every founding is in epoch 0, and Raft took one history for the start of the other.
+**Cause.** A takeover draws a random epoch, so that two histories never share a term. Every founding was in epoch 0, and Raft took one history for the start of the other.
 Founders waited for all the nodes but one, which shows that the shard is not running elsewhere, but not that it never ran. And they knew only of the nodes in their own files.
 
-**Fix.** Founders wait for every node of the datacenter, and until other datacenters have confirmed that list (`store/rejoin.go: mayRunElsewhere`). Any node that has run the shard then tells them of its members.
+**Fix.** Founders wait for every node of the datacenter, and until other datacenters have confirmed that list (`store/rejoin.go: mayRunElsewhere`).
+If those have forgotten an added node too, nobody can wait for it. So a founding is now a takeover among empty founders, with pledges and a random epoch like any other (`store/takeover.go`), except that the epoch is not suspect.
+A node that returns from another founding then sets its copy aside, and reports the loss. A shard with one replica, which never moves, is still founded in epoch 0.
 
-**What remains.** If the disks of the other datacenters in reach have gone back as well, founders cannot know of an added node that is off. A random epoch for each founding would let that node set its copy aside. The founders would have to agree on it, as in a takeover, without the shard being suspect. That has not been tried.
+**Tests.** In `internal/store`: `TestFoundersWaitForANodeThatMayHaveTheOnlyCopy`, `TestFoundersWaitToHearOfAddedNodes` and `TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain`.
+Six tests took the first epoch for 0, and now compare with the one that was drawn: `TestRefillThatWasCutShortIsRememberedInTheNextEpoch`, `TestPledgeFromBeforeARestartDoesNotCount`, `TestTakeoverIsNotRepeatedWhileSlowDisksJoin`,
+`TestHistoriesOnDifferentNodesFindEachOther`, `TestTakeoverOutlastsTheLeaseOfTheNodeThatItLeavesOut` and `TestMissingDiskIsJudgedAfterSeveralTakeovers`.
 
-**Tests.** In `internal/store`: `TestFoundersWaitForANodeThatMayHaveTheOnlyCopy` and `TestFoundersWaitToHearOfAddedNodes`. `TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain` is expected to fail.
-
-**Cost.** A new datacenter serves no shard until all its nodes have started, and elects its first leaders only once most datacenters are in reach.
+**Cost.** A new datacenter serves no shard until all its nodes have started, and elects its first leaders only once most datacenters are in reach. The pledges add a few tenths of a second to that.
 Founders whose disks have gone back wait for a node that is dead. Emptying those disks, which hold nothing, makes that an ordinary loss.
+Two foundings draw the same epoch once in 131,072 times, as two takeovers do.

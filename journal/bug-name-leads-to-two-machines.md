@@ -1,13 +1,15 @@
-# A name that leads to two running machines can let both act as one node
+# A name that led to two running machines let both act as one node
 
-Open.
+**How it showed.** A node's name was given to a new machine while the old one ran, and one neighbour's resolver still had the old address. If the other neighbour had never met the old process, each found its own at the address, and the two took the links from each other in turn.
+Both stayed joined, so each could vote without the entries that the other had acknowledged. No loss was reproduced.
 
-**How it shows.** A node's name is given to a new machine while the old one runs, and one neighbour's resolver still has the old address. If the other neighbour never met the old process, each finds its own at the address, and the two take the links from each other in turn.
-Both then vote as that node, which could lose writes. No loss has been reproduced. It ends once a process reaches the neighbour that finds the other, which tells it to stop. That may stop both.
+**Cause.** A node is the process that answers at its address, and here two do. Nothing says which came later. Neighbours [told each other of their links](bug-two-processes-by-relay.md), but a process that lost its link in this way got it back at the next dial.
 
-**Cause.** A node is the process that answers at its address, and here two do. Nothing says which came later.
+**Fix.** Such a process is now *displaced* (`node/occupant.go: doubt`). No neighbour links it again, and it is told to start again, which it does by itself, with a new number and a store that has to join.
+So every change from one machine to the other is a restart on an old disk, which the store is built for. Telling it to stop for good would have stopped a healthy node on news that is merely late.
+While the name leads to both, they go on displacing each other, and log an error that says so. Once it leads to one, the other exits with 8.
 
-**What was tried.** Neighbours [tell each other of their links](bug-two-processes-by-relay.md), which closes every case in which the address leads to one machine, or the old process is known to be superseded.
-Shutting out whichever process a neighbour contradicts would stop a healthy node on news that is merely late. A process that has lost its link in this way should instead have to join again, which needs a message that does not exist.
+**Tests.** `TestANameThatLeadsToTwoMachinesLinksOnlyOne`, `TestADisplacedProcessStartsAgain` and `TestNewsOfAnotherProcessMakesTheOccupantStartAgain` in `internal/node`.
+The first waited 20 s for the two to take turns, and now waits for the dials by which they would. The last replaces `TestNewsOfAnotherProcessCostsTheOccupantOnlyARedial`, which demanded the link back.
 
-**Test.** `TestANameThatLeadsToTwoMachinesLinksOnlyOne` in `internal/node`, which is expected to fail.
+**Cost.** Late news of a process that a neighbour never met costs a healthy node a restart, where it cost a redial. There is a new field in `Process`, and a new code for refusals.

@@ -5,10 +5,10 @@ The new process could join all the same, since the other neighbour passes its qu
 
 **Cause.** Two fixes met. One process for each node rested on every member having to answer the new one, and so to drop the old one. Asking round a dead link took that away. Superseded processes were only told of when a link opened.
 
-**Fix.** A node that makes a link tells its other neighbours, before it passes anything on, which processes it is linked with and which it has seen superseded. One that has another process drops that link until it finds it at the address again (`openLink` in `node/occupant.go`).
+**Fix.** A node that makes a link tells its other neighbours, before it passes anything on, which processes it is linked with and which it has seen superseded. One that has another process drops that link (`openLink` in `node/occupant.go`).
 
 **Test.** `TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode` in `internal/node`.
 
-**Cost.** One small frame to each neighbour for each new link, and a new field in `Origins`. News that is out of date costs a healthy link one redial.
+**Cost.** One small frame to each neighbour for each new link, and a new field in `Origins`.
 
-**What is left.** [A name that leads to two machines](bug-name-leads-to-two-machines.md).
+The process that loses its link [has to start again](bug-name-leads-to-two-machines.md).

@@ -1,15 +1,16 @@
-# A true `--off` can report a loss that did not happen
+# A true `--off` reported a loss that did not happen
 
-**Open.** It came with [the rule for missing voters](missing-voters.md).
+**How it showed.** A node restarted, and the power failed before it had caught up. The leader's machine stayed off, and an operator said so with `berth dc vouch --off`.
+The two other disks had every commit, yet the shard reported a loss.
 
-**How it shows.** A node restarts, and the power fails before it has caught up. The leader's machine stays off, and an operator says so with `berth dc vouch --off`.
-The two other disks have every commit, yet the shard reports a loss. Its actors are told that their state is older, and those with no hook answer `state_lost` until a release.
+**Cause.** A replica that restarts saves the end of the newest log as its floor, since its own disk may be an old one that had acknowledged that much. If neither remaining log reached the floor, those entries were taken for commits (`store/takeover.go: accountedFor`).
+But the leader had known that nobody had acknowledged them.
 
-**The cause.** A replica that restarts saves the end of the newest log as its floor, since its own disk may be an old one that had acknowledged that much. If neither remaining log reaches the floor, those entries may have been committed (`store/takeover.go: accountedFor`).
-The disks look the same whether they were or not.
+**Fix.** A leader's answer says how far its entries have been acknowledged (`store/rejoin.go: shared`). The replica that joins saves that as a second floor, and only that one decides whether commits may be gone. Votes go by the first, as before.
+Having said so, the leader takes no more acknowledgements from that peer in that term, since one from its last process may still be on its way.
 
-**What a fix needs.** The operator's word that no disk is an old copy would have to cover the floor too. That has not been tried.
+A loss is still reported if the node that had the entries had itself restarted since it made them. Nobody then knows whether they were committed, so the loss may have happened.
 
-**Until then,** bring the missing machine back if you can. Otherwise run `berth restore release` with the datacenter's name after the vouch.
+**Tests.** `TestTrueVouchAfterARestartReportsNoLoss`, and for the other side `TestVouchAfterARestartReportsACommitThatMayBeGone`, in `internal/store`.
 
-**Test.** `TestTrueVouchAfterARestartReportsNoLoss` in `internal/store` is expected to fail.
+**Cost.** New fields in the hard state, and in the store's questions and answers. A question that is held up can make a leader ignore one follower until its next poll, for half a second.

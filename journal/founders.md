@@ -18,7 +18,7 @@ If it never was, it never voted, and nothing is forgotten. With four or six data
 so it takes the two losses together, while every other datacenter that has heard the shard is out of reach.
 
 **Inside a datacenter** (`store/rejoin.go`). The shard may have moved to other nodes since, and three copies would start a second Raft group beside it. So founders wait until all the datacenter's nodes have answered: [even one may have the only copy](bug-founded-twice.md).
-Any answer carries the newer members, which ends the founding (`TestFoundersDoNotStartASecondHistory`). A copy does not know of nodes that were added later. It learns of them from other datacenters, so it waits for those too.
+Any node that has seen the shard run ends the founding (`TestFoundersDoNotStartASecondHistory`). A copy does not know of nodes that were added later. It learns of them from other datacenters, so it waits for those too.
 
 ## The price
 
