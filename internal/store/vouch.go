@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func (n *node) vouched() word {
 // hear ends the word that a node is off once it has answered a later question.
 // Another node that has restarted since ends it too: the first may have come back unseen, and made commits that the other's disk now lacks.
 func (w *word) hear(a answer) {
-	if a.askedAt-a.runningFor > w.givenAt {
+	if a.askedAt-clock.Outlast(a.runningFor) > w.givenAt { // its clock may run slow
 		w.off = nil
 	} else if a.askedAt > w.givenAt {
 		w.endFor(a.from)
