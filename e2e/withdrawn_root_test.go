@@ -66,10 +66,11 @@ func TestHostsAndClientsLeaveANodeWhoseRootIsWithdrawn(t *testing.T) {
 	running.Go(func() {
 		_ = actor.Serve(t.Context(), actor.Config{Nodes: nodes, CAFile: old.File, Log: slog.New(slog.DiscardHandler)}, room)
 	})
-	script := fmt.Sprintf(`import { actor } from %q; import { serve } from %q; await serve([actor({ name: "a", methods: { m() {} } })]);`,
-		filepath.Join(sdk, "dist/src/index.js"), filepath.Join(sdk, "dist/src/host/index.js"))
+	script := fmt.Sprintf(`import { actor, serve } from %q; await serve([actor({ name: "a", methods: { m() {} } })]);`,
+		filepath.Join(sdk, "dist/src/index.js"))
 	host := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script)
 	host.Env = append(os.Environ(), "BERTH_NODES="+nodes[0], "BERTH_CA="+old.File)
+	host.Stderr = t.Output()
 	must(host.Start())
 	running.Go(func() { _ = host.Wait() }) // it is killed
 	await(2)
