@@ -14,12 +14,3 @@ func knownBug(t *testing.T, bug string) {
 		knownbug.Expect(t, bug, "-clusters=1", "-port="+strconv.Itoa(runInParallel(t)))
 	}
 }
-
-// knownBugInSoak is for a bug that a quicker test shows too.
-func knownBugInSoak(t *testing.T, bug string) {
-	t.Helper()
-	if !knownbug.Showing() {
-		soak(t)
-	}
-	knownBug(t, bug)
-}
