@@ -46,6 +46,24 @@ func TestTypedStateIsSavedOnlyWhenItChanges(t *testing.T) {
 	}
 }
 
+func TestAHostOfBerthDevReportsALateChangeToAValueOfAMap(t *testing.T) {
+	t.Setenv("BERTH_HOST_CHECK_STATE", "1")
+	type scores = map[string]int
+	kept := make(chan scores, 2)
+	d := start(t, actor.Spec[scores]{Name: "test", Methods: actor.Methods[scores]{
+		"start": func(_ *actor.Context, s *scores, _ []byte) ([]byte, error) {
+			*s = scores{"ann": 0}
+			kept <- *s
+			return nil, nil
+		},
+	}})
+	d.want(d.send("a", "start", ""), "")
+	(<-kept)["ann"]++
+	if d.want(d.send("a", "start", ""), ""); !strings.Contains(d.log.String(), "a change to the state was lost") {
+		t.Errorf("the host logged %q", &d.log)
+	}
+}
+
 func TestContextNamesTheActor(t *testing.T) {
 	d := start(t, tallies(actor.Methods[tally]{"who": func(ctx *actor.Context, _ *tally, _ []byte) ([]byte, error) {
 		_, hasDeadline := ctx.Deadline()

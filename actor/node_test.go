@@ -23,6 +23,8 @@ const shards = 4
 // datacenter is two fake nodes and a real host, over the real transport.
 // Node 0 leads every shard; the host has to learn of node 1, through which calls arrive.
 type datacenter struct {
+	log hostLog
+
 	t    testing.TB
 	stop func() // drains the host, and waits for it
 
@@ -37,6 +39,24 @@ type datacenter struct {
 	saves      int
 	seq        uint64
 	waiting    map[uint64]chan *wire.Reply
+}
+
+type hostLog struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (l *hostLog) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = append(l.text, p...)
+	return len(p), nil
+}
+
+func (l *hostLog) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return string(l.text)
 }
 
 func start(t testing.TB, kinds ...actor.Kind) *datacenter {
@@ -71,7 +91,7 @@ func start(t testing.TB, kinds ...actor.Kind) *datacenter {
 	}
 
 	hostCtx, stopHost := context.WithCancel(context.Background())
-	cfg := actor.Config{Name: "host-1", Nodes: addresses[:1], CAFile: authority.File, Log: slog.New(slog.DiscardHandler)}
+	cfg := actor.Config{Name: "host-1", Nodes: addresses[:1], CAFile: authority.File, Log: slog.New(slog.NewTextHandler(&d.log, nil))}
 	host.Go(func() {
 		if err := actor.Serve(hostCtx, cfg, kinds...); err != nil {
 			t.Error(err)

@@ -5,7 +5,7 @@
 **Cause.** Go cannot trap the write, and to read the map beside a late writer could end the process.
 
 **What is fixed.** Under `actortest` and `berth dev`, and wherever `BERTH_HOST_CHECK_STATE=1`, the host also compares the whole state with what was saved, when the actor's next handler starts or its generation ends (`actor/watch.go`).
-A change is logged as an error. `TestALateChangeToAValueOfAMapIsReported` in `actor/actortest` shows that, and has a mutant.
+A change is logged as an error. `TestALateChangeToAValueOfAMapIsReported` in `actor/actortest` shows that, and has a mutant. `TestAHostOfBerthDevReportsALateChangeToAValueOfAMap` shows it in a real host.
 
 **Cost.** There, each call decodes its state once more, under its shard's lock. A program that is writing to the map at that very moment ends with Go's own "concurrent map" error.
 
