@@ -16,6 +16,7 @@ import { Drain } from "./drain.js";
 import { Failure, type Host, STALE_ROUTE } from "./host.js";
 import { LossReports } from "./loss-reports.js";
 import { Outgoing } from "./outgoing.js";
+import type { Progress } from "./question.js";
 import { Quotas } from "./quota.js";
 import type { Stream } from "./stream.js";
 import { Timers } from "./timers.js";
@@ -38,6 +39,7 @@ export class Shard {
   readonly streams = new Map<string, Stream>();
   readonly admitted = new Usage(32 << 10, 128 << 20);
   readonly bulk = new BulkLine();
+  progress: Progress = { sentAt: 0, until: Number.NEGATIVE_INFINITY };
   readonly quotas = new Quotas();
   readonly outgoing = new Outgoing(this);
   readonly lossReports = new LossReports(this);
