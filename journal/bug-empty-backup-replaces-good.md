@@ -13,7 +13,4 @@ The folder of a real cluster needs `--dc`. The guide no longer pipes a backup in
 **Cost.** Scheduled backups fail from a loss until the restore or the release, and each leaves one more `.incomplete` file.
 
 **Found in review.** After disks have only gone back in time, a backup has every actor and is whole. It replaced the one file that had the lost writes.
-A shard now lists such losses in its answers until they are released. A file from between the disks' time and the finding of the loss is kept, the new one gets `.after-loss` added to its name, and the command fails.
-`TestABackupKnowsWhichEarlierOnesHaveWritesThatItLacks` and `TestABackupAfterARollbackKeepsTheFileThatHasTheLostWrites` show it. It costs a new field in `BackedUp`, and failed backups until the release.
-
-**Limit.** That compares two wall clocks. And until a [late witness](../docs/guarantees.md#p6-no-lost-edits) has shown a loss, [nothing keeps the file](bug-backup-precedes-witness.md).
+Such a file is now [kept](bug-backup-precedes-witness.md), the new one gets `.after-loss` added to its name, and the command fails.

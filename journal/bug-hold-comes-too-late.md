@@ -24,10 +24,10 @@ Tests that expected an actor to start afresh by itself now release it first, and
 A second reader checked these replacements, and found them as strict as before.
 
 **Found in review.** A shard takes its new life when its rejoin begins, and may then wait for a datacenter that is cut off. A release that was meant for another loss covered that life, so the shard's actors were never held, or went on with older state untold.
-A shard that is about to report a loss in a released life now takes another life first (`directory/hold.go: releasedAhead`). That costs one more survey. `TestAReleaseCoversNoLossThatIsYetToBeFound` shows it.
+A release now [covers only lives that have served](bug-release-covers-unseen-loss.md).
 
 **Cost.** Availability: an actor that has lost everything answers `held_for_restore` until an operator acts, even if it never had state, or its hook could rebuild it. A release needs a majority that serves.
 Bindings, `Progress` and `Hold` have new fields.
 
-**Limits.** A release covers every datacenter's losses so far. It covers that of a shard which is still rejoining only if the shard is cut off at the time, and hears of the release only after its rejoin. That is [still open](bug-release-covers-unseen-loss.md).
+**Limits.** A release with no name covers every datacenter's losses so far.
 An actor that has no state because its home's disks went back to before it was made is not held.

@@ -29,4 +29,4 @@ and `TestRestartsAndPowerCutsSetNothingAside`. `TestAnIntactActorIsOverwrittenWh
 
 **Cost.** A copy shares its files with the store at first, and takes up to the shard's size once those have been replaced. A node that is over half full may then have no room to catch up until the copy is moved.
 A machine that was vouched to be off after a power cut under load often comes back with an entry that nobody acknowledged. That too leaves a folder, and a warning.
-On a file system without hard links the files are copied. A shard lists at most about 1,000 intact actors that were overwritten, and [refuses more](bug-overwrites-run-out.md).
+On a file system without hard links the files are copied.

@@ -1,14 +1,13 @@
-# A shard lets only 1,000 intact actors be overwritten
+# A shard let only 1,000 intact actors be overwritten
 
-**Open.** It is what [only-copy-erased](bug-only-copy-erased.md) left.
+It is what [only-copy-erased](bug-only-copy-erased.md) left.
 
-**How it shows.** An operator brings back writes from a copy that was set aside, with `berth restore --overwrite`. Once a shard has had 1,000 actors overwritten that it takes for intact, it refuses any other, however much later.
-The command names those actors, and fails. Their state is still in the salvaged file.
+**How it showed.** An operator brought back writes from a copy that was set aside, with `berth restore --overwrite`. Once a shard had had 1,000 actors overwritten that it took for intact, it refused any other, however much later.
 
-**The cause.** An overwritten actor must not run on a restore that was interrupted, so the shard lists it among its losses (`home/overwrite.go`). That list is one record, which must stay small.
+**The cause.** An overwritten actor must not run on a restore that was interrupted, so the shard listed it among its losses. That list is one record, which must stay small.
 
-**What a fix needs.** The mark could be kept with each actor. That has not been tried.
+**The fix.** The list is gone. The note that a restore writes among the actor's state says the same, and the shard saves only that it has such actors (`home/overwrite.go`).
 
-**Until then,** overwrite the actors that matter most first, and keep the salvaged files.
+**Tests.** `TestAnyNumberOfActorsCanBeOverwritten` in `internal/shard`. `TestAnIntactActorIsOverwrittenWhollyAndOnce` shows that an interrupted overwrite still holds its actor.
 
-**Test.** `TestAnyNumberOfActorsCanBeOverwritten` in `internal/shard` is expected to fail.
+**Cost.** From its first such overwrite on, a shard looks for that note at each wake and each Save of an actor that has lost nothing. That has not been measured. `Losses` has a flag in place of the list.

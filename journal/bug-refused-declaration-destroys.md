@@ -11,4 +11,4 @@ It then has every shard check the declaration without saving it, looks at the li
 
 **Cost.** Up to three more round trips for the command. `Request` and `Ask` have a new field.
 
-**Limit.** If the datacenter returns, or the majority is lost, between the last check and the saving, [some shards may have saved it](bug-partial-declaration.md). The command then says so. No check can rule that out, since the operator's promise is about the future.
+The shards [do not check again as they save](bug-partial-declaration.md), so none refuses what another has saved.

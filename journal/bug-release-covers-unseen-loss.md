@@ -1,14 +1,17 @@
-# A release can cover a loss that nobody has seen
+# A release could cover a loss that nobody had seen
 
-**Open.** It is what [hold-comes-too-late](bug-hold-comes-too-late.md) left.
+It is what [hold-comes-too-late](bug-hold-comes-too-late.md) left.
 
-**How it shows.** A shard comes back on empty disks, begins to rejoin, and is cut off. An operator runs `berth restore release`, meaning another loss. After the heal that shard's actors are not held.
-They start afresh, and the first write of each shuts its backup out of a plain restore.
+**How it showed.** A shard came back on empty disks, began to rejoin, and was cut off. An operator ran `berth restore release`, meaning another loss. After the heal that shard's actors were not held.
+They started afresh, and the first write of each shut its backup out of a plain restore.
 
-**The cause.** A release covers the lives that are known when it is made, and the shard took its new life before the cut. It takes another if it knows of the release by the end of its rejoin, but here it hears of it only afterwards.
+**The cause.** A release covered every life that had been met. A shard takes its new life when its rejoin begins, and reports a loss only when that ends.
 
-**What a fix needs.** A rejoin that is about to report a loss would have to read the latest release from a majority first. That has not been tried.
+**The fix.** A release covers only the declarations, and the lives that have served, which their beats show (`directory/hold.go: livesSoFar`). A life that serves has reported its loss, and `berth status` shows that.
+This replaces the rule by which a shard took another life if it found its own released.
 
-**Until then,** give the release a datacenter's name, and release only while all the shards of that datacenter serve.
+**Tests.** `TestAReleaseCoversNoLossOfAShardThatIsCutOffInItsRejoin` and `TestAReleaseCoversNoLossThatIsYetToBeFound` in `internal/shard`.
 
-**Test.** `TestAReleaseCoversNoLossOfAShardThatIsCutOffInItsRejoin` in `internal/shard` is expected to fail.
+**Cost.** None. A rejoin no longer needs a second survey after a release.
+
+**Limit.** A release covers what has been reported when it is run, and cannot know when the operator last read the status. A datacenter's name confines it to that datacenter's losses.

@@ -56,7 +56,7 @@ func (r *Reader) Next() (*wire.Bundle, error) {
 		if large.flaw != nil {
 			return &wire.Bundle{Shard: bundle.Shard, Omitted: []*wire.Omission{{Key: large.state.Key, Reason: large.flaw.Detail}}}, nil
 		}
-		return &wire.Bundle{Shard: bundle.Shard, Actors: []*wire.ActorState{large.state}}, nil
+		return &wire.Bundle{Shard: bundle.Shard, Actors: []*wire.ActorState{large.state}, Home: bundle.Home, Beat: bundle.Beat}, nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -30,13 +31,40 @@ type Taker struct {
 	Header  wire.BackupHeader
 	Omitted []*wire.Omission
 
-	rollbacks map[uint32][]*wire.Loss // by shard
+	histories map[source]history
 
 	options Options
 	out     io.Writer
 	file    *Writer                   // nil until the first answer has said which cluster this is
 	due     []*wire.Backup            // yet to be asked
 	shards  map[uint32]*shardProgress // those that are not finished
+}
+
+// source is a shard of the datacenter, or of the home of an actor that has moved.
+type source struct {
+	datacenter string
+	shard      uint32
+}
+
+// history says which of a shard's beats the backup has the writes of: those up to beat, less the ones that were skipped.
+type history struct {
+	beat    uint64
+	skipped []*wire.SkippedBeats
+}
+
+func (h history) lacks(beat uint64) bool {
+	return beat > h.beat || slices.ContainsFunc(h.skipped, func(s *wire.SkippedBeats) bool { return s.From < beat && beat < s.To })
+}
+
+// with keeps the skips of earlier answers, since the disks may change during a backup.
+func (h history) with(beat uint64, skipped []*wire.SkippedBeats) history {
+	h.beat = max(h.beat, beat)
+	for _, s := range skipped {
+		if !slices.ContainsFunc(h.skipped, func(known *wire.SkippedBeats) bool { return known.From == s.From && known.To == s.To }) {
+			h.skipped = append(h.skipped, s)
+		}
+	}
+	return h
 }
 
 type shardProgress struct {
@@ -63,7 +91,7 @@ func (t *Tally) Count(b *wire.Bundle) {
 // NewTaker is given the time, in milliseconds since 1970, before it asks anything.
 func NewTaker(out io.Writer, now uint64, options Options) *Taker {
 	t := &Taker{Header: wire.BackupHeader{Taken: now}, options: options, out: out, shards: map[uint32]*shardProgress{}}
-	t.rollbacks = map[uint32][]*wire.Loss{}
+	t.histories = map[source]history{}
 	t.startShard(0)
 	return t
 }
@@ -89,15 +117,14 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 			return err
 		}
 	}
-	if m.Datacenter == t.Header.Datacenter && len(m.Rollbacks) > 0 {
-		t.rollbacks[question.Shard] = m.Rollbacks
-	}
 	s := t.shards[question.Shard]
 	next := &wire.Backup{Datacenter: m.Datacenter, Shard: question.Shard, Term: m.Term}
 	bundle := new(wire.Bundle)
 	if err := bundle.UnmarshalVT(m.Data); err != nil {
 		return err
 	}
+	from := source{m.Datacenter, question.Shard}
+	t.histories[from] = t.histories[from].with(m.Beat, m.Skipped)
 	resumed := len(bundle.Actors) == 1 && bundle.Actors[0].Part > 0
 	if question.Reading != 0 && !resumed {
 		s.restarts++
@@ -127,17 +154,27 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 	return nil
 }
 
-// MayLackWritesOf reports whether an earlier backup of the datacenter may have writes that its disks have lost since,
-// and that no operator has given up.
-func (t *Taker) MayLackWritesOf(earlier *wire.BackupHeader) bool {
-	for _, losses := range t.rollbacks {
-		for _, loss := range losses {
-			if loss.CompleteUntil <= earlier.Taken && earlier.Taken <= loss.FoundAt {
-				return true
-			}
+// MayLackWritesOf reports whether a Bundle of an earlier backup may have writes that this one lacks, and that no operator has given up.
+// That needs no witness: the earlier backup is one.
+func (t *Taker) MayLackWritesOf(earlier *wire.Bundle) bool {
+	h, read := t.histories[source{earlier.Home, earlier.Shard}]
+	return read && len(earlier.Actors) > 0 && h.lacks(earlier.Beat)
+}
+
+// MayLackWritesIn is MayLackWritesOf for the rest of a file. It keeps only one record in memory.
+// A file that is damaged or cut short counts as far as it can be read.
+func (t *Taker) MayLackWritesIn(earlier *Reader) (bool, error) {
+	for {
+		bundle, err := earlier.nextRecord()
+		switch {
+		case errors.Is(err, io.EOF), errors.Is(err, errDamaged), errors.Is(err, errTruncated):
+			return false, nil
+		case err != nil:
+			return false, err
+		case t.MayLackWritesOf(bundle):
+			return true, nil
 		}
 	}
-	return false
 }
 
 // Fail is given a question that could not be answered. If that was for actors in another home, the file records them as

@@ -77,7 +77,8 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		err = fmt.Errorf("%d actors could not be backed up, and %q has all the others", contents.Failed, path)
 	case path != wanted:
 		err = fmt.Errorf("%q is kept, since it may have writes that %s has lost, and this backup is in %q: "+
-			"run `berth restore` with the kept file if you want them, and then `berth restore release`", wanted, printable(contents.Datacenter), path)
+			"run `berth restore` with the kept file if you want them, and then `berth restore release`; "+
+			"if `berth status` reports no loss, the restore needs --overwrite, and the file is kept until you move it", wanted, printable(contents.Datacenter), path)
 	}
 	return errors.Join(err, s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds()))
 }
@@ -206,7 +207,11 @@ func nameFor(path string, taker *backup.Taker) (string, error) {
 		return "", fmt.Errorf("%q is kept, since it is a backup of %s in cluster %s, and the node that answered is of %s in cluster %s",
 			path, printable(h.Datacenter), printable(h.Cluster), printable(contents.Datacenter), printable(contents.Cluster))
 	}
-	if taker.MayLackWritesOf(earlier.Header) {
+	lacks, err := taker.MayLackWritesIn(earlier)
+	if err != nil {
+		return "", fmt.Errorf("%q is kept, since it cannot be read: %w", path, err)
+	}
+	if lacks {
 		return nameBeside(path, afterLossSuffix), nil
 	}
 	return path, nil

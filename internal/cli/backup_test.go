@@ -181,19 +181,21 @@ func TestABackupAfterARollbackKeepsTheFileThatHasTheLostWrites(t *testing.T) {
 	from := &wire.BackedUp{Cluster: "one", Datacenter: "a", Shards: 1}
 	s, _ := sessionAt(t, func([]byte) wire.Message { return from })
 	path := filepath.Join(t.TempDir(), "backup")
-	backUp := func() error { return s.Backup(t.Context(), path, 1e3, backup.Options{}) }
-	if err := backUp(); err != nil {
+	backUp := func(beat uint64, skipped ...*wire.SkippedBeats) error {
+		from.Data = wire.Marshal(&wire.Bundle{Home: "a", Beat: beat, Actors: []*wire.ActorState{smallActor("k")}})
+		from.Beat, from.Skipped = beat, skipped
+		return s.Backup(t.Context(), path, 1e3, backup.Options{})
+	}
+	if err := errors.Join(backUp(5), backUp(10, &wire.SkippedBeats{From: 5, To: 8})); err != nil {
 		t.Fatal(err)
 	}
 	before, _ := os.ReadFile(path)
-	from.Rollbacks = []*wire.Loss{{CompleteUntil: 1, FoundAt: wire.Millis(time.Now().Add(time.Hour))}}
-	from.Data = wire.Marshal(&wire.Bundle{Actors: []*wire.ActorState{smallActor("older")}})
-	err := backUp()
-	if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(before, after) {
-		t.Fatalf("replaced by a backup of older state: %v", err)
+	for _, err := range []error{backUp(100, &wire.SkippedBeats{From: 9, To: 100}), backUp(9)} {
+		if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(before, after) {
+			t.Fatalf("replaced by a backup of older state: %v", err)
+		}
 	}
-	from.Rollbacks = nil
-	if err := errors.Join(s.Verify(path+".after-loss"), backUp()); err != nil {
+	if err := errors.Join(s.Verify(path+".after-loss"), backUp(100)); err != nil {
 		t.Fatal(err)
 	}
 }

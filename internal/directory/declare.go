@@ -12,55 +12,67 @@ import (
 // datacenter that is lost. It needs no consensus either. It is one number, the first life that is not lost, and of two such
 // numbers the higher wins, so declarations cannot conflict.
 //
-// The shard that the operator asks polls the others, whether they are serving or rejoining. Once a majority has reported that
-// it does not hear the datacenter, and nobody in reach does, the shard saves the number. The operator is answered once a
-// majority has saved it. The rest learn it from the messages that shards exchange anyway.
+// A declaration takes two steps. In the check, the shard that the operator asks polls the others, whether they are serving or
+// rejoining. Once a majority has reported that it does not hear the datacenter, and nobody in reach does, the shard gives the
+// number. In the second step it saves that. The operator is answered once a majority has saved it. The rest learn it from the
+// messages that shards exchange anyway.
 //
 // A declaration cannot be withdrawn, and one shard may hear the datacenter where another does not. So the operator's node has
-// every shard check it before it lets any save it: see node/declare.go.
+// every shard check it before it lets any save it: see node/declare.go. No shard refuses the second step, since others may
+// have taken it already. A datacenter that returns between the two is stopped, just as if it had returned a moment later.
 
 // unmetLives is how far a declaration reaches past the last life that its makers have met. A datacenter
 // that is cut off may have met later ones, which never served, and would wait for them for ever.
 const unmetLives = 64
 
-// DeclareLost returns nil once a majority has saved that a datacenter is lost. Until then each call takes the declaration a
-// step further and returns a retryable error, or refuses it. With checkOnly it returns nil where it would begin to save.
-func (d *Directory) DeclareLost(dc wire.DC, checkOnly bool) *wire.Error {
-	if d.gone() {
-		return wire.Errorf(wire.CodeUnavailable, "%v", errDeclaredLost)
+// DeclareLost checks a declaration if firstLife is 0, and returns the number to save. Given that number, it saves it, and returns
+// no error once a majority has. Until a step is done, each call takes it further and returns a retryable error, or a refusal.
+func (d *Directory) DeclareLost(dc wire.DC, firstLife uint32) (_ uint32, err *wire.Error) {
+	switch {
+	case d.gone():
+		return 0, wire.Errorf(wire.CodeUnavailable, "%v", errDeclaredLost)
+	case dc == d.t.DC() || firstLife == 0 && d.hearing()&(1<<dc) != 0:
+		return 0, d.stillHeard(d.t.DC(), dc)
+	case firstLife == 0:
+		firstLife, err = d.checkDeclaration(dc)
+	default:
+		err = d.saveDeclaration(dc, firstLife)
 	}
-	if dc == d.t.DC() || d.hearing()&(1<<dc) != 0 {
-		return d.stillHeard(d.t.DC(), dc)
-	}
-	err := d.declare(dc, checkOnly)
 	if err == nil {
-		return nil
+		return firstLife, nil
 	}
 	poll := &wire.LossPoll{Term: d.t.NumberInLife(), AskedAt: int64(d.t.Now), FirstLives: d.declarations()}
 	for _, p := range d.peers {
 		d.t.Send(p.addr(), poll)
 	}
-	return err
+	return 0, err
 }
 
-// declare goes as far with a declaration as the reports so far allow.
-func (d *Directory) declare(dc wire.DC, checkOnly bool) *wire.Error {
+func (d *Directory) checkDeclaration(dc wire.DC) (firstLife uint32, _ *wire.Error) {
 	reports, err := d.reportsOfSilence(dc)
-	if err != nil || checkOnly {
-		return err
+	if err != nil {
+		return 0, err
 	}
 	// Others may have met a replacement that this shard has not. Then it is the replacement that the operator means.
 	latest := d.t.Life(dc)
 	for _, r := range reports {
 		latest = max(latest, r.Lives[dc])
 	}
-	if latest >= d.firstLife[dc] {
+	if latest < d.firstLife[dc] {
+		return d.firstLife[dc], nil
+	}
+	return latest + unmetLives, nil
+}
+
+// saveDeclaration is safe to repeat however late, since a replacement's lives are not below the number.
+func (d *Directory) saveDeclaration(dc wire.DC, firstLife uint32) *wire.Error {
+	if firstLife > d.firstLife[dc] {
 		d.t.Note("declared a loss")
-		d.learnLoss(dc, latest+unmetLives)
+		d.learnLoss(dc, firstLife)
 	}
 	saved := 1 // the answer waits for this shard's own commit
-	for _, r := range reports {
-		if r.FirstLives[dc] >= d.firstLife[dc] {
+	for _, p := range d.peers {
+		if p.dc != dc && d.reportedLately(p) && p.report.FirstLives[dc] >= firstLife {
 			saved++
 		}
 	}
@@ -68,6 +80,10 @@ func (d *Directory) declare(dc wire.DC, checkOnly bool) *wire.Error {
 		return &wire.Error{Code: wire.CodeUnavailable, Detail: "a majority has yet to save the declaration", Maybe: true}
 	}
 	return nil
+}
+
+func (d *Directory) reportedLately(p *peer) bool {
+	return p.report != nil && d.t.Now-time.Duration(p.report.AskedAt) <= silence
 }
 
 // reportsOfSilence returns a recent report from every peer in reach, provided that none of them hears the datacenter and that
@@ -81,7 +97,7 @@ func (d *Directory) reportsOfSilence(dc wire.DC) ([]*wire.LossReport, *wire.Erro
 	for _, p := range d.peers {
 		switch {
 		case inReach&(1<<p.dc) == 0:
-		case p.report == nil || d.t.Now-time.Duration(p.report.AskedAt) > silence:
+		case !d.reportedLately(p):
 			return nil, wire.Errorf(wire.CodeUnavailable, "%s has yet to say whether it hears %s", d.name(p.dc), d.name(dc))
 		case p.report.Hears&(1<<dc) != 0:
 			return nil, d.stillHeard(p.dc, dc)

@@ -59,14 +59,28 @@ func (d *Directory) Holding() bool {
 	return d.hold.GetHolds() || !d.hold.Releases(d.firstLife) || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
 }
 
-// livesSoFar names every loss that this shard can know of.
-func (d *Directory) livesSoFar() []uint32 { return wire.MergeLives(d.firstLife, d.consensus.Lives) }
+// livesSoFar names every loss that has been declared or reported, as far as this shard has heard.
+//
+// It goes by beats, which reach a life only once that life serves. A shard takes its new life when its rejoin begins, and
+// reports a loss when it ends. A release of that life in between would cover a loss that no operator can have seen.
+func (d *Directory) livesSoFar() []uint32 {
+	lives := slices.Clone(d.firstLife)
+	for dc, seat := range d.t.Progress.Seats {
+		lives[dc] = max(lives[dc], lifeOf(seat.Beat))
+	}
+	return lives
+}
 
-// releasedAhead reports whether a release already covers the life in which a rejoin is about to report a loss. The operator meant
-// another loss, and has yet to be shown this one. A replacement's first life is no new loss: it has no actors of its own.
-func (d *Directory) releasedAhead() bool {
-	life := d.own().Life
-	return life > d.firstLife[d.t.DC()] && d.hold.Releases(wire.WithLife(nil, d.t.DC(), life))
+// UnreleasedSkips returns the beats that this shard has left out, less those of the losses that an operator has released.
+// A release alone is not enough, since it also covers lives in which no loss has shown yet.
+func (d *Directory) UnreleasedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
+	return slices.DeleteFunc(d.t.SkippedBeats(), func(s *wire.SkippedBeats) bool {
+		return slices.ContainsFunc(losses, func(loss *wire.Loss) bool {
+			before := lifeOf(s.From)
+			explains := before < loss.Life && loss.EarliestLife <= max(before+1, lifeOf(s.To))
+			return explains && d.hold.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn))
+		})
+	})
 }
 
 // Hold answers with the latest decision on holds. If m names that version and wants otherwise, it also proposes

@@ -178,10 +178,6 @@ func (d *Directory) finishRejoin() {
 		d.tryLife(d.firstLife[d.t.DC()])
 		return
 	}
-	if d.lostData() && d.releasedAhead() {
-		d.tryLife(d.own().Life + 1)
-		return
-	}
 	if d.torn() {
 		d.t.Note("surveyed again after a loss")
 		d.restartSurveys()
@@ -252,7 +248,8 @@ func (d *Directory) beginLife(lostData bool) {
 	progress.MissingEarliestLife = min(progress.MissingEarliestLife, d.own().Life)
 	progress.MissingLatestLife = min(progress.MissingLatestLife, d.own().Life)
 	d.noteRejoin()
-	progress.Tail, progress.Head, d.own().Beat = start, start, max(start, d.own().Beat)
+	progress.Tail, progress.Head = start, start
+	d.t.SkipBeats(start)
 	progress.Rejoining, progress.LossWitnessed, progress.Vouched, progress.ServesAsHome = false, false, false, false
 	d.t.Clear(lead.Feed)
 	for _, p := range d.peers {

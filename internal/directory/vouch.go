@@ -45,7 +45,7 @@ func (d *Directory) serveIfVouched() {
 	progress, life := &d.t.Progress, uint64(d.servedLife())
 	offset := minVouchOffset + wire.Millis(d.t.Wall())%vouchOffsets
 	progress.HostBase = max(progress.HostBase+1, life<<32+offset)
-	d.own().Beat = max(d.own().Beat, life<<lifeShift+offset*beatsPerVouchOffset)
+	d.t.SkipBeats(life<<lifeShift + offset*beatsPerVouchOffset)
 	progress.ServesAsHome = true
 	d.t.SaveProgress()
 	d.openStoredVotes()

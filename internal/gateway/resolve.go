@@ -17,7 +17,7 @@ func (g *Gateway) resolve(r *request) {
 		Create: r.creates(), Learned: r.learned, Deadline: int64(r.deadline), UnansweredBy: r.unansweredBy,
 		Unreachable:     r.unreachable,
 		WantsCandidates: r.wantsCandidates(),
-		CheckOnly:       r.CheckOnly,
+		FirstLife:       r.FirstLife,
 	}
 	switch {
 	case r.Op == wire.Op_INQUEST:
@@ -76,7 +76,7 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 	}
 	switch b := m.Binding; {
 	case r.Op == wire.Op_DECLARE_LOST:
-		g.finish(r, new(wire.Reply))
+		g.finish(r, &wire.Reply{FirstLife: m.FirstLife})
 	case r.Op == wire.Op_INQUEST && !g.endedBefore(r, m):
 		g.inquire(r, b)
 	case r.forwarded() && (!b.Live() || b.Id != r.pin || m.Host == 0):

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type reading struct {
 	state        *wire.ActorState // the part that was read last, which a repeated request gets again
 	note         wire.Restoration // of the same moment as the state
 	next         []byte           // where the backup goes on after this actor
+	beat         uint64           // no earlier than that moment
 	idle         bool
 }
 
@@ -50,22 +52,25 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
-	for _, loss := range h.losses.Losses {
-		if loss.WrittenUntil != 0 && !reader.holds.Decided.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn)) {
-			answer.Rollbacks = append(answer.Rollbacks, loss)
-		}
-	}
+	answer.Skipped = h.dir.UnreleasedSkips(h.losses.Losses)
 	h.t.Aside(func() {
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
 		r := h.resumeReading(m)
 		if r == nil {
 			answer.Next, r = reader.read(bundle), reader.large
 		}
+		answer.Beat = h.t.StoredBeat()
+		beat := answer.Beat
 		if r != nil {
+			r.beat = cmp.Or(r.beat, beat)
+			beat = r.beat
 			bundle.Actors, answer.Next = []*wire.ActorState{r.state}, r.next
 			if r.state.More {
 				answer.Reading = r.number
 			}
+		}
+		if len(bundle.Actors) > 0 {
+			bundle.Home, bundle.Beat = answer.Datacenter, beat
 		}
 		answer.Data = wire.Marshal(bundle)
 		h.t.SendFromAside(to, answer)

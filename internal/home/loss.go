@@ -148,12 +148,11 @@ func markFor(loss *wire.Loss, present uint64) uint64 {
 
 // stateLost reports whether an actor has ever lost its state, or the last writes to it.
 func (h *Home) stateLost(b *wire.Binding) bool {
-	return everLostState(b, h.t.Progress.IntactSince, h.losses)
+	return everLostState(b, h.t.Progress.IntactSince, h.losses) || h.overwritten(b)
 }
 
 func everLostState(b *wire.Binding, intactSince uint32, all *wire.Losses) bool {
-	_, overwritten := slices.BinarySearch(all.Overwritten, b.Id)
-	return b.StateLost || b.HomeLife < intactSince || lateLoss(all.Late, b) != nil || overwritten
+	return b.StateLost || b.HomeLife < intactSince || lateLoss(all.Late, b) != nil
 }
 
 // markIfOlder must come before an actor's state is run, moved or replaced.

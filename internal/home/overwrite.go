@@ -1,8 +1,7 @@
 package home
 
 import (
-	"slices"
-
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -10,16 +9,10 @@ import (
 // Only an operator can choose between the two states, so a restore overwrites one only if it is told to, for a named actor.
 // From then on that actor counts as one that has lost state, which keeps it from running on a restore that was interrupted.
 
-// maxOverwritten is about how many intact actors a shard lets be overwritten, since it lists them in one record.
-const maxOverwritten = 1000
-
 // mayOverwrite is false once that very restore has finished, or a late repeat would undo what the actor has written since.
 func (h *Home) mayOverwrite(r *Restore) bool {
 	if r == nil || !r.Overwrite {
 		return false
-	}
-	if !h.stateLost(r.Binding) {
-		return len(h.losses.Overwritten) < maxOverwritten
 	}
 	note := h.restoration(r.Binding)
 	return note.Token != r.Token || note.Partial
@@ -29,11 +22,17 @@ func (h *Home) mayOverwrite(r *Restore) bool {
 func (h *Home) beginOverwrite(b *wire.Binding, in *incoming) {
 	h.t.Note("overwrote an actor's state on an operator's word")
 	in.partial.Replacing, in.partial.WrittenUntil = true, in.writtenUntil
-	if h.stateLost(b) {
-		return
+	if !h.stateLost(b) && !h.losses.AnyOverwritten {
+		h.changeLosses(func(all *wire.Losses) { all.AnyOverwritten = true })
 	}
-	h.changeLosses(func(all *wire.Losses) {
-		i, _ := slices.BinarySearch(all.Overwritten, b.Id)
-		all.Overwritten = slices.Insert(all.Overwritten, i, b.Id)
-	})
+}
+
+// overwritten goes by the restore's note, which an actor that has lost nothing has for no other reason.
+// A shard in which no such actor was ever overwritten is spared the read.
+func (h *Home) overwritten(b *wire.Binding) bool {
+	if !h.losses.AnyOverwritten {
+		return false
+	}
+	_, noted := h.t.Read(lead.States, restorationKey(b))
+	return noted
 }

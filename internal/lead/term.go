@@ -210,6 +210,47 @@ func (t *Term) loadBeat() {
 	}
 }
 
+// StoredBeat returns the last beat that is durable. It may be called aside.
+func (t *Term) StoredBeat() (beat uint64) {
+	if value, ok := t.StoredValue(Progress, beatKey); ok {
+		beat = ParseNumber(value)
+	}
+	var progress wire.Progress
+	if t.Stored(Progress, "", &progress) {
+		beat = max(beat, progress.Seats[t.DC()].Beat)
+	}
+	return beat
+}
+
+const (
+	skipsKey = "skips"
+	// maxSkips is how many a shard lists. Beyond that the oldest two are merged, which only makes more beats seem lost.
+	maxSkips = 64
+)
+
+// SkipBeats raises the beat of a shard whose disks may have gone back, and saves which beats it has left out.
+// A backup that has one of those is a witness of a loss. The caller saves Progress.
+func (t *Term) SkipBeats(to uint64) {
+	own := t.Progress.Seats[t.DC()]
+	if to <= own.Beat {
+		return
+	}
+	skipped := append(t.SkippedBeats(), &wire.SkippedBeats{From: own.Beat, To: to})
+	if len(skipped) > maxSkips {
+		skipped[1].From = skipped[0].From
+		skipped = skipped[1:]
+	}
+	t.Put(Progress, skipsKey, &wire.Skips{Skipped: skipped})
+	own.Beat = to
+}
+
+// SkippedBeats returns what SkipBeats has saved.
+func (t *Term) SkippedBeats() []*wire.SkippedBeats {
+	var skips wire.Skips
+	t.Get(Progress, skipsKey, &skips)
+	return skips.Skipped
+}
+
 // Life returns the latest life that a datacenter's shard is known to be in. A shard begins another whenever it may have lost
 // data.
 func (t *Term) Life(dc wire.DC) uint32 { return t.Progress.Seats[dc].Life }

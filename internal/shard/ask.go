@@ -31,7 +31,8 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	switch waiting := l.dir.Waiting(); {
 	case l.t.Now > a.expires: // its gateway has failed the request, and needs no answer
 	case m.Op == wire.Op_DECLARE_LOST: // even while the shard waits, since it may be waiting for that datacenter
-		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: l.dir.DeclareLost(m.Home, m.CheckOnly)})
+		firstLife, err := l.dir.DeclareLost(m.Home, m.FirstLife)
+		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: err, FirstLife: firstLife})
 	case waiting != nil:
 		refusal := wire.Errorf(wire.CodeUnavailable, "the key's shard in %s %v", l.t.Cluster.Datacenters[l.t.DC()].Name, waiting)
 		refusal.CutOff = l.dir.CutOff()

@@ -14,21 +14,41 @@ func (s *backupStage) restart(dc wire.DC) { s.leadOn(s.T, dc, s.disk(dc), true) 
 
 func (s *backupStage) disk(dc wire.DC) memory { return s.leaders[dc].t.Reader.(memory) }
 
-// askToDeclare asks one datacenter once to declare another lost.
-func (s *backupStage) askToDeclare(at, lost wire.DC) *wire.Error {
+// stepOfDeclaration asks one datacenter once to check a declaration, if firstLife is 0, or else to save it.
+func (s *backupStage) stepOfDeclaration(at, lost wire.DC, firstLife uint32) *wire.Answer {
 	s.Helper()
-	return s.ask(at, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: lost}).(*wire.Answer).Error
+	return s.ask(at, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: lost, FirstLife: firstLife}).(*wire.Answer)
 }
 
-// tryToDeclare repeats the question as a gateway does, and returns the last answer.
-func (s *backupStage) tryToDeclare(at, lost wire.DC) *wire.Error {
+// repeatDeclaration repeats a step as a gateway does, and returns the last answer.
+func (s *backupStage) repeatDeclaration(at, lost wire.DC, firstLife uint32) *wire.Answer {
 	s.Helper()
 	for deadline := s.now + wire.MaxTimeout; ; s.run(200 * time.Millisecond) {
-		err := s.askToDeclare(at, lost)
-		if err.GetCode() != wire.CodeUnavailable || s.now > deadline {
-			return err
+		answer := s.stepOfDeclaration(at, lost, firstLife)
+		if answer.Error.GetCode() != wire.CodeUnavailable || s.now > deadline {
+			return answer
 		}
 	}
+}
+
+// askToDeclare asks for each step once.
+func (s *backupStage) askToDeclare(at, lost wire.DC) *wire.Error {
+	s.Helper()
+	checked := s.stepOfDeclaration(at, lost, 0)
+	if checked.Error != nil {
+		return checked.Error
+	}
+	return s.stepOfDeclaration(at, lost, checked.FirstLife).Error
+}
+
+// tryToDeclare does what an operator's node does.
+func (s *backupStage) tryToDeclare(at, lost wire.DC) *wire.Error {
+	s.Helper()
+	checked := s.repeatDeclaration(at, lost, 0)
+	if checked.Error != nil {
+		return checked.Error
+	}
+	return s.repeatDeclaration(at, lost, checked.FirstLife).Error
 }
 
 func (s *backupStage) declareLost(at, lost wire.DC) {

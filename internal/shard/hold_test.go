@@ -128,7 +128,7 @@ func TestACheckOfADeclarationSavesNothing(t *testing.T) {
 	s.run(prologue)
 	var err *wire.Error
 	for range 3 {
-		err = s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_DECLARE_LOST, Home: dcC, CheckOnly: true}).(*wire.Answer).Error
+		err = s.stepOfDeclaration(dcA, dcC, 0).Error
 		s.run(4 * abroad)
 	}
 	if err != nil || s.leaders[dcA].Lost()|s.leaders[dcB].Lost() != 0 {
@@ -227,25 +227,52 @@ func TestAReleaseCoversNoLossThatIsYetToBeFound(t *testing.T) {
 	})
 }
 
+// lacksWritesOf reports whether a backup that is taken now must leave an earlier file alone.
+func (s *backupStage) lacksWritesOf(earlier *wire.Bundle) bool {
+	taker := backup.NewTaker(io.Discard, s.wall(), backup.Options{})
+	for m := taker.Next(); m != nil; m = taker.Next() {
+		if err := taker.Take(m, s.ask(dcA, m).(*wire.BackedUp)); err != nil {
+			s.Fatal(err)
+		}
+	}
+	return taker.MayLackWritesOf(earlier)
+}
+
 func TestABackupKnowsWhichEarlierOnesHaveWritesThatItLacks(t *testing.T) {
 	var between homeBackup
-	s, old := newRollbackStage(t, func(s *backupStage) { between = s.homeBackUp() })
-	lacksWritesOf := func(taken uint64) bool {
-		taker := backup.NewTaker(io.Discard, s.wall(), backup.Options{})
-		for m := taker.Next(); m != nil; m = taker.Next() {
-			if err := taker.Take(m, s.ask(dcA, m).(*wire.BackedUp)); err != nil {
-				t.Fatal(err)
-			}
-		}
-		return taker.MayLackWritesOf(&wire.BackupHeader{Taken: taken})
-	}
-	if !lacksWritesOf(between.header.Taken) {
+	s, _ := newRollbackStage(t, func(s *backupStage) { between = s.homeBackUp() })
+	if !s.lacksWritesOf(between.bundle) {
 		t.Fatal("lost write: a backup may replace the only file that has it")
 	}
-	if lacksWritesOf(old.taken-2000) || lacksWritesOf(s.wall()) {
+	if s.lacksWritesOf(s.bundle) || s.lacksWritesOf(s.homeBackUp().bundle) {
 		t.Fatal("a file is kept that is older than the disks, or newer than the loss")
 	}
-	if s.hold(false); lacksWritesOf(between.header.Taken) {
+	if s.hold(false); s.lacksWritesOf(between.bundle) {
+		t.Fatal("a file is kept after the release")
+	}
+}
+
+func TestARestartKeepsNoBackupFromBeingReplaced(t *testing.T) {
+	s := newBackupStage(t)
+	s.write(s.call(dcA), 2, 1)
+	last := s.homeBackUp()
+	s.restart(dcA)
+	s.run(2 * prologue)
+	if s.lacksWritesOf(last.bundle) {
+		t.Fatal("a file is kept, though nothing was lost")
+	}
+}
+
+// The backup is whole, since the actor has been restored, but from an older file than the one that it would replace.
+func TestABackupAfterEmptyDisksKeepsTheLastFileUntilTheRelease(t *testing.T) {
+	s := newBackupStage(t)
+	s.write(s.call(dcA), 2, 1)
+	last := s.homeBackUp()
+	s.wipe()
+	if s.wantVerdict(1, wire.Verdict_RESTORED); !s.lacksWritesOf(last.bundle) {
+		t.Fatal("lost write: a backup may replace the only file that has it")
+	}
+	if s.hold(false); s.lacksWritesOf(last.bundle) {
 		t.Fatal("a file is kept after the release")
 	}
 }

@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
 // A replica that was set aside may have a lost write of every actor in its shard.
 func TestAnyNumberOfActorsCanBeOverwritten(t *testing.T) {
-	knownbug.Expect(t, "overwrites-run-out")
 	const actors = 1100
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}

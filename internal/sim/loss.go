@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/attempt"
 	"berth.dev/berth/internal/check"
 	"berth.dev/berth/internal/wire"
 )
@@ -126,14 +125,17 @@ func (w *world) lose(victim *process) {
 	}
 }
 
-// declare asks one datacenter after another to declare a shard lost.
+// declare asks one datacenter after another to declare a shard lost. The same one that has checked that is asked to save it.
 func (w *world) declare(dc *datacenter, l *loss, shard wire.Shard) {
-	if l.givenUp {
-		return
+	if !l.givenUp {
+		w.declareAt(pick(w, w.datacenters...), dc, l, shard, 0)
 	}
+}
+
+func (w *world) declareAt(asked, dc *datacenter, l *loss, shard wire.Shard, firstLife uint32) {
 	l.asking++
-	intent := attempt.Intent{Op: wire.Op_DECLARE_LOST, Home: dc.name}
-	pick(w, w.datacenters...).client.once(shard, intent, wire.MaxTimeout, func(reply *wire.Reply) {
+	request := &wire.Request{Op: wire.Op_DECLARE_LOST, Home: dc.name, FirstLife: firstLife}
+	asked.client.submitOnce(shard, request, wire.MaxTimeout, func(reply *wire.Reply) {
 		lingers := wire.MaxFrameAge
 		if reply.Error.GetCode() == wire.CodeTimeout {
 			lingers += wire.MaxTimeout // its gateway may be going on
@@ -141,6 +143,8 @@ func (w *world) declare(dc *datacenter, l *loss, shard wire.Shard) {
 		l.asking, l.quietAt = l.asking-1, max(l.quietAt, w.now+lingers)
 		if reply.Error != nil {
 			w.after(w.upTo(time.Second), func() { w.declare(dc, l, shard) })
+		} else if firstLife == 0 {
+			w.declareAt(asked, dc, l, shard, reply.FirstLife)
 		} else if l.declared++; l.declared == len(dc.groups) {
 			w.logf("FAULT %s is declared lost", dc.name)
 			w.note("sim: declared a datacenter lost")

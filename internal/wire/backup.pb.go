@@ -178,7 +178,10 @@ type Bundle struct {
 	// Actors that the backup should have, and does not.
 	Omitted []*Omission `protobuf:"bytes,3,rep,name=omitted,proto3" json:"omitted,omitempty"`
 	// Actors that the backup must read from another home. A file has none of these.
-	Elsewhere     []*Location `protobuf:"bytes,4,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere []*Location `protobuf:"bytes,4,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// With actors: the datacenter that it was read in, and that shard's beat just afterwards. It has no write from a later beat.
+	Home          string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
+	Beat          uint64 `protobuf:"varint,6,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +242,20 @@ func (x *Bundle) GetElsewhere() []*Location {
 		return x.Elsewhere
 	}
 	return nil
+}
+
+func (x *Bundle) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *Bundle) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
 }
 
 type Omission struct {
@@ -623,8 +640,10 @@ type BackedUp struct {
 	// The "from" of the next Bundle, or the first wanted key that was not read. Empty on the last.
 	Next []byte `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
 	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
-	// The shard's losses that left it older state, and that no operator has released. An earlier backup may have what they took.
-	Rollbacks     []*Loss `protobuf:"bytes,12,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// An earlier backup that has one of these beats has writes that the shard lacks, and that no operator has given up.
+	Skipped []*SkippedBeats `protobuf:"bytes,12,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// So has one with a beat beyond this, which the shard had reached when it had read the Bundle.
+	Beat          uint64 `protobuf:"varint,13,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,11 +741,18 @@ func (x *BackedUp) GetTerm() uint64 {
 	return 0
 }
 
-func (x *BackedUp) GetRollbacks() []*Loss {
+func (x *BackedUp) GetSkipped() []*SkippedBeats {
 	if x != nil {
-		return x.Rollbacks
+		return x.Skipped
 	}
 	return nil
+}
+
+func (x *BackedUp) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
 }
 
 // Restore offers a leader the states of actors that may have lost theirs. It adopts those whose home was declared lost.
@@ -1346,12 +1372,14 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"datacenter\x18\x02 \x01(\tR\n" +
 	"datacenter\x12\x14\n" +
 	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x16\n" +
-	"\x06shards\x18\x04 \x01(\rR\x06shards\"\xac\x01\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\"\xd4\x01\n" +
 	"\x06Bundle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06actors\x18\x02 \x03(\v2\x14.berth.v1.ActorStateR\x06actors\x12,\n" +
 	"\aomitted\x18\x03 \x03(\v2\x12.berth.v1.OmissionR\aomitted\x120\n" +
-	"\telsewhere\x18\x04 \x03(\v2\x12.berth.v1.LocationR\telsewhere\"4\n" +
+	"\telsewhere\x18\x04 \x03(\v2\x12.berth.v1.LocationR\telsewhere\x12\x12\n" +
+	"\x04home\x18\x05 \x01(\tR\x04home\x12\x12\n" +
+	"\x04beat\x18\x06 \x01(\x04R\x04beat\"4\n" +
 	"\bOmission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"Z\n" +
@@ -1386,7 +1414,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12*\n" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
 	"\rround_seconds\x18\t \x01(\rR\froundSecondsJ\x04\b\x06\x10\aJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xa5\x02\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xbd\x02\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -1399,8 +1427,9 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04data\x18\a \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\n" +
 	" \x01(\fR\x04next\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04term\x12,\n" +
-	"\trollbacks\x18\f \x03(\v2\x0e.berth.v1.LossR\trollbacksJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\x120\n" +
+	"\askipped\x18\f \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\x12\x12\n" +
+	"\x04beat\x18\r \x01(\x04R\x04beatJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xde\x01\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
@@ -1499,7 +1528,7 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Entry)(nil),        // 15: berth.v1.Entry
 	(*Stay)(nil),         // 16: berth.v1.Stay
 	(*Error)(nil),        // 17: berth.v1.Error
-	(*Loss)(nil),         // 18: berth.v1.Loss
+	(*SkippedBeats)(nil), // 18: berth.v1.SkippedBeats
 	(*Binding)(nil),      // 19: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
@@ -1510,7 +1539,7 @@ var file_berth_v1_backup_proto_depIdxs = []int32{
 	16, // 4: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
 	4,  // 5: berth.v1.Backup.wanted:type_name -> berth.v1.Location
 	17, // 6: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	18, // 7: berth.v1.BackedUp.rollbacks:type_name -> berth.v1.Loss
+	18, // 7: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
 	1,  // 8: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
 	9,  // 9: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
 	15, // 10: berth.v1.Piece.entries:type_name -> berth.v1.Entry

@@ -46,6 +46,8 @@ func (m *Bundle) CloneVT() *Bundle {
 	}
 	r := new(Bundle)
 	r.Shard = m.Shard
+	r.Home = m.Home
+	r.Beat = m.Beat
 	if rhs := m.Actors; rhs != nil {
 		tmpContainer := make([]*ActorState, len(rhs))
 		for k, v := range rhs {
@@ -206,6 +208,7 @@ func (m *BackedUp) CloneVT() *BackedUp {
 	r.Shards = m.Shards
 	r.Reading = m.Reading
 	r.Term = m.Term
+	r.Beat = m.Beat
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,12 +219,12 @@ func (m *BackedUp) CloneVT() *BackedUp {
 		copy(tmpBytes, rhs)
 		r.Next = tmpBytes
 	}
-	if rhs := m.Rollbacks; rhs != nil {
-		tmpContainer := make([]*Loss, len(rhs))
+	if rhs := m.Skipped; rhs != nil {
+		tmpContainer := make([]*SkippedBeats, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Rollbacks = tmpContainer
+		r.Skipped = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -509,6 +512,18 @@ func (m *Bundle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Beat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beat))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Home) > 0 {
+		i -= len(m.Home)
+		copy(dAtA[i:], m.Home)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Home)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.Elsewhere) > 0 {
 		for iNdEx := len(m.Elsewhere) - 1; iNdEx >= 0; iNdEx-- {
@@ -921,9 +936,14 @@ func (m *BackedUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Rollbacks) > 0 {
-		for iNdEx := len(m.Rollbacks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Rollbacks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if m.Beat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beat))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.Skipped) > 0 {
+		for iNdEx := len(m.Skipped) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Skipped[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1646,6 +1666,13 @@ func (m *Bundle) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Home)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Beat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Beat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1828,11 +1855,14 @@ func (m *BackedUp) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
-	if len(m.Rollbacks) > 0 {
-		for _, e := range m.Rollbacks {
+	if len(m.Skipped) > 0 {
+		for _, e := range m.Skipped {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Beat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Beat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2368,6 +2398,57 @@ func (m *Bundle) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Home = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Beat", wireType)
+			}
+			m.Beat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Beat |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3568,7 +3649,7 @@ func (m *BackedUp) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rollbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3595,11 +3676,30 @@ func (m *BackedUp) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Rollbacks = append(m.Rollbacks, &Loss{})
-			if err := m.Rollbacks[len(m.Rollbacks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Skipped = append(m.Skipped, &SkippedBeats{})
+			if err := m.Skipped[len(m.Skipped)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Beat", wireType)
+			}
+			m.Beat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Beat |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

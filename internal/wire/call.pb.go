@@ -162,8 +162,8 @@ type Request struct {
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Gateway to host: this call woke the actor, so its State is on the way and the host need not ask for it yet.
 	StateSent bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
-	// With DECLARE_LOST: only say whether the declaration would be refused, and save nothing.
-	CheckOnly     bool `protobuf:"varint,110,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	// With DECLARE_LOST: 0 only checks the declaration. Otherwise it is what that check gave, and is saved whoever hears the datacenter.
+	FirstLife     uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,11 +387,11 @@ func (x *Request) GetStateSent() bool {
 	return false
 }
 
-func (x *Request) GetCheckOnly() bool {
+func (x *Request) GetFirstLife() uint32 {
 	if x != nil {
-		return x.CheckOnly
+		return x.FirstLife
 	}
-	return false
+	return 0
 }
 
 // Trace is W3C Trace Context's two headers. A gateway drops one that is long, or not printable ASCII.
@@ -471,6 +471,8 @@ type Reply struct {
 	// Gateway to client: the gateway is in lasting overload, and more of this namespace's requests are queued than it needs.
 	// A client that then sends less is spared refusals.
 	Congested bool `protobuf:"varint,55,opt,name=congested,proto3" json:"congested,omitempty"`
+	// Of a DECLARE_LOST that has passed its check: the first life that it does not declare lost.
+	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
 	// If not 0, the home keeps a copy of this reply for retries. A caller that will not retry may return it in an Acknowledge.
@@ -601,6 +603,13 @@ func (x *Reply) GetCongested() bool {
 		return x.Congested
 	}
 	return false
+}
+
+func (x *Reply) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
 }
 
 func (x *Reply) GetOpened() bool {
@@ -799,7 +808,7 @@ type Ask struct {
 	// Of a call that creates: the gateway wants to hear of candidates while it waits. See Answer.candidate.
 	WantsCandidates bool `protobuf:"varint,90,opt,name=wants_candidates,json=wantsCandidates,proto3" json:"wants_candidates,omitempty"`
 	// As in Request.
-	CheckOnly     bool `protobuf:"varint,110,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	FirstLife     uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,11 +955,11 @@ func (x *Ask) GetWantsCandidates() bool {
 	return false
 }
 
-func (x *Ask) GetCheckOnly() bool {
+func (x *Ask) GetFirstLife() uint32 {
 	if x != nil {
-		return x.CheckOnly
+		return x.FirstLife
 	}
-	return false
+	return 0
 }
 
 type Answer struct {
@@ -974,7 +983,9 @@ type Answer struct {
 	Woke bool `protobuf:"varint,120,opt,name=woke,proto3" json:"woke,omitempty"`
 	// A claim on the key's first version, for a home in another datacenter. It is not decided, and may lose.
 	// Only seq is set besides, and the real answer follows.
-	Candidate     *Binding `protobuf:"bytes,90,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Candidate *Binding `protobuf:"bytes,90,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// As in Reply.
+	FirstLife     uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1104,13 @@ func (x *Answer) GetCandidate() *Binding {
 	return nil
 }
 
+func (x *Answer) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
 var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
@@ -1134,10 +1152,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
 	"\n" +
-	"check_only\x18n \x01(\bR\tcheckOnly\"5\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xb1\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xd0\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1155,7 +1173,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	" \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x17\n" +
 	"\aheld_us\x18\x0e \x01(\rR\x06heldUs\x12\x1b\n" +
 	"\tsaving_us\x18\x0f \x01(\rR\bsavingUs\x12\x1c\n" +
-	"\tcongested\x187 \x01(\bR\tcongested\x12\x16\n" +
+	"\tcongested\x187 \x01(\bR\tcongested\x12\x1d\n" +
+	"\n" +
+	"first_life\x18o \x01(\rR\tfirstLife\x12\x16\n" +
 	"\x06opened\x18( \x01(\bR\x06opened\x12\x16\n" +
 	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\x12\x19\n" +
 	"\aunsaved\x18\x93\x01 \x01(\bR\aunsaved\"'\n" +
@@ -1189,7 +1209,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vunreachable\x18P \x01(\x04R\vunreachable\x12)\n" +
 	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\x12\x1d\n" +
 	"\n" +
-	"check_only\x18n \x01(\bR\tcheckOnly\"\xfe\x02\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\"\x9d\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1206,7 +1226,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"backlog_us\x187 \x01(\rR\tbacklogUs\x12\x12\n" +
 	"\x04woke\x18x \x01(\bR\x04woke\x12/\n" +
-	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate*\xab\x01\n" +
+	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate\x12\x1d\n" +
+	"\n" +
+	"first_life\x18o \x01(\rR\tfirstLife*\xab\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +

@@ -50,7 +50,7 @@ func (m *Request) CloneVT() *Request {
 	r.Repeat = m.Repeat
 	r.Fence = m.Fence
 	r.StateSent = m.StateSent
-	r.CheckOnly = m.CheckOnly
+	r.FirstLife = m.FirstLife
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -107,6 +107,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.HeldUs = m.HeldUs
 	r.SavingUs = m.SavingUs
 	r.Congested = m.Congested
+	r.FirstLife = m.FirstLife
 	r.Opened = m.Opened
 	r.Ticket = m.Ticket
 	r.Unsaved = m.Unsaved
@@ -191,7 +192,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.UnansweredBy = m.UnansweredBy
 	r.Unreachable = m.Unreachable
 	r.WantsCandidates = m.WantsCandidates
-	r.CheckOnly = m.CheckOnly
+	r.FirstLife = m.FirstLife
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -220,6 +221,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.BacklogUs = m.BacklogUs
 	r.Woke = m.Woke
 	r.Candidate = m.Candidate.CloneVT()
+	r.FirstLife = m.FirstLife
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -292,13 +294,8 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.CheckOnly {
-		i--
-		if m.CheckOnly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.FirstLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -591,6 +588,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0x98
+	}
+	if m.FirstLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Congested {
 		i--
@@ -889,13 +893,8 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.CheckOnly {
-		i--
-		if m.CheckOnly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.FirstLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -1053,6 +1052,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.FirstLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Candidate != nil {
 		size, err := m.Candidate.MarshalToSizedBufferVT(dAtA[:i])
@@ -1235,8 +1241,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.CreateForbidden {
 		n += 3
 	}
-	if m.CheckOnly {
-		n += 3
+	if m.FirstLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
 	}
 	if m.Trace != nil {
 		l = m.Trace.SizeVT()
@@ -1326,6 +1332,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Congested {
 		n += 3
+	}
+	if m.FirstLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
 	}
 	if m.Unsaved {
 		n += 3
@@ -1436,8 +1445,8 @@ func (m *Ask) SizeVT() (n int) {
 	if m.WantsCandidates {
 		n += 3
 	}
-	if m.CheckOnly {
-		n += 3
+	if m.FirstLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
 	}
 	if m.UnansweredBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredBy))
@@ -1488,6 +1497,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Candidate != nil {
 		l = m.Candidate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
 	}
 	if m.Woke {
 		n += 3
@@ -2097,9 +2109,9 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			m.CreateForbidden = bool(v != 0)
 		case 110:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckOnly", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLife", wireType)
 			}
-			var v int
+			m.FirstLife = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2109,12 +2121,11 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstLife |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.CheckOnly = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)
@@ -2723,6 +2734,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Congested = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLife", wireType)
+			}
+			m.FirstLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 147:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
@@ -3461,9 +3491,9 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 			m.WantsCandidates = bool(v != 0)
 		case 110:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckOnly", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLife", wireType)
 			}
-			var v int
+			m.FirstLife = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3473,12 +3503,11 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstLife |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.CheckOnly = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredBy", wireType)
@@ -3819,6 +3848,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLife", wireType)
+			}
+			m.FirstLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Woke", wireType)

@@ -522,10 +522,10 @@ type Losses struct {
 	DoubtedAt uint64 `protobuf:"varint,123,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	// Nor is one that should have been told that its older state is accepted, by this version of the decision on holds.
 	ReleaseStopped uint64 `protobuf:"varint,110,opt,name=release_stopped,json=releaseStopped,proto3" json:"release_stopped,omitempty"`
-	// The IDs, in order, of the actors that had lost nothing until an operator had a restore overwrite their state.
-	Overwritten   []string `protobuf:"bytes,120,rep,name=overwritten,proto3" json:"overwritten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An operator has had a restore overwrite the state of some actor that had lost nothing. Its Restoration says so.
+	AnyOverwritten bool `protobuf:"varint,121,opt,name=any_overwritten,json=anyOverwritten,proto3" json:"any_overwritten,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Losses) Reset() {
@@ -593,11 +593,11 @@ func (x *Losses) GetReleaseStopped() uint64 {
 	return 0
 }
 
-func (x *Losses) GetOverwritten() []string {
+func (x *Losses) GetAnyOverwritten() bool {
 	if x != nil {
-		return x.Overwritten
+		return x.AnyOverwritten
 	}
-	return nil
+	return false
 }
 
 // Loss is one of those. Its times are on the leader's wall clock, in milliseconds since 1970.
@@ -1073,6 +1073,104 @@ func (x *Progress) GetLongHorizon() bool {
 	return false
 }
 
+// SkippedBeats is a jump in a shard's beat. If the shard ever had a beat that lies strictly between the two, its disks have gone back.
+type SkippedBeats struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedBeats) Reset() {
+	*x = SkippedBeats{}
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedBeats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedBeats) ProtoMessage() {}
+
+func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedBeats.ProtoReflect.Descriptor instead.
+func (*SkippedBeats) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SkippedBeats) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SkippedBeats) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+// Skips lists a shard's last jumps, oldest first.
+type Skips struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Skipped       []*SkippedBeats        `protobuf:"bytes,1,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skips) Reset() {
+	*x = Skips{}
+	mi := &file_berth_v1_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skips) ProtoMessage() {}
+
+func (x *Skips) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skips.ProtoReflect.Descriptor instead.
+func (*Skips) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Skips) GetSkipped() []*SkippedBeats {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
 // Rejoin is the end of a rejoin.
 type Rejoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,7 +1184,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1196,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1209,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rejoin) GetEpoch() uint64 {
@@ -1162,7 +1260,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1272,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1285,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1265,7 +1363,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1375,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1388,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1324,7 +1422,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1434,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1447,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -1415,15 +1513,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xe1\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xe8\x01\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
 	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12\x1d\n" +
 	"\n" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12'\n" +
-	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12 \n" +
-	"\voverwritten\x18x \x03(\tR\voverwritten\"\xf9\x01\n" +
+	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12'\n" +
+	"\x0fany_overwritten\x18y \x01(\bR\x0eanyOverwritten\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12#\n" +
@@ -1473,7 +1571,12 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
 	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
-	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"Y\n" +
+	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"2\n" +
+	"\fSkippedBeats\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +
+	"\x05Skips\x120\n" +
+	"\askipped\x18\x01 \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\"Y\n" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12%\n" +
@@ -1510,35 +1613,38 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_record_proto_goTypes = []any{
-	(*Record)(nil),     // 0: berth.v1.Record
-	(*Placement)(nil),  // 1: berth.v1.Placement
-	(*Session)(nil),    // 2: berth.v1.Session
-	(*Suspect)(nil),    // 3: berth.v1.Suspect
-	(*Arrival)(nil),    // 4: berth.v1.Arrival
-	(*Losses)(nil),     // 5: berth.v1.Losses
-	(*Loss)(nil),       // 6: berth.v1.Loss
-	(*Remains)(nil),    // 7: berth.v1.Remains
-	(*Progress)(nil),   // 8: berth.v1.Progress
-	(*Rejoin)(nil),     // 9: berth.v1.Rejoin
-	(*Seat)(nil),       // 10: berth.v1.Seat
-	(*Unsurveyed)(nil), // 11: berth.v1.Unsurveyed
-	(*History)(nil),    // 12: berth.v1.History
-	(*Binding)(nil),    // 13: berth.v1.Binding
+	(*Record)(nil),       // 0: berth.v1.Record
+	(*Placement)(nil),    // 1: berth.v1.Placement
+	(*Session)(nil),      // 2: berth.v1.Session
+	(*Suspect)(nil),      // 3: berth.v1.Suspect
+	(*Arrival)(nil),      // 4: berth.v1.Arrival
+	(*Losses)(nil),       // 5: berth.v1.Losses
+	(*Loss)(nil),         // 6: berth.v1.Loss
+	(*Remains)(nil),      // 7: berth.v1.Remains
+	(*Progress)(nil),     // 8: berth.v1.Progress
+	(*SkippedBeats)(nil), // 9: berth.v1.SkippedBeats
+	(*Skips)(nil),        // 10: berth.v1.Skips
+	(*Rejoin)(nil),       // 11: berth.v1.Rejoin
+	(*Seat)(nil),         // 12: berth.v1.Seat
+	(*Unsurveyed)(nil),   // 13: berth.v1.Unsurveyed
+	(*History)(nil),      // 14: berth.v1.History
+	(*Binding)(nil),      // 15: berth.v1.Binding
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	13, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	15, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	6,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	6,  // 2: berth.v1.Losses.late:type_name -> berth.v1.Loss
-	10, // 3: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	9,  // 4: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
-	11, // 5: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 3: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	11, // 4: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	9,  // 5: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	13, // 6: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -1553,7 +1659,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
