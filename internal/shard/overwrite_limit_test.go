@@ -12,6 +12,7 @@ import (
 
 // A replica that was set aside may have a lost write of every actor in its shard.
 func TestAnyNumberOfActorsCanBeOverwritten(t *testing.T) {
+	t.Parallel()
 	const actors = 1100
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
