@@ -470,6 +470,7 @@ paths:
               type: object
               properties:
                 datacenter: {type: string, description: Accept only the losses of this datacenter. The default is those of all.}
+                afresh: {type: boolean, description: "Also let an actor with no state and no hook for lost state start empty, and wake every affected actor once, to be told."}
       responses:
         "200": {description: Every datacenter that can be reached knows.}
         default: {$ref: "#/components/responses/Problem"}

@@ -102,6 +102,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{400, "POST /v1/admin/restore", "", nil},
 		{200, "POST /v1/admin/restore/hold", "", nil},
 		{200, "POST /v1/admin/restore/release", "", nil},
+		{200, "POST /v1/admin/restore/release", `{"afresh": true}`, nil},
 		{200, "GET /debug/pprof/heap", "", nil},
 		{403, "GET /debug/pprof/heap", "", page},
 		{302, "GET /console", "", nil},

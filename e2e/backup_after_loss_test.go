@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -182,6 +183,15 @@ func TestTheRunbookForALostDatacenter(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 	defer stopBackups()
+	s.expect(1, s.counts("a", "busy", "add"))
+	acknowledged := slices.Repeat([]int{1}, s.keys)
+	stopLoad := opsKeepCalling(s.keys, func(key int) {
+		acknowledged[key]++
+		if a := s.ask(4*patience, "b", fmt.Sprint("busy-", key), "add"); a.Status != http.StatusOK || a.Count != acknowledged[key] {
+			t.Errorf("write %d to busy-%d is answered with %d %s", acknowledged[key], key, a.Status, a.Body)
+		}
+	})
+	defer stopLoad()
 
 	s.wipe("e-node-1")
 	s.killHost("e")
@@ -220,6 +230,10 @@ func TestTheRunbookForALostDatacenter(t *testing.T) {
 	}
 
 	writing.Wait()
+	stopLoad()
+	if counts := s.counts("c", "busy", "get"); !slices.Equal(counts, acknowledged) {
+		t.Errorf("the busy counters are at %v, and %v were acknowledged", counts, acknowledged)
+	}
 	s.expect(2, s.counts("c", "e", "get"))
 	s.expect(1, s.counts("c", "e", "told"))
 	s.expect(2, s.counts("c", "a", "get"))

@@ -280,6 +280,7 @@ func tellLeaders(s *story) {
 }
 
 // One actor starts afresh. Another, of many pages, is restored, and is told so once.
+// A third is told with no call, and one with no hook starts empty, both only once an operator says so.
 func tellLoss(s *story) {
 	s.serves(s.first, s.dc, "saved")
 	s.call("saved", "add", "", "1")
@@ -293,6 +294,12 @@ func tellLoss(s *story) {
 		return err == nil && json.Unmarshal([]byte(out), &backup) == nil
 	})
 	s.call("saved", "add", "", "2")
+
+	s.serves(s.first, s.dc, "idle")
+	s.call("idle", "add", "", "1")
+	bare := &story{world: s.world, kind: s.kind + "-bare", dc: s.dc}
+	bare.serves(bare.host(s.next, s.dc), s.dc, "k")
+	bare.call("k", "add", "", "1")
 
 	before := s.call("k", "add", "", "1")
 	nodes := s.processes("node", s.dc)
@@ -309,6 +316,15 @@ func tellLoss(s *story) {
 	told := fmt.Sprintf(`{"count":1001,"log":"restored %d;"}`, backup.Taken.UnixMilli())
 	s.expectFrom(s.first, s.call("saved", "get", "", told))
 	s.call("saved", "scan", `""`, `"0=500000;1=500000;2=500000;"`)
+
+	s.until("the actor with no hook is refused", func() bool { return bare.try("k", "add", "").Code == "state_lost" })
+	if s.first.said("told idle") > 0 {
+		s.Fatal("a plain release woke an actor")
+	}
+	s.until("the actors start afresh", func() bool { _, err := s.berth("", "restore", "release", s.dc, "--afresh"); return err == nil })
+	s.first.await("told idle")
+	s.until("the actor with no hook serves", func() bool { return bare.try("k", "get", "").Status == http.StatusOK })
+	bare.call("k", "add", "", "1")
 
 	s.second()
 	s.first.stop()

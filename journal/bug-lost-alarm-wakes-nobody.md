@@ -1,7 +1,17 @@
-# An actor whose alarm was lost is not woken
+# An actor whose alarm was lost was not woken
 
-**Open.** An alarm is lost with its actor's state. The hook for lost state could set it again, but runs only when somebody calls the actor. A restore brings back the alarms that its backup has.
+**How it showed.** An alarm is lost with its actor's state. The hook for lost state could set it again, but ran only when somebody called the actor.
 
-**The cause.** After a loss nobody knows which actors had alarms. The fix is to wake every affected actor once after the release, at a pace, which for a lost datacenter means adopting all its orphans. That has not been tried.
+**The cause.** After a loss nobody knows which actors had alarms, and nothing woke them all.
 
-**Test.** `TestAnActorWhoseAlarmWasLostIsWokenToBeTold` in `internal/shard`, which is expected to fail. Until it is fixed, list the actors of such a kind after a loss, and call each.
+**The fix.** `berth restore release --afresh`, which is now the runbook's last step, wakes every actor of the released losses once: with no state, with older state, or restored (`home/afresh.go`).
+The datacenter in which it was asked adopts the orphans that are left. Each home goes through its bindings at a pace, and sends each such actor a `Ring` that runs only that hook, until a Save shows that it has run.
+An actor with no host, or whose hook fails, is tried again in a later pass. A new leader starts again, until a pass has left nobody out.
+
+Waking on every release was the other option. A hook that writes shuts its actor's backup out, so a release that came too early would then cost every actor its backup, and not only those that are called.
+So after a plain release a lost alarm still wakes nobody, and the command says so, and what to run.
+
+**Tests.** `TestAnActorWhoseAlarmWasLostIsWokenToBeTold` in `internal/shard`, which now releases with that flag, and also covers orphans, older state and a change of leader.
+`TestARingThatTellsOfALossRunsOnlyThatHook` in `internal/host`. The story of a loss in `TestConformance` runs both SDKs on a cluster. The simulator does not give that flag.
+
+**Cost.** Each shard reads all its bindings at least once, and wakes at most 128 actors at a time. Each orphan costs a create. `Ring`, `Hold`, `Losses` and the decision on holds have new fields.

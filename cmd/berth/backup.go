@@ -60,6 +60,7 @@ type restoreCmd struct {
 	Hold    struct{} `cmd:"" help:"Also hold actors whose disks go back in time, until they are restored. Those that lose all of their state are held without this."`
 	Release struct {
 		Datacenter string `arg:"" optional:"" help:"Accept only the losses of this datacenter. The default is those of all."`
+		Afresh     bool   `help:"Also let an actor with no state and no hook for lost state start empty, and wake every affected actor once, so that its hook can set its alarms again. Those that have no home come to the node's datacenter."`
 	} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
 }
 
@@ -67,7 +68,7 @@ func (c *restoreCmd) Run(ctx context.Context, command *kong.Context) error {
 	s := c.session()
 	switch verb := command.Selected().Name; {
 	case verb != "from":
-		return s.End(s.Hold(ctx, verb == "hold", c.Release.Datacenter))
+		return s.End(s.Hold(ctx, verb == "hold", c.Release.Afresh, c.Release.Datacenter))
 	case c.From.Rate <= 0 || c.From.Actors <= 0:
 		return errNoRate
 	case len(c.From.Overwrite) > 0 && len(c.From.Files) > 1:

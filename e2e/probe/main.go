@@ -29,6 +29,10 @@ type none = struct{}
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	lost := onStateLost
+	if strings.HasSuffix(os.Args[1], "-bare") {
+		lost = nil
+	}
 	err := actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
 		Name:        os.Args[1],
 		CallTimeout: 9 * time.Second,
@@ -51,7 +55,7 @@ func main() {
 			_, err := actor.Call[int](c, os.Args[1], "witness", "relay", route{})
 			return err
 		},
-		OnStateLost: onStateLost,
+		OnStateLost: lost,
 		OnAlarm:     onAlarm, OnConnect: onConnect, OnMessage: onMessage, OnClose: onClose,
 	})
 	if err != nil {
@@ -60,6 +64,7 @@ func main() {
 }
 
 func onStateLost(c *actor.Context, s *state) error {
+	fmt.Println("told", c.Key())
 	s.Count += 1000
 	if taken, restored := c.BackupTime(); restored {
 		s.Log += fmt.Sprint("restored ", taken.UnixMilli(), ";")

@@ -64,8 +64,8 @@ func askLeader[A refusable](ctx context.Context, a *Admin, dc wire.DC, shard wir
 }
 
 // Hold has every shard decide on a hold, or on the release of that and of the losses so far: those of one datacenter, if only names it.
-// It returns once every datacenter that is not cut off knows.
-func (a *Admin) Hold(ctx context.Context, on bool, only string) *wire.Error {
+// A release may also start their actors afresh. It returns once every datacenter that is not cut off knows.
+func (a *Admin) Hold(ctx context.Context, on, afresh bool, only string) *wire.Error {
 	dc, known := a.cfg.Cluster.DC(only)
 	if only != "" && !known {
 		return wire.Errorf(wire.CodeBadRequest, "this cluster has no datacenter %.64q", only)
@@ -81,7 +81,7 @@ func (a *Admin) Hold(ctx context.Context, on bool, only string) *wire.Error {
 	errs := make([]*wire.Error, a.cfg.Cluster.Shards)
 	var asking sync.WaitGroup
 	for shard := range errs {
-		asking.Go(func() { errs[shard] = a.holdShard(ctx, wire.Shard(shard), on, follow) })
+		asking.Go(func() { errs[shard] = a.holdShard(ctx, wire.Shard(shard), &wire.Hold{On: on, Afresh: afresh}, follow) })
 	}
 	asking.Wait()
 	if err := cmp.Or(errs...); err != nil {
@@ -90,10 +90,10 @@ func (a *Admin) Hold(ctx context.Context, on bool, only string) *wire.Error {
 	return nil
 }
 
-func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, on bool, follow func(*wire.Hold, *wire.Held) *wire.Hold) *wire.Error {
-	for m := (&wire.Hold{On: on}); m != nil; {
+func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, follow func(*wire.Hold, *wire.Held) *wire.Hold) *wire.Error {
+	for m != nil {
 		held, err := askLeader[*wire.Held](ctx, a, a.cfg.Self.DC(), shard, func(seq uint64) wire.Message {
-			return &wire.Hold{Seq: seq, On: m.On, Version: m.Version, Lives: m.Lives}
+			return &wire.Hold{Seq: seq, On: m.On, Afresh: m.Afresh, Version: m.Version, Lives: m.Lives}
 		})
 		if err != nil {
 			return err

@@ -23,13 +23,13 @@ func TestTheReleaseOfOneDatacenterAcceptsNoOthersLoss(t *testing.T) {
 	}
 	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}, {Name: "b", Nodes: make([]cluster.Node, 1)}}}
 	a = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: leader, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
-	if err := a.Hold(t.Context(), false, "c"); err.GetCode() != wire.CodeBadRequest || decided != nil {
+	if err := a.Hold(t.Context(), false, false, "c"); err.GetCode() != wire.CodeBadRequest || decided != nil {
 		t.Fatalf("an unknown name gets %v, and releases %v", err, decided)
 	}
-	if err := a.Hold(t.Context(), false, "b"); err != nil || !decided.Releases([]uint32{0, 3}) || decided.Releases([]uint32{2}) {
+	if err := a.Hold(t.Context(), false, false, "b"); err != nil || !decided.Releases([]uint32{0, 3}) || decided.Releases([]uint32{2}) {
 		t.Fatalf("the release of b gets %v, and releases %v", err, decided)
 	}
-	if err := a.Hold(t.Context(), false, ""); err != nil || !decided.Releases([]uint32{2, 3}) {
+	if err := a.Hold(t.Context(), false, false, ""); err != nil || !decided.Releases([]uint32{2, 3}) {
 		t.Fatalf("the release of all gets %v, and releases %v", err, decided)
 	}
 }

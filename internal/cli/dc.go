@@ -35,8 +35,10 @@ func (s *Session) DeclareLost(ctx context.Context, dc string) error {
 		return err
 	}
 	return s.report(confirmation, `%s is declared lost. Its actors are held, and their calls fail as retryable. Next:
-  berth restore FILE... --dc DC    brings them back in DC, from the backups that you have
-  berth restore release %-10[1]s then lets the rest go on without their state; with no backup, run only this`, dc)
+  berth restore FILE... --dc DC
+      brings them back in DC, from the backups that you have
+  berth restore release %[1]s --afresh --dc DC
+      then starts the rest in DC without their state; with no backup, run only this`, dc)
 }
 
 // Vouch gives an operator's word about a datacenter, and waits until that datacenter serves. Only its own nodes can be asked.

@@ -47,14 +47,19 @@ type Outcome struct {
 }
 
 // Hold sets a hold by hand, or else ends that and releases the actors of every loss so far, or of only one datacenter's.
-func (s *Session) Hold(ctx context.Context, on bool, only string) error {
-	path, done := httpapi.ReleasePath, "The losses so far are accepted. Actors that were not restored go on with older state, or with none. One that has none needs a hook for lost state, or a destroy."
+func (s *Session) Hold(ctx context.Context, on, afresh bool, only string) error {
+	path, done := httpapi.ReleasePath, "The losses so far are accepted. Actors that were not restored go on with older state, or with none. One that has none, and no hook for lost state, answers `state_lost`, and lost alarms wake nobody: to end both, run this again with --afresh."
+	if afresh {
+		done = "The losses so far are accepted. Actors that were not restored go on with older state, or with none, with or without a hook. Each is now woken once, to be told."
+	}
 	if on {
 		path, done = httpapi.HoldPath, "Actors that have older state wait for a restore too, until `berth restore release`. A datacenter that is cut off learns that only after the heal."
 	}
 	var body []byte
+	if !on {
+		body, _ = json.Marshal(map[string]any{"datacenter": only, "afresh": afresh}) // these always encode
+	}
 	if only != "" {
-		body, _ = json.Marshal(map[string]string{"datacenter": only}) // strings always encode
 		done = strings.Replace(done, "losses", "losses of "+only, 1)
 	}
 	if _, _, err := s.do(ctx, request{method: http.MethodPost, path: path, body: body}); err != nil {
@@ -91,7 +96,7 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 		}
 	}
 	if failures == nil {
-		fmt.Fprintln(s.Notes, "Once you have restored every backup that you need, run `berth restore release DATACENTER` for the datacenter that had the loss.")
+		fmt.Fprintln(s.Notes, "Once you have restored every backup that you need, run `berth restore release DATACENTER --afresh` for the datacenter that had the loss.")
 	}
 	return failures
 }

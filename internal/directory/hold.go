@@ -36,22 +36,22 @@ func (d *Directory) Holds() Holds {
 // Orphan reports whether an actor's home has been declared lost.
 func (h Holds) Orphan(b *wire.Binding) bool { return b.HomeLife < h.firstLife[b.Home] }
 
-// Unreleased names the losses that took all of an actor's state, or returns nil if an operator has released them all.
-func (h Holds) Unreleased(b *wire.Binding) []uint32 {
-	lives := b.LostLives
+// Losses names the losses that took all of an actor's state.
+func (h Holds) Losses(b *wire.Binding) []uint32 {
 	if h.Orphan(b) {
-		lives = wire.WithLife(lives, b.Home, h.firstLife[b.Home])
-	} else if b.Home == h.here && b.HomeLife < h.emptiedIn {
-		lives = wire.WithLife(lives, b.Home, h.emptiedIn)
+		return wire.WithLife(b.LostLives, b.Home, h.firstLife[b.Home])
 	}
-	if h.Decided.Releases(lives) {
-		return nil
+	if b.Home == h.here && b.HomeLife < h.emptiedIn {
+		return wire.WithLife(b.LostLives, b.Home, h.emptiedIn)
 	}
-	return lives
+	return b.LostLives
 }
 
+// Unreleased reports whether an operator has yet to release one of those.
+func (h Holds) Unreleased(b *wire.Binding) bool { return !h.Decided.Releases(h.Losses(b)) }
+
 // Cover reports whether an actor that has lost its state must not start afresh.
-func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) != nil }
+func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) }
 
 // Holding reports whether there is a hold that an operator has yet to release.
 func (d *Directory) Holding() bool {
@@ -97,10 +97,19 @@ func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.
 	}
 	d.Resolve(&Query{Key: holdKey, Need: Authoritative, Expires: expires, Done: func(r Result) {
 		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar()})
-		differs := r.Binding.GetHolds() != m.On || !r.Binding.Releases(m.Lives)
-		if r.Err == nil && differs && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
-			released := wire.MergeLives(r.Binding.GetReleasedLives(), m.Lives)
-			d.Propose(&wire.Binding{Key: holdKey, Version: m.Version + 1, Destroyed: true, Holds: m.On, ReleasedLives: released})
+		if r.Err == nil && !m.MetBy(r.Binding) && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
+			d.Propose(d.nextHold(r.Binding, m))
 		}
 	}})
+}
+
+func (d *Directory) nextHold(last *wire.Binding, m *wire.Hold) *wire.Binding {
+	next := &wire.Binding{
+		Key: holdKey, Version: m.Version + 1, Destroyed: true, Holds: m.On,
+		ReleasedLives: wire.MergeLives(last.GetReleasedLives(), m.Lives), AfreshLives: last.GetAfreshLives(), AfreshIn: last.GetAfreshIn(),
+	}
+	if m.Afresh {
+		next.AfreshLives, next.AfreshIn = wire.MergeLives(next.AfreshLives, m.Lives), d.t.DC()
+	}
+	return next
 }

@@ -147,7 +147,7 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	b := record.Binding
 	claim := Successor(b)
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
-	claim.Stays, claim.LostLives = nil, d.Holds().Unreleased(b)
+	claim.Stays, claim.LostLives = nil, d.Holds().Losses(b)
 	claim.NoteDeparture(b.Home, d.t.Wall()) // or the replacement's next backup would lack it, and yet be whole
 	claim.Generation = generationFloor(b, d.firstLife[b.Home])
 	d.propose(record, claim, []*Query{q})

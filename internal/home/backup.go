@@ -206,7 +206,7 @@ func (r *bundleReader) readRange() (next []byte) {
 	here := r.h.t.DC()
 	return r.h.dir.ScanLive(r.request.From, func(b *wire.Binding) bool {
 		// However long ago an actor left, the last file from here may be all that there is of it until it has been restored.
-		awaited := leftSince(b, here, 0) && r.holds.Unreleased(b) != nil
+		awaited := leftSince(b, here, 0) && r.holds.Unreleased(b)
 		if b.Home == here || arriving[b.Key] || leftSince(b, here, r.roundStart) || awaited {
 			r.add(b)
 		}

@@ -18,7 +18,7 @@
 //   - remains.go keeps a destroyed actor's receipts for a while.
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
-//     late.go does that for an actor that had moved away when the loss showed.
+//     late.go does that for an actor that had moved away when the loss showed. afresh.go wakes such actors on an operator's word.
 //   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
 //   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
@@ -69,6 +69,7 @@ type Home struct {
 
 	losses  *wire.Losses // replaced and never changed, since other threads read it
 	stopper stopper
+	waker   waker
 	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
 
 	backedUp bool // in this term
@@ -85,6 +86,7 @@ type actor struct {
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
 	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do
+	afresh  bool // it was woken with no state, and an operator has accepted that
 
 	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
 	placedEarly bool // its generation was durable before it was started
@@ -226,6 +228,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		}
 		h.acceptIfReleased(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
+		a.afresh = h.startsAfresh(b) && h.blank(b)
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
 		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
 		h.sendFirstPage(a, gateway, blank)
@@ -414,6 +417,10 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	}
 	if next.ReleasedLives != nil {
 		h.startStopping()
+		h.startWaking()
+	}
+	if !stays && h.dir.Owns(next) && h.startsAfresh(next) {
+		h.wakeAgain()
 	}
 	h.settleArrival(next)
 	if c := h.changes[next.Key]; c != nil {

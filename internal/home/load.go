@@ -153,7 +153,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	}
 	if m.Lost {
 		note := h.restoration(a.binding)
-		m.Restored, m.Accepted = note.Token != 0, note.Accepted
+		m.Restored, m.Accepted = note.Token != 0, note.Accepted || a.afresh
 	}
 	var last []byte
 	if !blank {

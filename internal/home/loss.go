@@ -31,6 +31,8 @@ func (h *Home) loadLosses() {
 	h.t.Get(lead.Losses, "", h.losses)
 	h.stopper.timer.Fire = h.stopUntold
 	h.startStopping()
+	h.waker.timer.Fire = h.stepWaker
+	h.startWaking()
 	h.t.Every(stampEvery, func() {
 		if h.dir.Waiting() == nil {
 			h.stampProgress()

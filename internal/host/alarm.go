@@ -67,6 +67,7 @@ func alarmSize(name string, alarm *wire.Alarm) int { return entryOverhead + len(
 // alarmCall is what a call has to do with alarms. Most have nothing.
 type alarmCall struct {
 	rungAt uint64 // by the home's wall clock, if it is a Ring
+	tells  bool   // the Ring is only for the hook for lost state
 	name   string
 	alarm  *wire.Alarm // that it runs
 
@@ -155,7 +156,7 @@ func (s *Shard) onRing(m *wire.Ring) {
 		request := &wire.Request{Key: a.key, Id: a.id, Generation: a.generation, Method: AlarmMethod}
 		request.KeepReceipt = true // of its calls to other actors, which it may repeat after a long back-off
 		c := s.enqueue(a, request, s.now+wire.MaxTimeout)
-		c.alarms, a.work.ring = &alarmCall{rungAt: m.Now}, c
+		c.alarms, a.work.ring = &alarmCall{rungAt: m.Now, tells: m.TellsOfLoss}, c
 	}
 	if a.work != nil {
 		s.advance(a)
@@ -163,8 +164,12 @@ func (s *Shard) onRing(m *wire.Ring) {
 }
 
 // pickAlarm readies a Ring's call to run the earliest alarm, if two clocks agree that it is due: one that runs ahead cannot make it early.
+// A Ring that tells of a loss runs no alarm, and stays in line only while the hook for lost state is owed.
 func (s *Shard) pickAlarm(c *Call) bool {
 	own := c.alarms
+	if own.tells {
+		return c.actor.lost && c.actor.kind.Restores
+	}
 	own.name, own.alarm = s.alarms[c.actor].earliest()
 	if own.alarm == nil || own.alarm.Due > min(own.rungAt, wire.Millis(s.cfg.Wall())) {
 		return false

@@ -18,9 +18,9 @@ func (a *actor) loadLoss(lastPage *wire.State, own []*wire.Entry) {
 	}
 }
 
-// acceptLoss has an actor with no such hook go on with older state, if an operator has accepted that.
+// acceptLoss has an actor with no such hook go on with older state, or with none, if an operator has accepted that.
 func (a *actor) acceptLoss(lastPage *wire.State) {
-	if lastPage.Accepted && a.stateAsOf != 0 && !a.kind.Restores {
+	if lastPage.Accepted && a.lost && !a.kind.Restores {
 		a.settleLoss()
 	}
 }
@@ -37,7 +37,7 @@ func (a *actor) lossError() *wire.Error {
 	if a.stateAsOf != 0 {
 		return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; an older one is kept, but it has no hook for lost state to accept that, and no operator has run `berth restore release`")
 	}
-	return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state")
+	return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; it has no hook for lost state, and no operator has run `berth restore release --afresh`")
 }
 
 // StateAsOf returns the time up to which older state is complete, to the hook for lost state.

@@ -215,3 +215,28 @@ func TestTooManyReceiptsDoNotFailTheHook(t *testing.T) {
 	s.finish("", "x=1")
 	s.want("restore", "run a", "save 1 in term 1: x=1 age")
 }
+
+func TestAnActorWithNoHookStartsEmptyOnceThatIsAccepted(t *testing.T) {
+	s := leasedStory(t)
+	s.call("a")
+	s.want("load g5")
+	s.hear(nodeA, &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: 5, Lost: true, Accepted: true})
+	s.want("run a", "save 1 in term 1: age")
+}
+
+func TestARingThatTellsOfALossRunsOnlyThatHook(t *testing.T) {
+	s := leasedStory(t)
+	s.kind.Restores, s.kind.Wakes = true, true
+	tell := func() { s.hear(nodeA, &wire.Ring{Key: testKey, Id: testID, Generation: 5, TellsOfLoss: true}) }
+	tell()
+	s.hear(nodeA, &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: 5, Lost: true, Accepted: true})
+	s.want("load g5", "restore")
+	s.shard.Finish(s.now, s.running, nil, wire.Errorf(wire.CodeActorError, "not yet"))
+	s.want()
+	tell()
+	s.finish("")
+	s.want("restore", "save 1 in term 1: age")
+	s.ack()
+	tell()
+	s.want()
+}

@@ -19,7 +19,7 @@ const (
 type Backups interface {
 	Backup(context.Context, *wire.Backup) (*wire.BackedUp, *wire.Error)
 	Restore(context.Context, *wire.Restore) (*wire.Restored, *wire.Error)
-	Hold(ctx context.Context, on bool, only string) *wire.Error
+	Hold(ctx context.Context, on, afresh bool, only string) *wire.Error
 }
 
 func (h *handler) serveBackup(w http.ResponseWriter, r *http.Request, _ target) {
@@ -50,13 +50,14 @@ func holds(on bool) serveFunc {
 	return func(h *handler, w http.ResponseWriter, r *http.Request, _ target) {
 		var options struct {
 			Datacenter string `json:"datacenter"`
+			Afresh     bool   `json:"afresh"`
 		}
 		err := readOptions(w, r, &options)
-		if err == nil && on && options.Datacenter != "" {
-			err = badRequest("a hold is for all datacenters")
+		if err == nil && on && (options.Datacenter != "" || options.Afresh) {
+			err = badRequest("a hold is for all datacenters, and starts no actor afresh")
 		}
 		if err == nil {
-			err = h.backend.Hold(r.Context(), on, options.Datacenter)
+			err = h.backend.Hold(r.Context(), on, options.Afresh, options.Datacenter)
 		}
 		if err != nil {
 			refuse(w, err)

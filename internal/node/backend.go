@@ -64,7 +64,7 @@ func (n *node) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *w
 }
 
 // Hold implements httpapi.Backups.
-func (n *node) Hold(ctx context.Context, on bool, only string) *wire.Error {
-	n.log.Warn("an operator says whether actors that have lost their state wait for a restore", "hold", on)
-	return n.admin.Hold(ctx, on, only)
+func (n *node) Hold(ctx context.Context, on, afresh bool, only string) *wire.Error {
+	n.log.Warn("an operator says whether actors that have lost their state wait for a restore", "hold", on, "afresh", afresh)
+	return n.admin.Hold(ctx, on, afresh, only)
 }

@@ -151,21 +151,6 @@ func TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter(t *testing.T) {
 	}
 }
 
-// Its hook for lost state could set the alarm again, but runs only when somebody calls.
-func TestAnActorWhoseAlarmWasLostIsWokenToBeTold(t *testing.T) {
-	knownbug.Expect(t, "lost-alarm-wakes-nobody")
-	s := newBackupStage(t) // its alarm is due after a minute
-	s.onRing = func(*host, *wire.Ring) {}
-	s.wipeAndRelease()
-	s.run(2 * time.Minute)
-	for _, h := range s.hosts {
-		if h.woken.GetLost() {
-			return
-		}
-	}
-	t.Fatal("lost alarm: nothing has woken the actor")
-}
-
 // A kind with a hook for a destroy notes each generation in which a call had any effect, such as a new connection.
 func TestAConnectionLeavesTheBackupRestorable(t *testing.T) {
 	s := newBackupStage(t)

@@ -122,8 +122,10 @@ func (s *backupStage) wantVerdict(token uint64, want wire.Verdict_Kind) {
 	}
 }
 
-func (s *backupStage) hold(on bool) {
-	for m := (&wire.Hold{On: on}); m != nil; {
+func (s *backupStage) hold(on bool) { s.decide(&wire.Hold{On: on}) }
+
+func (s *backupStage) decide(m *wire.Hold) {
+	for m != nil {
 		held := s.ask(1, m).(*wire.Held)
 		if held.Error != nil {
 			s.Fatal(held.Error)

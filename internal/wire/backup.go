@@ -72,8 +72,12 @@ func MergeLives(a, b []uint32) []uint32 {
 }
 
 // Releases reports whether a decision on holds, which may be nil, has released the losses that a list of lives names.
-func (b *Binding) Releases(lives []uint32) bool {
-	released := b.GetReleasedLives()
+func (b *Binding) Releases(lives []uint32) bool { return reaches(b.GetReleasedLives(), lives) }
+
+// StartsAfresh is Releases for only those releases that start actors afresh.
+func (b *Binding) StartsAfresh(lives []uint32) bool { return reaches(b.GetAfreshLives(), lives) }
+
+func reaches(released, lives []uint32) bool {
 	for dc, life := range lives {
 		if life > 0 && (dc >= len(released) || life > released[dc]) {
 			return false
@@ -82,20 +86,25 @@ func (b *Binding) Releases(lives []uint32) bool {
 	return true
 }
 
+// MetBy reports whether a decision on holds, which may be nil, is as m wants it.
+func (m *Hold) MetBy(decided *Binding) bool {
+	return decided.GetHolds() == m.On && decided.Releases(m.Lives) && (!m.Afresh || decided.StartsAfresh(m.Lives))
+}
+
 // Follow takes a leader's answer, and returns what to ask next, or nil if the decision is as wanted.
 func (m *Hold) Follow(answer *Held) *Hold {
-	next := &Hold{On: m.On, Version: answer.Decided.GetVersion()}
+	next := &Hold{On: m.On, Afresh: m.Afresh, Version: answer.Decided.GetVersion()}
 	if !m.On {
 		next.Lives = MergeLives(m.Lives, answer.Lives)
 	}
-	if answer.Decided.GetHolds() == m.On && answer.Decided.Releases(next.Lives) {
+	if next.MetBy(answer.Decided) {
 		return nil
 	}
 	return next
 }
 
 // AwaitsRestore is why a held actor cannot be called, or backed up.
-const AwaitsRestore = "the actor lost its state, and waits for an operator to run `berth restore FILE`, or `berth restore release` if there is no backup"
+const AwaitsRestore = "the actor lost its state, and waits for an operator to run `berth restore FILE`, or `berth restore release --afresh` if there is no backup"
 
 // NoteDeparture records in a claim that the actor leaves a datacenter, whose backups then cover it for a round.
 func (b *Binding) NoteDeparture(dc DC, now time.Time) {

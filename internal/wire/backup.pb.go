@@ -1221,7 +1221,9 @@ type Hold struct {
 	// Instead, only take in this decision.
 	Decided *Binding `protobuf:"bytes,4,opt,name=decided,proto3" json:"decided,omitempty"`
 	// What to release, as a Held has given it. So a late repeat releases no later loss.
-	Lives         []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	Lives []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	// The release also starts the actors of those losses afresh.
+	Afresh        bool `protobuf:"varint,6,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1291,13 @@ func (x *Hold) GetLives() []uint32 {
 		return x.Lives
 	}
 	return nil
+}
+
+func (x *Hold) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
 }
 
 // Held has the latest decision, if there has been any. Until that is as wanted, ask again with its version.
@@ -1482,13 +1491,14 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06afresh\x18, \x01(\bR\x06afresh\x12\x1d\n" +
 	"\n" +
 	"lost_lives\x18- \x03(\rR\tlostLives\x12\x1a\n" +
-	"\baccepted\x18. \x01(\bR\baccepted\"\x85\x01\n" +
+	"\baccepted\x18. \x01(\bR\baccepted\"\x9d\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
 	"\adecided\x18\x04 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
-	"\x05lives\x18\x05 \x03(\rR\x05lives\"\x82\x01\n" +
+	"\x05lives\x18\x05 \x03(\rR\x05lives\x12\x16\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"\x82\x01\n" +
 	"\x04Held\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

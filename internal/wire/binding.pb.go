@@ -54,6 +54,10 @@ type Binding struct {
 	Holds bool `protobuf:"varint,110,opt,name=holds,proto3" json:"holds,omitempty"`
 	// Only under that key. By datacenter: an operator has released the losses that were found or declared up to this life.
 	ReleasedLives []uint32 `protobuf:"varint,112,rep,packed,name=released_lives,json=releasedLives,proto3" json:"released_lives,omitempty"`
+	// Only under that key. As released_lives, for the releases that start actors afresh. See internal/home/afresh.go.
+	AfreshLives []uint32 `protobuf:"varint,114,rep,packed,name=afresh_lives,json=afreshLives,proto3" json:"afresh_lives,omitempty"`
+	// The datacenter that adopts the orphans of those losses.
+	AfreshIn uint32 `protobuf:"varint,115,opt,name=afresh_in,json=afreshIn,proto3" json:"afresh_in,omitempty"`
 	// By datacenter: the life at which the actor lost all of its state in that earlier home, or 0.
 	// Until those losses are released, it may not start afresh. See internal/directory/hold.go.
 	LostLives []uint32 `protobuf:"varint,113,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
@@ -189,6 +193,20 @@ func (x *Binding) GetReleasedLives() []uint32 {
 		return x.ReleasedLives
 	}
 	return nil
+}
+
+func (x *Binding) GetAfreshLives() []uint32 {
+	if x != nil {
+		return x.AfreshLives
+	}
+	return nil
+}
+
+func (x *Binding) GetAfreshIn() uint32 {
+	if x != nil {
+		return x.AfreshIn
+	}
+	return 0
 }
 
 func (x *Binding) GetLostLives() []uint32 {
@@ -353,7 +371,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xa0\x04\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xe0\x04\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -371,7 +389,9 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	" \x03(\x06R\x05moves\x12.\n" +
 	"\bdestroys\x18\x93\x01 \x03(\v2\x11.berth.v1.DestroyR\bdestroys\x12\x14\n" +
 	"\x05holds\x18n \x01(\bR\x05holds\x12%\n" +
-	"\x0ereleased_lives\x18p \x03(\rR\rreleasedLives\x12\x1d\n" +
+	"\x0ereleased_lives\x18p \x03(\rR\rreleasedLives\x12!\n" +
+	"\fafresh_lives\x18r \x03(\rR\vafreshLives\x12\x1b\n" +
+	"\tafresh_in\x18s \x01(\rR\bafreshIn\x12\x1d\n" +
 	"\n" +
 	"lost_lives\x18q \x03(\rR\tlostLives\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +

@@ -35,6 +35,7 @@ func (m *Binding) CloneVT() *Binding {
 	r.StateLost = m.StateLost
 	r.HomeLife = m.HomeLife
 	r.Holds = m.Holds
+	r.AfreshIn = m.AfreshIn
 	r.Namespace = m.Namespace.CloneVT()
 	r.HostVersion = m.HostVersion
 	if rhs := m.Moves; rhs != nil {
@@ -53,6 +54,11 @@ func (m *Binding) CloneVT() *Binding {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReleasedLives = tmpContainer
+	}
+	if rhs := m.AfreshLives; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AfreshLives = tmpContainer
 	}
 	if rhs := m.LostLives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -164,14 +170,21 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x9a
 		}
 	}
-	if len(m.LostLives) > 0 {
+	if m.AfreshIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfreshIn))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.AfreshLives) > 0 {
 		var pksize2 int
-		for _, num := range m.LostLives {
+		for _, num := range m.AfreshLives {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.LostLives {
+		for _, num := range m.AfreshLives {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -184,16 +197,16 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0x8a
+		dAtA[i] = 0x92
 	}
-	if len(m.ReleasedLives) > 0 {
+	if len(m.LostLives) > 0 {
 		var pksize4 int
-		for _, num := range m.ReleasedLives {
+		for _, num := range m.LostLives {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.ReleasedLives {
+		for _, num := range m.LostLives {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -206,16 +219,16 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0x82
+		dAtA[i] = 0x8a
 	}
-	if len(m.LeftAt) > 0 {
+	if len(m.ReleasedLives) > 0 {
 		var pksize6 int
-		for _, num := range m.LeftAt {
+		for _, num := range m.ReleasedLives {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.LeftAt {
+		for _, num := range m.ReleasedLives {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -225,6 +238,28 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x82
+	}
+	if len(m.LeftAt) > 0 {
+		var pksize8 int
+		for _, num := range m.LeftAt {
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize8
+		j7 := i
+		for _, num := range m.LeftAt {
+			for num >= 1<<7 {
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j7++
+			}
+			dAtA[j7] = uint8(num)
+			j7++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -520,6 +555,16 @@ func (m *Binding) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.AfreshLives) > 0 {
+		l = 0
+		for _, e := range m.AfreshLives {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AfreshIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfreshIn))
 	}
 	if len(m.Destroys) > 0 {
 		for _, e := range m.Destroys {
@@ -1177,6 +1222,101 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostLives", wireType)
+			}
+		case 114:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AfreshLives = append(m.AfreshLives, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AfreshLives) == 0 {
+					m.AfreshLives = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AfreshLives = append(m.AfreshLives, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfreshLives", wireType)
+			}
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfreshIn", wireType)
+			}
+			m.AfreshIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfreshIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 147:
 			if wireType != 2 {

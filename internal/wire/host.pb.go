@@ -671,7 +671,7 @@ type State struct {
 	Session uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
 	// If the state is marked as older: an operator restored it from a backup. Otherwise it is what a loss of data left.
 	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
-	// If the state is marked as older: an operator has accepted it, so an actor with no hook for lost state goes on with it.
+	// An operator has accepted the loss, so an actor with no hook for lost state goes on: with its older state, or with none.
 	Accepted bool   `protobuf:"varint,110,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Quota    *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.

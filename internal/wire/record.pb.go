@@ -522,6 +522,8 @@ type Losses struct {
 	DoubtedAt uint64 `protobuf:"varint,123,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	// Nor is one that should have been told that its older state is accepted, by this version of the decision on holds.
 	ReleaseStopped uint64 `protobuf:"varint,110,opt,name=release_stopped,json=releaseStopped,proto3" json:"release_stopped,omitempty"`
+	// No actor is yet to be woken that this version of that decision starts afresh.
+	AfreshWoken uint64 `protobuf:"varint,111,opt,name=afresh_woken,json=afreshWoken,proto3" json:"afresh_woken,omitempty"`
 	// An operator has had a restore overwrite the state of some actor that had lost nothing. Its Restoration says so.
 	AnyOverwritten bool `protobuf:"varint,121,opt,name=any_overwritten,json=anyOverwritten,proto3" json:"any_overwritten,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -589,6 +591,13 @@ func (x *Losses) GetDoubtedAt() uint64 {
 func (x *Losses) GetReleaseStopped() uint64 {
 	if x != nil {
 		return x.ReleaseStopped
+	}
+	return 0
+}
+
+func (x *Losses) GetAfreshWoken() uint64 {
+	if x != nil {
+		return x.AfreshWoken
 	}
 	return 0
 }
@@ -1513,14 +1522,15 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rhas_last_page\x18* \x01(\bR\vhasLastPage\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\xe8\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\"\x8b\x02\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
 	"\flate_stopped\x18. \x01(\rR\vlateStopped\x12\x1d\n" +
 	"\n" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12'\n" +
-	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12'\n" +
+	"\x0frelease_stopped\x18n \x01(\x04R\x0ereleaseStopped\x12!\n" +
+	"\fafresh_woken\x18o \x01(\x04R\vafreshWoken\x12'\n" +
 	"\x0fany_overwritten\x18y \x01(\bR\x0eanyOverwritten\"\xf9\x01\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +

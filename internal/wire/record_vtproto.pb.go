@@ -155,6 +155,7 @@ func (m *Losses) CloneVT() *Losses {
 	r.LateStopped = m.LateStopped
 	r.DoubtedAt = m.DoubtedAt
 	r.ReleaseStopped = m.ReleaseStopped
+	r.AfreshWoken = m.AfreshWoken
 	r.AnyOverwritten = m.AnyOverwritten
 	if rhs := m.Losses; rhs != nil {
 		tmpContainer := make([]*Loss, len(rhs))
@@ -889,6 +890,13 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.AfreshWoken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfreshWoken))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ReleaseStopped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseStopped))
@@ -1857,6 +1865,9 @@ func (m *Losses) SizeVT() (n int) {
 	}
 	if m.ReleaseStopped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseStopped))
+	}
+	if m.AfreshWoken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfreshWoken))
 	}
 	if m.AnyOverwritten {
 		n += 3
@@ -3384,6 +3395,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleaseStopped |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfreshWoken", wireType)
+			}
+			m.AfreshWoken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfreshWoken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -54,6 +54,12 @@ function exitIf(poison: boolean): void {
   process.exit(3);
 }
 
+function onStateLost(c: Context<State>): void {
+  console.log(`told ${c.key}`);
+  c.state.count += 1000;
+  if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
+}
+
 const probe = actor({
   name,
   state: { count: 0, log: "" },
@@ -160,10 +166,7 @@ const probe = actor({
     exitIf(c.key === "crash-on-destroy");
     return c.actor<Self>(name, "witness").call.relay({});
   },
-  onStateLost(c) {
-    c.state.count += 1000;
-    if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
-  },
+  ...(name.endsWith("-bare") ? {} : { onStateLost }),
   async onAlarm(c, { name, payload, failures }) {
     if (name === "flush") return flush(c, failures);
     exitIf(name === "crash");

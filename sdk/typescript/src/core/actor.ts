@@ -91,9 +91,8 @@ export class Actor implements Generation {
       this.#question.answered();
       if (!this.storage.loading) {
         this.phase = "serving";
-        // With no hook for lost state, it goes on with older state that an operator has accepted.
-        if (page.accepted && this.storage.stateAsOf !== undefined && !this.kind?.hooks.has("$restore"))
-          this.storage.settleLoss();
+        // With no hook for lost state, it goes on with older state, or with none, if an operator has accepted that.
+        if (page.accepted && this.storage.lost && !this.kind?.hooks.has("$restore")) this.storage.settleLoss();
         this.calls.lastUsed = this.shard.host.now();
         this.doubtUntil = this.calls.lastUsed + ATTEMPT_LIFE;
         if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);

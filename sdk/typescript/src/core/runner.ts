@@ -29,6 +29,7 @@ const LOST = "the actor's home lost its state";
 const GARBLED = "the actor's receipts, alarms or connections were saved in a form that its host cannot read";
 const UNACCEPTED =
   "; an older one is kept, but it has no hook for lost state to accept that, and no operator has run `berth restore release`";
+const NOT_AFRESH = "; it has no hook for lost state, and no operator has run `berth restore release --afresh`";
 const NOT_WOKEN = new Failure("actor_error", "the actor's hook for waking failed");
 
 /** Runs an actor's handlers and hooks, one at a time. */
@@ -147,7 +148,8 @@ export class Runner {
       return new Failure("overloaded", "too many handlers run on past their deadlines");
     if (storage.garbled) return new Failure("actor_error", GARBLED);
     if (storage.lost && !kind.hooks.has("$restore"))
-      return new Failure("state_lost", storage.stateAsOf === undefined ? LOST : LOST + UNACCEPTED);
+      return new Failure("state_lost", LOST + (storage.stateAsOf === undefined ? NOT_AFRESH : UNACCEPTED));
+    if (ring?.tellsOfLoss) return storage.lost ? { job: { type: "hook", name: "$restore" } } : NO_REPLY;
     if (ring) return alarmTask(storage.entries, ring, shard.host) ?? NO_REPLY;
     if (request.method === SOCKET_METHOD) return socketTask(storage, request.body);
     return { job: { type: "method", name: request.method, body: request.body } };
@@ -281,7 +283,7 @@ export class Runner {
             `the actor's home lost its state, and its hook failed: ${detail}`,
           )
         : new Failure(code, `the actor's hook for waking failed: ${detail}`);
-    const alarm = call.ring && alarmTask(storage.entries, call.ring, shard.host);
+    const alarm = call.ring && !call.ring.tellsOfLoss && alarmTask(storage.entries, call.ring, shard.host);
     if (alarm) this.#settle(new Turn(this.#actor, alarm, call, Number.POSITIVE_INFINITY, false), NOT_WOKEN);
     else calls.hold(call, failure);
   }

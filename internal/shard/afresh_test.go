@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+func (s *backupStage) releaseAfresh() { s.decide(&wire.Hold{Afresh: true}) }
+
+// Its hook for lost state can set the alarm again. Nobody calls it.
+func TestAnActorWhoseAlarmWasLostIsWokenToBeTold(t *testing.T) {
+	for name, lose := range map[string]func(*backupStage){
+		"empty disks":       (*backupStage).wipe,
+		"a lost datacenter": func(s *backupStage) { s.declareALost() },
+		"restored":          func(s *backupStage) { s.wipe(); s.wantVerdict(1, wire.Verdict_RESTORED) },
+		"old disks": func(s *backupStage) {
+			old := s.copyDisk(dcA)
+			s.write(s.call(dcA), 2, 1)
+			s.putBack(old)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newBackupStage(t)
+			var rung *host
+			s.onRing = func(h *host, m *wire.Ring) {
+				if m.TellsOfLoss {
+					rung = h
+				}
+			}
+			lose(s)
+			if s.hold(false); rung != nil {
+				t.Fatal("woken by a plain release, so its hook may shut its backup out")
+			}
+			s.releaseAfresh()
+			if s.run(time.Second); rung == nil || !rung.woken.Lost {
+				t.Fatal("lost alarm: nothing has woken the actor")
+			}
+
+			home := rung.dc // its hook has not succeeded
+			s.changeLeader(home)
+			rung = nil
+			if s.run(5 * time.Second); rung == nil {
+				t.Fatal("lost alarm: a new leader does not wake the actor")
+			}
+			h := s.call(home)
+			h.saves++
+			s.say(h, &wire.Save{Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves, LastSave: h.woken.LastSave, Entries: []*wire.Entry{
+				{Key: []byte{wire.AgeKey}, Value: make([]byte, 8)}, {Key: []byte(wire.OlderKey), Deleted: true},
+			}})
+			s.run(time.Second)
+			rung = nil
+			if s.run(20 * time.Second); rung != nil || s.leaders[home].Losses().AfreshWoken == 0 {
+				t.Fatal("woken again after it was told")
+			}
+		})
+	}
+}
+
+func TestMoreOrphansThanFitOnePageAreAllWoken(t *testing.T) {
+	t.Parallel()
+	const actors = 300
+	s := newBackupStage(t)
+	for i := range actors {
+		s.create(fmt.Sprint(kind, i), []*wire.Entry{{Key: []byte("u0"), Value: []byte{1}}})
+	}
+	rung := map[string]bool{}
+	s.onRing = func(_ *host, m *wire.Ring) { rung[m.Key] = true }
+	s.declareALost()
+	s.releaseAfresh()
+	if s.run(45 * time.Second); len(rung) != 1+actors { // no hook succeeds, and none may hold up the others for good
+		t.Fatalf("%d of %d were woken", len(rung), 1+actors)
+	}
+}
+
+func TestOnlyAReleaseThatSaysSoAcceptsHavingNoState(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	for loss := range 2 {
+		s.wipeAndRelease()
+		before := s.call(dcA).woken
+		if before.Accepted {
+			t.Fatalf("loss %d is accepted with no word of that", loss)
+		}
+		s.releaseAfresh()
+		if after := s.call(dcA).woken; !after.Accepted || after.Generation <= before.Generation {
+			t.Fatal("not accepted: the host of an actor that was awake does not hear of the release")
+		}
+	}
+	s.declareALost()
+	s.hold(false)
+	if s.call(dcB).woken.Accepted {
+		t.Fatal("an orphan's loss is accepted with no word of that")
+	}
+	if s.releaseAfresh(); !s.call(dcB).woken.Accepted {
+		t.Fatal("not accepted, for an orphan that was adopted after a plain release")
+	}
+}
