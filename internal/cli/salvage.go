@@ -25,6 +25,9 @@ type Salvaged struct {
 
 func (s Salvaged) describe() string {
 	text := fmt.Sprintf("%s has %v.\n", s.File, s.Contents)
+	if s.Failed > 0 {
+		text += "  It lacks others, because a file is missing.\n"
+	}
 	if s.LostWrites != nil && len(s.LostWrites) == 0 {
 		text += "  None of them has a write that the shard went on without.\n"
 	}
@@ -44,7 +47,7 @@ func (s *Session) Salvage(folders []string, to string) error {
 	files, text := []Salvaged{}, ""
 	for _, folder := range folders {
 		err := store.Salvage(nil, folder, func(shard store.Salvaged) error {
-			file, err := salvageShard(shard, to)
+			file, err := s.salvageShard(shard, to)
 			if err == nil {
 				files, text = append(files, file), text+file.describe()
 			}
@@ -57,8 +60,8 @@ func (s *Session) Salvage(folders []string, to string) error {
 	return errors.Join(append(errs, s.report(files, "%sWrote %d files for `berth restore`.", text, len(files)))...)
 }
 
-func salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
-	source := home.NewSalvage(shard.Data, shard.Node.DC(), shard.Shard)
+func (s *Session) salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
+	source := home.NewSalvage(shard.Data, shard.Doubtful, shard.Node.DC(), shard.Shard)
 	// A disk knows its datacenter only by number. A restore goes by each actor's binding, and not by this name.
 	header := &wire.BackupHeader{
 		Cluster: shard.Cluster, Datacenter: fmt.Sprint("dc", shard.Node.DC()), Taken: source.WrittenUntil(), Shards: uint32(shard.Shards),
@@ -76,6 +79,7 @@ func salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
 	}
 	note := func(b *wire.Bundle) {
 		tally.Count(b)
+		s.nameFailures(b.Omitted)
 		for _, a := range b.Actors {
 			if written[a.Id] && a.Part == 0 {
 				lost = append(lost, a.Key)
@@ -96,7 +100,7 @@ func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage
 		return err
 	}
 	write := func(b *wire.Bundle) error {
-		if len(b.Actors) == 0 {
+		if len(b.Actors)+len(b.Omitted) == 0 {
 			return nil
 		}
 		note(b)
@@ -104,7 +108,7 @@ func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage
 	}
 	small, size := new(wire.Bundle), 0
 	err = source.Each(func(b *wire.Bundle) error {
-		if a := b.Actors[0]; a.More || a.Part > 0 {
+		if len(b.Omitted) > 0 || b.Actors[0].More || b.Actors[0].Part > 0 {
 			return write(b)
 		}
 		small.Shard, small.Actors, size = b.Shard, append(small.Actors, b.Actors[0]), size+b.SizeVT()

@@ -14,11 +14,12 @@ type Salvage struct {
 	// dc is the datacenter that the copy is from.
 	dc       wire.DC
 	progress wire.Progress
+	doubtful func(from, to []byte) bool
 }
 
-// NewSalvage is given the copy, and the datacenter that it is from.
-func NewSalvage(data kv.Reader, dc wire.DC, shard wire.Shard) *Salvage {
-	s := &Salvage{h: &Home{t: &lead.Term{Config: lead.Config{Reader: data, Shard: shard}}}, dc: dc}
+// NewSalvage is given the copy, the ranges of keys in which that may be wrong, and the datacenter that it is from.
+func NewSalvage(data kv.Reader, doubtful func(from, to []byte) bool, dc wire.DC, shard wire.Shard) *Salvage {
+	s := &Salvage{h: &Home{t: &lead.Term{Config: lead.Config{Reader: data, Shard: shard}}}, dc: dc, doubtful: doubtful}
 	s.h.t.Stored(lead.Progress, "", &s.progress)
 	return s
 }
@@ -35,8 +36,13 @@ func ActorOfKey(key []byte) (id string) {
 }
 
 // Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter.
-// Whether an actor still exists, and where, is for the restore to find out.
+// Whether an actor still exists, and where, is for the restore to find out. So a binding that is out of date does no harm.
 func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
+	if s.doubts(lead.Bindings) {
+		if err := add(s.omission("", "a file that lists actors is missing, so others may be left out unnamed")); err != nil {
+			return err
+		}
+	}
 	s.h.t.Scan(lead.Bindings, "", nil, func(key, value []byte) bool {
 		var r wire.Record
 		lead.Decode(value, &r)
@@ -49,7 +55,21 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 	return err
 }
 
+func (s *Salvage) doubts(table lead.Table) bool {
+	return s.doubtful([]byte{byte(table)}, []byte{byte(table) + 1})
+}
+
+func (s *Salvage) omission(key, reason string) *wire.Bundle {
+	return &wire.Bundle{Shard: uint32(s.h.t.Shard), Omitted: []*wire.Omission{{Key: key, Reason: reason}}}
+}
+
 func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
+	start := func(generation uint64) []byte {
+		return append([]byte{byte(lead.States)}, statePrefix(b.Id, generation)...)
+	}
+	if s.doubtful(start(b.Generation), start(b.Generation+1)) { // what is left may be a state that no handler made
+		return add(s.omission(b.Key, "some of its state may be in a file that is missing"))
+	}
 	r := &reading{state: &wire.ActorState{Key: b.Key, Id: b.Id}}
 	r.state.HostVersion, r.state.Awake = s.h.writerOf(b)
 	r.cursor, r.prefixLength = s.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
@@ -80,6 +100,9 @@ func (s *Salvage) date(b *wire.Binding, r *reading) {
 		if loss.Datacenter == s.dc { // it has not run since
 			r.state.WrittenUntil = loss.WrittenUntil
 		}
+	}
+	if s.doubts(lead.Losses) { // the state may be older for a loss that no longer shows
+		asOf = 1
 	}
 	if unchanged(&r.note) {
 		asOf, r.state.WrittenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil

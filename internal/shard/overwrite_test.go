@@ -2,11 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/backup"
 	"berth.dev/berth/internal/home"
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -90,13 +92,38 @@ func TestASalvagedActorHasAllItsPages(t *testing.T) {
 	s := newBackupStage(t)
 	s.run(time.Second)
 	var entries []*wire.Entry
-	err := home.NewSalvage(s.copyDisk(0).data, 0, 0).Each(func(b *wire.Bundle) error {
+	err := home.NewSalvage(s.copyDisk(0).data, func(_, _ []byte) bool { return false }, 0, 0).Each(func(b *wire.Bundle) error {
 		entries = append(entries, b.Actors[0].Entries...)
 		return nil
 	})
 	for page := range savedPages {
 		if err != nil || len(entryOf(entries, fmt.Sprint("u", page))) != wire.PageBytes {
 			t.Fatalf("page %d is missing: %v", page, err)
+		}
+	}
+}
+
+func TestSalvageLeavesOutAndNamesAnActorThatAMissingFileMayHaveWrittenTo(t *testing.T) {
+	s := newBackupStage(t)
+	s.create(kind+"whole", []*wire.Entry{{Key: []byte("u0"), Value: []byte{1}}})
+	b := s.leaders[0].dir.Binding(savedKey)
+	for gone, want := range map[string]string{
+		string(lead.States) + b.Id + lead.Number(b.Generation) + "u1": fmt.Sprintf("%q %q", []string{kind + "whole"}, []string{savedKey}),
+		string(lead.Bindings) + kind + "other":                        fmt.Sprintf("%q %q", []string{savedKey, kind + "whole"}, []string{""}),
+	} {
+		var read, omitted []string
+		doubtful := func(from, to []byte) bool { return string(from) <= gone && gone < string(to) }
+		err := home.NewSalvage(s.copyDisk(0).data, doubtful, 0, 0).Each(func(b *wire.Bundle) error {
+			for _, a := range b.Actors {
+				read = append(read, a.Key)
+			}
+			for _, o := range b.Omitted {
+				omitted = append(omitted, o.Key)
+			}
+			return nil
+		})
+		if got := fmt.Sprintf("%q %q", slices.Compact(read), omitted); err != nil || got != want {
+			t.Fatalf("wrong actors: it read and left out %s, and not %s: %v", got, want, err)
 		}
 	}
 }

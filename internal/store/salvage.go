@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,8 @@ type Salvaged struct {
 	Shard wire.Shard
 	// Data has every entry of the log applied, committed or not: the replica cannot know of its last ones.
 	Data kv.Reader
+	// Doubtful reports whether some key in [from, to) may not be in Data as it was last written, because a file is missing.
+	Doubtful func(from, to []byte) bool
 	// LostKeys visits the keys that were written by the entries which the shard went on without. It is nil if those are not known.
 	LostKeys func(visit func(key []byte)) error
 }
@@ -36,18 +39,21 @@ func Salvage(fs vfs.FS, folder string, visit func(Salvaged) error) error {
 	if err != nil {
 		return err
 	}
-	data, err := state.Inspect(d, state.Config{Shards: d.Shards, CacheBytes: salvageBytes, Log: slog.New(slog.DiscardHandler), Fail: func(error) {}})
+	data, missing, err := state.InspectWhatIsLeft(d, state.Config{Shards: d.Shards, CacheBytes: salvageBytes, Log: slog.New(slog.DiscardHandler), Fail: func(error) {}})
 	if err != nil {
 		return err
 	}
 	var errs []error
+	if len(missing.Files) > 0 {
+		errs = append(errs, disk.Corruptf("these files are missing, or of the wrong size: %s", strings.Join(missing.Files, ", ")))
+	}
 	log, err := raftlog.Open(d, d.Shards, defaultLimits.segmentBytes)
 	if err != nil {
 		log, errs = nil, append(errs, fmt.Errorf("the latest writes are left out, since the log cannot be read: %w", err))
 	}
 	for i := range d.Shards {
 		if shard := wire.Shard(i); d.Copy == nil || d.Copy.Shard == shard {
-			if err := salvageShard(d, data, log, shard, visit); err != nil {
+			if err := salvageShard(d, data, missing, log, shard, visit); err != nil {
 				errs = append(errs, fmt.Errorf("shard %d: %w", shard, err))
 			}
 		}
@@ -55,23 +61,34 @@ func Salvage(fs vfs.FS, folder string, visit func(Salvaged) error) error {
 	return errors.Join(append(errs, data.Close())...)
 }
 
-func salvageShard(d *disk.Disk, data *state.DB, log *raftlog.Log, shard wire.Shard, visit func(Salvaged) error) (err error) {
+func salvageShard(d *disk.Disk, data *state.DB, missing *state.Missing, log *raftlog.Log, shard wire.Shard, visit func(Salvaged) error) (err error) {
 	defer disk.Recover(&err)
 	mark, err := data.Mark(shard)
 	if err != nil {
 		return err
 	}
+	gaps, err := data.FindGaps(missing, shard)
+	if err != nil {
+		return err
+	}
 	var unread error
-	if log != nil {
+	switch {
+	case log == nil:
+	case gaps != nil && log.Shard(shard).Base() == 0 && log.Shard(shard).End().Index >= max(1, mark.Index):
+		gaps = nil // the log has all that was ever written
+		mark, unread = rebuild(data, log.Shard(shard), shard)
+	case gaps != nil && gaps.Mark: // entries that are older than the tables would undo a part of their writes
+		unread = errors.New("a missing file may say where the log goes on")
+	default:
 		mark, unread = applyLog(data, log.Shard(shard), shard, mark)
 	}
 	if unread != nil {
 		unread = fmt.Errorf("the latest writes are left out: %w", unread)
 	}
-	if mark.Index == 0 {
+	if mark.Index == 0 && gaps == nil {
 		return unread
 	}
-	found := Salvaged{Owner: d.Owner, Shard: shard, Data: data.Reader(shard)}
+	found := Salvaged{Owner: d.Owner, Shard: shard, Data: data.Reader(shard), Doubtful: gaps.Touch}
 	if d.Copy != nil && log != nil && log.Shard(shard).Base() <= d.Copy.KeptUntil {
 		found.LostKeys = func(visit func(key []byte)) error {
 			return eachBatch(log.Shard(shard), d.Copy.KeptUntil, func(_ raftlog.Position, batch kv.Batch) error {
@@ -80,6 +97,16 @@ func salvageShard(d *disk.Disk, data *state.DB, log *raftlog.Log, shard wire.Sha
 		}
 	}
 	return errors.Join(unread, visit(found))
+}
+
+// rebuild is applyLog from the first entry, with nothing of what the tables have.
+func rebuild(data *state.DB, log *raftlog.Shard, shard wire.Shard) (state.Mark, error) {
+	var erase kv.Batch
+	erase.Add(kv.DeleteRange, nil, []byte{0xff})
+	if err := data.Apply(shard, state.Mark{}, erase); err != nil {
+		return state.Mark{}, err
+	}
+	return applyLog(data, log, shard, state.Mark{})
 }
 
 // applyLog applies, in memory, all the entries after a mark. It returns how far it got.

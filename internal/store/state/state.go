@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/store/disk"
@@ -119,23 +120,31 @@ func Open(d *disk.Disk, cfg Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openPebble(d, cfg, false)
+	return openPebble(d, d.FS, cfg, toWrite)
 }
 
 // Inspect opens the data without changing its files. Batches may be applied, but not flushed.
-func Inspect(d *disk.Disk, cfg Config) (*DB, error) { return openPebble(d, cfg, true) }
+func Inspect(d *disk.Disk, cfg Config) (*DB, error) { return openPebble(d, d.FS, cfg, toRead) }
 
-func openPebble(d *disk.Disk, cfg Config, readOnly bool) (_ *DB, err error) {
+type purpose int
+
+const (
+	toWrite purpose = iota
+	toRead
+	toSalvage // as toRead, but files may be missing
+)
+
+func openPebble(d *disk.Disk, fsys vfs.FS, cfg Config, why purpose) (_ *DB, err error) {
 	db := &DB{disk: d, fail: cfg.Fail, shards: make([]pending, cfg.Shards), bufferBytes: cfg.BufferBytes}
 	db.givenUp, db.closing = make(chan error, 1), make(chan struct{})
-	db.fs = newPacedFS(checkedFS{d.FS, &db.rewriting}, db.behind)
+	db.fs = newPacedFS(checkedFS{fsys, &db.rewriting}, db.behind)
 	db.options = db.tune(cfg)
-	db.options.ReadOnly = readOnly
+	db.options.ReadOnly, db.options.DisableConsistencyCheck = why != toWrite, why == toSalvage
 	db.garbage.govern(db.options)
 	if db.pebble, err = pebble.Open(d.Path(disk.State), db.options); err != nil {
 		return nil, classifyOpen(err)
 	}
-	if err := db.findBlobs(); err != nil {
+	if err := db.findBlobs(); err != nil && why != toSalvage {
 		return nil, errors.Join(err, db.pebble.Close())
 	}
 	db.measure()

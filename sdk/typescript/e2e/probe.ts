@@ -54,7 +54,7 @@ function exitIf(poison: boolean): void {
   process.exit(3);
 }
 
-function onStateLost(c: Context<State>): void {
+function onStateLost(c: C): void {
   console.log(`told ${c.key}`);
   c.state.count += 1000;
   if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
