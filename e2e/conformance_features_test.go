@@ -180,6 +180,21 @@ func tellLate(s *story) {
 	s.until("the host has logged the lost message", func() bool { return strings.Contains(s.first.output(), "its handler had returned") })
 }
 
+// A connection is kept on a host that its actor then leaves. The send that is lost there closes the socket all the same.
+func tellKept(s *story) {
+	ada, bob := s.visit("ada", 1), s.visit("bob", 2)
+	ada.say("keep")
+	allHear("kept", ada, bob)
+	abroad := s.host(s.next, euWest)
+	s.serves(abroad, euWest, "k")
+	s.change("POST", "k/move", `{"home": "eu-west"}`)
+	other := unique()
+	s.serves(s.first, s.dc, other)
+	s.expectFrom(s.first, s.call(other, "sendKept", "", ""))
+	ada.closes(1012)
+	allHear("ada left with 1012", bob)
+}
+
 type probeSocket struct {
 	*story
 	conn *websocket.Conn
@@ -238,6 +253,7 @@ func (v probeSocket) closes(code websocket.StatusCode) {
 
 // A second run, in another language, sends the same bodies in another order, and one more. Each takes effect once, and gets its own reply.
 func tellResend(s *story) {
+	s.serves(s.first, s.dc, "sink")
 	s.call("k", "add", "", "1")
 	second := s.second()
 	held := s.begin("k", "tell", fmt.Sprintf(`{"holdOn": %q, "first": ["x", "y", "x"], "second": ["y", "z", "x", "x", "x"]}`, s.first.name))
@@ -248,6 +264,7 @@ func tellResend(s *story) {
 
 // An alarm sends its items and is cut short, more come, and its host dies. None is lost, and the alarm soon succeeds.
 func tellFlush(s *story) {
+	s.serves(s.first, s.dc, "batches")
 	s.call("k", "note", `"a"`, `"a"`)
 	s.second()
 	s.call("k", "remind", `{"name": "flush", "ms": 0}`, "")

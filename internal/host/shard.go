@@ -34,6 +34,7 @@ type Shard struct {
 
 	admitted usage
 	bulk     bulk
+	progress progress
 	receipts int // that its actors have in memory
 
 	receiptsShared, receiptsElsewhere int // see ShareReceipts
@@ -44,6 +45,9 @@ type Shard struct {
 	outcalls    map[uint64]*outcall // by the seq of each attempt whose reply would count
 	lastOutcall uint64
 	locals      map[*actor][]*local
+
+	reports       map[uint64]*lossReport // by the seq of its last attempt
+	reportsByName map[string]*lossReport
 
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
@@ -65,6 +69,9 @@ func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 		locals:   make(map[*actor][]*local),
 		alarms:   make(map[*actor]alarms),
 		quotas:   make(map[string]*quota),
+
+		reports:       make(map[uint64]*lossReport),
+		reportsByName: make(map[string]*lossReport),
 	}
 }
 
@@ -78,7 +85,11 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Flow:
 		s.onFlow(f.From, m)
 	case *wire.Reply:
-		s.onReply(m)
+		if r := s.reports[m.Seq]; r != nil {
+			s.onReportAnswered(r, m.Error)
+		} else {
+			s.onReply(m)
+		}
 	case *wire.Lease:
 		if s.heed(f.From, m.Term) {
 			s.learnQuotas(m.Quotas...)
