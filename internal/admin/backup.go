@@ -111,10 +111,11 @@ func (a *Admin) holdShard(ctx context.Context, shard wire.Shard, m *wire.Hold, f
 // tellHold tells each datacenter of a decision, and adds to held the losses that they know of, since this one may be behind.
 // It goes on only while a datacenter seems to be there. One that is not learns by its feeds, or in rejoining.
 func (a *Admin) tellHold(ctx context.Context, shard wire.Shard, held *wire.Held) *wire.Error {
+	decided := cmp.Or(held.Decided, new(wire.Binding)) // with none to tell, a datacenter may still be alone in knowing of its loss
 	for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
-		for held.Decided != nil && !a.cfg.View().CutOff(dc) {
+		for !a.cfg.View().CutOff(dc) {
 			try, cancel := context.WithTimeout(ctx, time.Second)
-			theirs, err := askLeader[*wire.Held](try, a, dc, shard, func(seq uint64) wire.Message { return &wire.Hold{Seq: seq, Decided: held.Decided} })
+			theirs, err := askLeader[*wire.Held](try, a, dc, shard, func(seq uint64) wire.Message { return &wire.Hold{Seq: seq, Decided: decided} })
 			cancel()
 			if err == nil {
 				held.Lives = wire.MergeLives(held.Lives, theirs.Lives)

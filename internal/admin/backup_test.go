@@ -33,3 +33,24 @@ func TestTheReleaseOfOneDatacenterAcceptsNoOthersLoss(t *testing.T) {
 		t.Fatalf("the release of all gets %v, and releases %v", err, decided)
 	}
 }
+
+// b has only just begun to serve again, and a has yet to hear its beat.
+func TestTheFirstReleaseCoversALossThatOnlyItsDatacenterKnowsOf(t *testing.T) {
+	var (
+		a       *Admin
+		decided *wire.Binding
+	)
+	leaders := func(f wire.Frame) bool {
+		m := f.Body.(*wire.Hold)
+		a.Receive(wire.Frame{Body: &wire.Held{Seq: m.Seq, Decided: decided, Lives: []uint32{0, uint32(f.To.DC())}}})
+		if !m.MetBy(decided) {
+			decided = &wire.Binding{Version: m.Version + 1, ReleasedLives: m.Lives}
+		}
+		return true
+	}
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}, {Name: "b", Nodes: make([]cluster.Node, 1)}}}
+	a = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: leaders, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
+	if err := a.Hold(t.Context(), false, false, "b"); err != nil || !decided.Releases([]uint32{0, 1}) {
+		t.Fatalf("the release gets %v, and releases %v", err, decided)
+	}
+}

@@ -86,8 +86,10 @@ func (d *Directory) UnreleasedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
 // Hold answers with the latest decision on holds. If m names that version and wants otherwise, it also proposes
 // the next, which the asker sees when it asks again. If m brings a decision, it only learns that.
 func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.Held)) {
-	if m.Decided.GetKey() == holdKey {
-		d.Learn(m.Decided)
+	if m.Decided != nil {
+		if m.Decided.Key == holdKey {
+			d.Learn(m.Decided)
+		}
 		answer(&wire.Held{Decided: d.Binding(holdKey), Lives: d.livesSoFar()})
 		return
 	}

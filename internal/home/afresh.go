@@ -53,18 +53,25 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	}
 	holds := h.dir.Holds()
 	lives := wire.MergeLives(holds.Losses(b), h.livesOfLosses(b))
-	for _, stay := range b.Stays { // an actor with no state brings no note of what an earlier home lost
-		lives = wire.WithLife(lives, stay.Datacenter, stay.MarkedUntil)
+	if b.StateLost { // an actor with no state brings no note of which earlier home lost that
+		for _, stay := range b.Stays {
+			lives = wire.WithLife(lives, stay.Datacenter, stay.MarkedUntil)
+		}
 	}
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
 }
 
-// awaitsWaking reports whether an actor starts afresh, has yet to be told of its loss, and is this datacenter's to wake or adopt.
+// awaitsWaking reports whether an actor is this datacenter's to adopt or to wake.
 func (h *Home) awaitsWaking(holds directory.Holds, b *wire.Binding) bool {
 	if b.Live() && holds.Orphan(b) {
 		return holds.Decided.GetAfreshIn() == h.t.DC() && holds.Decided.StartsAfresh(holds.Losses(b))
 	}
-	return h.dir.Owns(b) && h.startsAfresh(b) && (h.blank(b) || h.olderTime(b) != 0 || unmarkedLoss(h.losses, b, h.t.Get) != nil)
+	return h.dir.Owns(b) && h.untold(b)
+}
+
+// untold reports whether an actor of this home starts afresh, and has yet to be told of its loss.
+func (h *Home) untold(b *wire.Binding) bool {
+	return h.startsAfresh(b) && (h.blank(b) || h.olderTime(b) != 0 || unmarkedLoss(h.losses, b, h.t.Get) != nil)
 }
 
 // startWaking begins a pass if one is due. It waits for a commit, since a pass sees only bindings that are durable.
@@ -83,7 +90,7 @@ func (h *Home) startWaking() {
 	})
 }
 
-// wakeAgain is for an actor that has come here, perhaps behind the pass or after it.
+// wakeAgain is for an actor that has come here, or a late loss that has, perhaps behind the pass or after it.
 func (h *Home) wakeAgain() {
 	if h.losses.AfreshWoken != 0 {
 		h.changeLosses(func(all *wire.Losses) { all.AfreshWoken = 0 })

@@ -421,7 +421,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.startStopping()
 		h.startWaking()
 	}
-	if !stays && h.dir.Owns(next) && h.startsAfresh(next) {
+	if !stays && h.dir.Owns(next) && h.untold(next) {
 		h.wakeAgain()
 	}
 	h.settleArrival(next)

@@ -45,6 +45,7 @@ func (h *Home) OnLateLosses(losses []*wire.Loss) {
 			h.t.Note("learned of a late loss")
 			h.changeLosses(func(all *wire.Losses) { all.Late = append(all.Late, loss) })
 			h.startStopping()
+			h.wakeAgain()
 		}
 	}
 }

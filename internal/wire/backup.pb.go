@@ -1218,7 +1218,7 @@ type Hold struct {
 	On    bool                   `protobuf:"varint,2,opt,name=on,proto3" json:"on,omitempty"`
 	// The only version of that decision that it may replace, so that a late repeat undoes nothing.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// Instead, only take in this decision.
+	// Instead, only take in this decision, which is empty if there has been none.
 	Decided *Binding `protobuf:"bytes,4,opt,name=decided,proto3" json:"decided,omitempty"`
 	// What to release, as a Held has given it. So a late repeat releases no later loss.
 	Lives []uint32 `protobuf:"varint,5,rep,packed,name=lives,proto3" json:"lives,omitempty"`
