@@ -42,7 +42,7 @@ func TestTheFirstReleaseCoversALossThatOnlyItsDatacenterKnowsOf(t *testing.T) {
 	)
 	leaders := func(f wire.Frame) bool {
 		m := f.Body.(*wire.Hold)
-		a.Receive(wire.Frame{Body: &wire.Held{Seq: m.Seq, Decided: decided, Lives: []uint32{0, uint32(f.To.DC())}}})
+		a.Receive(wire.Frame{Body: &wire.Held{Seq: m.Seq, Decided: decided, Lives: []uint32{0, f.To.DC()}}})
 		if !m.MetBy(decided) {
 			decided = &wire.Binding{Version: m.Version + 1, ReleasedLives: m.Lives}
 		}
