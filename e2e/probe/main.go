@@ -30,6 +30,10 @@ type none = struct{}
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	lost := onStateLost
+	if strings.HasSuffix(os.Args[1], "-bare") {
+		lost = nil
+	}
 	callTimeout, err := time.ParseDuration(cmp.Or(os.Getenv("PROBE_CALL_TIMEOUT_MS"), "9000") + "ms")
 	if err != nil {
 		log.Fatal(err)
@@ -56,7 +60,7 @@ func main() {
 			_, err := actor.Call[int](c, os.Args[1], "witness", "relay", route{})
 			return err
 		},
-		OnStateLost: onStateLost,
+		OnStateLost: lost,
 		OnAlarm:     onAlarm, OnConnect: onConnect, OnMessage: onMessage, OnClose: onClose,
 	})
 	if err != nil {
@@ -65,6 +69,7 @@ func main() {
 }
 
 func onStateLost(c *actor.Context, s *state) error {
+	fmt.Println("told", c.Key())
 	s.Count += 1000
 	if taken, restored := c.BackupTime(); restored {
 		s.Log += fmt.Sprint("restored ", taken.UnixMilli(), ";")
