@@ -10,7 +10,7 @@ import (
 func (n *node) transmit(f wire.Frame) bool {
 	if f.To.IsHost() {
 		conn := n.host(f.To)
-		return conn != nil && conn.Send(f)
+		return conn != nil && n.namespaces.Current() && conn.Send(f) // an operator may have stopped the host
 	}
 	switch next := n.view.Load().Next(f); next {
 	case 0:
@@ -38,6 +38,10 @@ func (n *node) deliverFor(from *sender, f wire.Frame) bool {
 	}
 	if m, ok := f.Body.(*wire.UsageReport); ok {
 		n.ledger.Learn(f.From.DC(), m)
+		return true
+	}
+	if m, ok := f.Body.(*wire.Roster); ok { // from this node's leader of shard 0, which must not wait for the lanes
+		go n.learn(m)
 		return true
 	}
 	return n.leaders[f.Shard].post(from, f)

@@ -90,7 +90,7 @@ type node struct {
 	admin      *admin.Admin
 	aside      aside
 	started    time.Time
-	heartbeats sync.Map // *transport.Conn → *lastHeartbeat
+	heartbeats sync.Map // *transport.Conn → *hostHeartbeats
 
 	meshMu sync.Mutex
 	mesh   *mesh.Mesh
@@ -111,6 +111,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.self, _ = n.cluster.Find(cfg.Name)
 	n.process = rand.Uint64() | 1
 	n.namespaces = namespace.NewSet(n.cluster.Namespaces)
+	n.namespaces.ExpireAt(time.Now()) // it may have missed a revocation
 	n.tenants = limit.NewTenants(cfg.MaxConnections, n.limitsOf)
 	n.memory = newBudget(max(cfg.Memory, memory.MinNode))
 	n.tenants.OutOfMemory = n.memory.refuses
@@ -123,7 +124,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.view.Store(n.mesh.View())
 	n.started, n.admin = time.Now(), admin.New(admin.Config{
 		Cluster: n.cluster, Self: n.self, View: n.view.Load, Transmit: n.transmit, Submit: n.Submit, Report: n.report,
-		Namespaces: n.namespaces, Vouch: n.takeVouch,
+		Namespaces: n.namespaces, Vouch: n.takeVouch, Sweep: func() { n.gate.Sweep() },
 	})
 	n.senders = newSenders(n.cluster.Shards)
 	n.senders.methods.Resize(n.memory.Hosts)
@@ -167,7 +168,7 @@ func (n *node) Ready() error {
 			return fmt.Errorf("shard %d: %w", shard, *err)
 		}
 	}
-	if !n.namespaces.Complete() {
+	if !n.namespaces.Complete() || !n.namespaces.Current() {
 		return errNoNamespaces
 	}
 	if !n.store.Settled() {
@@ -184,7 +185,7 @@ func (n *node) Serving() error {
 	if err != nil && n.someShardsStopped() {
 		switch {
 		case n.stopping.Load():
-		case !n.namespaces.Complete():
+		case !n.namespaces.Complete(), !n.namespaces.Current():
 			err = errNoNamespaces
 		default:
 			err = n.slowness()
