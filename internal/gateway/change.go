@@ -51,7 +51,11 @@ func (g *Gateway) mayMove(r *request, b *wire.Binding) bool {
 func (g *Gateway) onChanged(r *request, m *wire.Answer) {
 	b := m.Binding
 	g.routes.drop(r.Key)
-	switch {
+	switch destroyed := b.DestroyedBy(r.token()); {
+	case r.Op == wire.Op_DESTROY && destroyed != "" && destroyed != r.id:
+		// It repeats a destroy of a later actor than the one that an old copy of the binding gave it.
+		g.transmit(wire.LeaderAddr(g.Self.DC()), &wire.Ask{Op: wire.Op_LOOKUP, Key: r.Key, Learned: b})
+		g.recallDestroy(r, destroyed)
 	case b.GetToken() == r.token() && b.Version > r.version && (b.Id == r.id || r.Op == wire.Op_DESTROY):
 		// The home's feed may be a moment behind its answer, and the caller's next request must not be.
 		g.transmit(wire.LeaderAddr(g.Self.DC()), &wire.Ask{Op: wire.Op_LOOKUP, Key: r.Key, Learned: b})

@@ -176,7 +176,7 @@ func (g *Gateway) recallDestroy(r *request, destroyed string) {
 	g.Note("recognised a repeated destroy")
 	reply := &wire.Reply{Id: destroyed}
 	if r.Id != "" && r.Id != destroyed {
-		reply.Error = wire.Errorf(wire.CodeKeyReused, "this idempotency key was already used to destroy %s, an earlier actor of the key", destroyed)
+		reply.Error = wire.Errorf(wire.CodeKeyReused, "this idempotency key was already used to destroy %s, another actor of the key", destroyed)
 	}
 	r.maybe = false
 	g.finish(r, reply)
