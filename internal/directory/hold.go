@@ -36,22 +36,22 @@ func (d *Directory) Holds() Holds {
 // Orphan reports whether an actor's home has been declared lost.
 func (h Holds) Orphan(b *wire.Binding) bool { return b.HomeLife < h.firstLife[b.Home] }
 
-// Unreleased names the losses that took all of an actor's state, or returns nil if an operator has released them all.
-func (h Holds) Unreleased(b *wire.Binding) []uint32 {
-	lives := b.LostLives
+// Losses names the losses that took all of an actor's state.
+func (h Holds) Losses(b *wire.Binding) []uint32 {
 	if h.Orphan(b) {
-		lives = wire.WithLife(lives, b.Home, h.firstLife[b.Home])
-	} else if b.Home == h.here && b.HomeLife < h.emptiedIn {
-		lives = wire.WithLife(lives, b.Home, h.emptiedIn)
+		return wire.WithLife(b.LostLives, b.Home, h.firstLife[b.Home])
 	}
-	if h.Decided.Releases(lives) {
-		return nil
+	if b.Home == h.here && b.HomeLife < h.emptiedIn {
+		return wire.WithLife(b.LostLives, b.Home, h.emptiedIn)
 	}
-	return lives
+	return b.LostLives
 }
 
+// Unreleased reports whether an operator has yet to release one of those.
+func (h Holds) Unreleased(b *wire.Binding) bool { return !h.Decided.Releases(h.Losses(b)) }
+
 // Cover reports whether an actor that has lost its state must not start afresh.
-func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) != nil }
+func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) }
 
 // Holding reports whether there is a hold that an operator has yet to release.
 func (d *Directory) Holding() bool {
@@ -59,21 +59,37 @@ func (d *Directory) Holding() bool {
 	return d.hold.GetHolds() || !d.hold.Releases(d.firstLife) || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
 }
 
-// livesSoFar names every loss that this shard can know of.
-func (d *Directory) livesSoFar() []uint32 { return wire.MergeLives(d.firstLife, d.consensus.Lives) }
+// livesSoFar names every loss that has been declared or reported, as far as this shard has heard.
+//
+// It goes by beats, which reach a life only once that life serves. A shard takes its new life when its rejoin begins, and
+// reports a loss when it ends. A release of that life in between would cover a loss that no operator can have seen.
+func (d *Directory) livesSoFar() []uint32 {
+	lives := slices.Clone(d.firstLife)
+	for dc, seat := range d.t.Progress.Seats {
+		lives[dc] = max(lives[dc], lifeOf(seat.Beat))
+	}
+	return lives
+}
 
-// releasedAhead reports whether a release already covers the life in which a rejoin is about to report a loss. The operator meant
-// another loss, and has yet to be shown this one. A replacement's first life is no new loss: it has no actors of its own.
-func (d *Directory) releasedAhead() bool {
-	life := d.own().Life
-	return life > d.firstLife[d.t.DC()] && d.hold.Releases(wire.WithLife(nil, d.t.DC(), life))
+// UnreleasedSkips returns the beats that this shard has left out, less those of the losses that an operator has released.
+// A release alone is not enough, since it also covers lives in which no loss has shown yet.
+func (d *Directory) UnreleasedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
+	return slices.DeleteFunc(d.t.SkippedBeats(), func(s *wire.SkippedBeats) bool {
+		return slices.ContainsFunc(losses, func(loss *wire.Loss) bool {
+			before := lifeOf(s.From)
+			explains := before < loss.Life && loss.EarliestLife <= max(before+1, lifeOf(s.To))
+			return explains && d.hold.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn))
+		})
+	})
 }
 
 // Hold answers with the latest decision on holds. If m names that version and wants otherwise, it also proposes
 // the next, which the asker sees when it asks again. If m brings a decision, it only learns that.
 func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.Held)) {
-	if m.Decided.GetKey() == holdKey {
-		d.Learn(m.Decided)
+	if m.Decided != nil {
+		if m.Decided.Key == holdKey {
+			d.Learn(m.Decided)
+		}
 		answer(&wire.Held{Decided: d.Binding(holdKey), Lives: d.livesSoFar()})
 		return
 	}
@@ -83,10 +99,19 @@ func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.
 	}
 	d.Resolve(&Query{Key: holdKey, Need: Authoritative, Expires: expires, Done: func(r Result) {
 		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar()})
-		differs := r.Binding.GetHolds() != m.On || !r.Binding.Releases(m.Lives)
-		if r.Err == nil && differs && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
-			released := wire.MergeLives(r.Binding.GetReleasedLives(), m.Lives)
-			d.Propose(&wire.Binding{Key: holdKey, Version: m.Version + 1, Destroyed: true, Holds: m.On, ReleasedLives: released})
+		if r.Err == nil && !m.MetBy(r.Binding) && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
+			d.Propose(d.nextHold(r.Binding, m))
 		}
 	}})
+}
+
+func (d *Directory) nextHold(last *wire.Binding, m *wire.Hold) *wire.Binding {
+	next := &wire.Binding{
+		Key: holdKey, Version: m.Version + 1, Destroyed: true, Holds: m.On,
+		ReleasedLives: wire.MergeLives(last.GetReleasedLives(), m.Lives), AfreshLives: last.GetAfreshLives(), AfreshIn: last.GetAfreshIn(),
+	}
+	if m.Afresh {
+		next.AfreshLives, next.AfreshIn = wire.MergeLives(next.AfreshLives, m.Lives), d.t.DC()
+	}
+	return next
 }
