@@ -15,7 +15,7 @@
 Tokens that are not narrowed may still have no `sub`, and are then one subject. Each of them can make every call in its namespace, and no handler can tell them apart, so they have nothing to keep from each other.
 Scoping keys to the token itself lost: a repeat under a refreshed token would run twice. Scoping them to its bounds lost too, since all visitors of one room would still share them.
 
-**Tests that changed.** Those that made narrowed tokens with no subject now give one. `TestWhichTokensHaveARate` lost its case of such a token, which `TestANarrowedTokenNeedsASubject` replaces.
+**Tests that changed.** Those that made narrowed tokens with no subject, in Go and in TypeScript, now give one. `TestWhichTokensHaveARate` lost its case of such a token, which `TestANarrowedTokenNeedsASubject` replaces.
 `TestACommandGoesToTheClusterThatIsNamed` gives its dead address a scheme.
 `TestWhoMayDoWhat` sent every operation with a home, and wanted it let in. It now sends each with and without one, and wants the first only from those who may move.
 Two of its steps and of `TestAnOperatorFindsAndStopsACaller`, `tellWhoCalls` and `openEverything`, place actors abroad, and now have a token that allows it.

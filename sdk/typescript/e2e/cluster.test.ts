@@ -243,7 +243,7 @@ function mint(berth: object, seconds: number): string {
   const { kid } = JSON.parse(readFileSync(`${BERTH_DIR}/token-keys.json`, "utf8")).keys[0];
   const parts = [
     { alg: "EdDSA", kid },
-    { aud: manifest.id, exp: Math.ceil(Date.now() / 1000) + seconds, berth },
+    { aud: manifest.id, sub: "alice", exp: Math.ceil(Date.now() / 1000) + seconds, berth },
   ];
   const signed = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
   return `${signed}.${sign(null, Buffer.from(signed), createPrivateKey(readFileSync(manifest.signer))).toString("base64url")}`;
