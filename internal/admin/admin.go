@@ -113,18 +113,20 @@ func ask[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire.Shard
 	seq, answers := a.lastSeq.Add(1), make(chan wire.Message, 1)
 	a.asked.Store(seq, answers)
 	defer a.asked.Delete(seq)
-	again := time.NewTimer(0)
+	send := func() (wait time.Duration) {
+		if ctx.Err() == nil && a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: to, Shard: shard, Body: question(seq)}) {
+			return patience
+		}
+		return backoff
+	}
+	again := time.NewTimer(send()) // timers that are due as they are made crash the race detector under synctest
 	defer again.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return last
 		case <-again.C:
-			if a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: to, Shard: shard, Body: question(seq)}) {
-				again.Reset(patience)
-			} else {
-				again.Reset(backoff)
-			}
+			again.Reset(send())
 		case m := <-answers:
 			last, _ = m.(A)
 			if refusal, ok := m.(interface{ GetError() *wire.Error }); !ok || refusal.GetError().GetCode() != wire.CodeUnavailable {
