@@ -1,9 +1,20 @@
-# Overload is not always refused in time
+# Overload was not always refused in time
 
-**Open.** Under overload over HTTP, some requests time out instead of being refused. A Go client that sends in bursts goes on refusing for about 6 s after an overload.
+There were three causes.
 
-**Cause.** A refusal over HTTP waits until the node reads the request. The client's limit grows each time that it is reached, and not with the time that has passed.
+**A client went on refusing for about 6 s after an overload.** Its limit grew each time that it was reached, so a caller that sent in bursts grew it back slowly.
+Both clients now lift the limit 2 s after the last warning. `TestAWindowOpensSoonAfterAnOverloadForACallerThatSendsInBursts` and `window.test.ts` show it.
 
-**Fix.** None has been tried yet.
+**Calls to one busy actor timed out.** A gateway judged only on arrival whether a call would spend half of its time in the actor's line. If the actor had not answered yet, or then slowed down, calls reached its host with no time left, and ended in doubt.
+A call that has spent half of its time in line is now refused when its turn comes. `TestCallsThatHaveWaitedInLineForHalfOfTheirTimeAreRefused` shows it. That is probably what the audit's `overload` met on a busy machine.
 
-**Tests,** which are expected to fail. `TestAWindowOpensSoonAfterAnOverloadForACallerThatSendsInBursts` in `internal/throttle`, for the client. The timeouts have been seen only in benchmarks.
+**New HTTP connections were left to time out.** Each request that waits makes its caller open another connection, and a crowded node admits those slowly, the newest first. The oldest waited for 10 s, and were then closed with no answer.
+They now get `overloaded` after 5 s. Under TLS they are closed then, before the handshake, so no request has been sent. `TestANewConnectionThatHasWaitedTooLongIsRefused` shows the refusal.
+
+The 6,827 timeouts of the benchmark were all at one node, in a run that froze one for 25 s. A frozen node can refuse nothing.
+
+**Cost.** A call or a connection that would have been served after more than half of its time is now refused. The first two fixes have mutants.
+
+## The runs
+
+`agents.json`, cut to 35 s and 120,000 actors at scale 0.08, saturated the four cores of its cluster. In two runs, 9,013 operations a second were answered. None failed or timed out, the sweep included, and no node took more than 718 MiB.

@@ -434,7 +434,7 @@ func (r *replica) tickImport() {
 		in.cost.ticks++
 	}
 	unwanted := in.unoffered >= lapseTicks && in.at.Index <= r.commit // it has not begun, or the log has overtaken it
-	droppedForRoom := in.cost.outOfRoom && !r.member() // it must still count as a failure
+	droppedForRoom := in.cost.outOfRoom && !r.member()                // it must still count as a failure
 	switch {
 	case unwanted && !droppedForRoom || !in.complete && in.slot >= r.node.usableSlots():
 		r.endImport()
