@@ -18,11 +18,12 @@ type harnessed struct {
 }
 
 func newHarnessed(world harness.World, kinds any) (harness.Host, error) {
-	s := &server{values: context.Background(), log: slog.Default(), now: world.Now}
+	s := &server{values: context.Background(), log: slog.Default(), now: world.Now, checksState: true}
 	if err := s.compile(kinds.([]Kind)); err != nil {
 		return harness.Host{}, err
 	}
 	s.cfg.Name, s.cfg.Wall = world.Name, world.Wall
+	s.logOverruns()
 	h := &harnessed{shard{server: s, datacenter: world.Datacenter}, world}
 	h.core = host.NewShard(&s.cfg, 0, h)
 	return harness.Host{Kinds: s.cfg.Kinds, Do: h.do}, nil

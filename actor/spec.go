@@ -27,7 +27,8 @@ type Kind interface {
 //
 // Fields of a saved state that S lacks are kept, as after a deploy is rolled back. A struct inside S that has such fields, at any
 // depth, can be read and removed. A call fails if it changes, moves or replaces one, or removes one and adds or changes another of
-// its type, since nothing shows whose the fields then are. So keep a field in its type for as long as any saved state has it.
+// its type, since nothing shows whose the fields then are. To drop a nested field, keep it in its type with the option
+// omitzero, and clear it: it can go once no saved state has it.
 type Spec[S any] struct {
 	// Name is the actor name by which callers know the kind.
 	Name string
@@ -38,7 +39,8 @@ type Spec[S any] struct {
 
 	// SleepAfter is how long an idle actor stays in memory: 30 s if zero. See also [Context.SleepAfter].
 	SleepAfter time.Duration
-	// CallTimeout bounds each run of a handler: 5 s if zero. The caller's own timeout, at most 10 s, does too.
+	// CallTimeout bounds each run of a handler: 5 s if zero, and at most 10 s. A caller's own timeout, at most 10 s, does too.
+	// Time in which the host was paused does not count.
 	CallTimeout time.Duration
 	// StreamTimeout takes the place of both when the caller asks for a stream: 5 minutes if zero. See [Context.Emit].
 	StreamTimeout time.Duration
@@ -147,6 +149,8 @@ func (s Spec[S]) compile() (*program, error) {
 		return nil, fmt.Errorf("%s has no methods", p.kind.Name)
 	case min(s.SleepAfter, s.CallTimeout, s.StreamTimeout, s.StreamIdle) < 0:
 		return nil, fmt.Errorf("%s has a negative SleepAfter or time limit", p.kind.Name)
+	case s.CallTimeout > wire.MaxTimeout:
+		return nil, fmt.Errorf("%s has a CallTimeout of %v, and the most is %v: stream the reply, or split the work among alarms", p.kind.Name, s.CallTimeout, wire.MaxTimeout)
 	}
 	for name, method := range s.Methods {
 		if method == nil {
@@ -198,8 +202,10 @@ func withState[S any](method Method[S], zero []byte) handler {
 		}
 		if after != nil {
 			ctx.put(stateKey, after)
+		} else {
+			after = before
 		}
-		watch.start()
+		watch.start(after)
 		return reply, nil
 	}
 }

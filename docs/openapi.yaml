@@ -69,7 +69,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                home: {type: string, description: Where to create it. The default is this node's datacenter., examples: [eu-west]}
+                home: {type: string, description: Where to create it. That needs the right to move. The default is this node's datacenter., examples: [eu-west]}
                 tombstone:
                   type: string
                   pattern: "^[0-9]+$"
@@ -142,7 +142,7 @@ paths:
           schema: {type: boolean, default: true}
         - name: home
           in: query
-          description: Where to create the actor, if there is none. The default is this node's datacenter.
+          description: Where to create the actor, if there is none. That needs the right to move. The default is this node's datacenter.
           schema: {type: string}
         - $ref: "#/components/parameters/pin"
         - $ref: "#/components/parameters/idempotencyKey"
@@ -265,7 +265,7 @@ paths:
         - $ref: "#/components/parameters/namespace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
-        - &berthHome {name: berth-home, in: query, schema: {type: string}, description: Where to create the actor.}
+        - &berthHome {name: berth-home, in: query, schema: {type: string}, description: Where to create the actor. That needs the right to move.}
         - &berthCreate {name: berth-create, in: query, schema: {type: boolean, default: true}}
         - &berthActorId {name: berth-actor-id, in: query, schema: {type: string}, description: "Pins it, as the header Berth-Actor-Id does, which a browser cannot send."}
         - &berthToken {name: berth-token, in: query, schema: {type: string}, description: "The token, for a client that can give neither a header nor a subprotocol. Berth logs no URL, but a proxy may."}
@@ -470,6 +470,7 @@ paths:
               type: object
               properties:
                 datacenter: {type: string, description: Accept only the losses of this datacenter. The default is those of all.}
+                afresh: {type: boolean, description: "Also let an actor with no state and no hook for lost state start empty, and wake every affected actor once, to be told."}
       responses:
         "200": {description: Every datacenter that can be reached knows.}
         default: {$ref: "#/components/responses/Problem"}
@@ -680,7 +681,7 @@ components:
       in: header
       description: |
         Repeating a request to the same actor under the same key does not do it twice. The key's next actor has
-        not heard of it, so pin the repeat as well; but a repeat of one of the key's last 16 destroys spares later actors. An actor remembers a call for 10 minutes of awake time, and its
+        not heard of it, so pin the repeat as well; but a repeat of a destroy spares later actors for at least 10 minutes. An actor remembers a call for 10 minutes of awake time, and its
         last 256 moves and reschedules. One that loses its state forgets all but the moves. A key belongs to the
         token's subject. Using it again for a different method, body or change gets 409 `idempotency_key_reused`.
       schema: {type: string, minLength: 1, maxLength: 256}
@@ -750,7 +751,7 @@ components:
         | 413 | `too_large` | no | Something exceeds its limit. |
         | 422 | `actor_error` | no | The actor returned an error, given in `detail`. The call saved nothing. |
         | 429 | `overloaded` | yes | Berth has more work than it can do. Send less, and repeat only a small share. |
-        | 500 | `actor_panic` | no | The handler panicked. The call saved nothing. |
+        | 500 | `actor_panic` | no | The handler panicked, and only its host's log says how. The call saved nothing. |
         | 426 | `upgrade_required` | no | The route takes only a WebSocket. |
         | 503 | `unavailable` | yes | A node, a shard or the actor's home cannot be reached. Or the actor is quarantined for a while, because it may be killing its hosts. |
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |

@@ -34,7 +34,7 @@ type caller struct {
 
 // openEverything opens a native connection in us-east, and a WebSocket and a stream in eu-west.
 func (w *world) openEverything(subject string) *caller {
-	c := &caller{w: w, key: "alice." + subject, token: w.sign(w.cluster.Manifest(), subject, alice, time.Hour)}
+	c := &caller{w: w, key: "alice." + subject, token: w.sign(w.cluster.Manifest(), subject, aliceWhoPlaces, time.Hour)}
 	var err error
 	c.client, err = w.clientWith(func(context.Context) (string, error) { return c.token, nil })
 	w.must(err)
@@ -172,7 +172,7 @@ func TestAnOperatorFindsAndStopsACaller(t *testing.T) {
 
 // callWithoutCreating tries every route that can create, first on a key with no actor and then on one with an actor.
 func (w *world) callWithoutCreating() {
-	token := w.succeed("token", "client", "-n", "acme", "--actor", "room", "--no-create")
+	token := w.succeed("token", "client", "-n", "acme", "--actor", "room", "--subject", "visitor", "--no-create")
 	c, err := w.clientWith(func(context.Context) (string, error) { return token, nil })
 	w.must(err)
 	url, ref := w.roomURL(usEast, "reserved"), c.Actor("acme", "room", "reserved")

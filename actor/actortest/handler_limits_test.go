@@ -10,13 +10,10 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
-	"berth.dev/berth/internal/knownbug"
 )
 
-// P8: "If a message may have been lost, it closes and says so." The actor has slept in between, so the send is only logged,
-// and the socket goes on past the gap.
+// P8: "If a message may have been lost, it closes and says so." That holds when the generation that kept the connection has ended.
 func TestALateSendClosesItsSocketThoughTheActorHasSlept(t *testing.T) {
-	knownbug.Expect(t, "socket-drops-silently")
 	for name, sleeps := range map[string]bool{"awake": false, "asleep": true} {
 		t.Run(name, func(t *testing.T) {
 			captureLog(t)
@@ -48,7 +45,6 @@ func TestALateSendClosesItsSocketThoughTheActorHasSlept(t *testing.T) {
 // An alarm whose hook overruns is repeated for ever, with its outside effects, and none of its writes is ever saved.
 // No caller hears of that. So the host must say so, as it does if the hook returns an error.
 func TestAnAlarmThatKeepsOverrunningIsLogged(t *testing.T) {
-	knownbug.Expect(t, "call-timeout-ignored")
 	logged := captureLog(t)
 	var tries atomic.Int32
 	h := actortest.NewHost(actor.Spec[actor.NoState]{
@@ -75,7 +71,6 @@ func TestAnAlarmThatKeepsOverrunningIsLogged(t *testing.T) {
 
 // No handler gets more than 10 s. A longer CallTimeout must be honoured or refused.
 func TestACallTimeoutIsHonouredOrRefused(t *testing.T) {
-	knownbug.Expect(t, "call-timeout-ignored")
 	defer func() { _ = recover() }() // NewHost panics if a kind is invalid
 	var given time.Duration
 	h := actortest.NewHost(actor.Spec[actor.NoState]{
@@ -101,7 +96,6 @@ func TestACallTimeoutIsHonouredOrRefused(t *testing.T) {
 
 // A change to the typed state after its handler has returned is lost, and must be reported, at least in a unit test.
 func TestALateChangeToAValueOfAMapIsReported(t *testing.T) {
-	knownbug.Expect(t, "late-write-is-silent")
 	type state struct{ Scores map[string]int }
 	for name, key := range map[string]string{"a new key": "bob", "a key that it has": "ann"} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,9 +30,17 @@ type none = struct{}
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	err := actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
+	lost := onStateLost
+	if strings.HasSuffix(os.Args[1], "-bare") {
+		lost = nil
+	}
+	callTimeout, err := time.ParseDuration(cmp.Or(os.Getenv("PROBE_CALL_TIMEOUT_MS"), "9000") + "ms")
+	if err != nil {
+		log.Fatal(err)
+	}
+	err = actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
 		Name:        os.Args[1],
-		CallTimeout: 9 * time.Second,
+		CallTimeout: callTimeout,
 		Methods: actor.Methods[state]{
 			"add":  actor.JSON(func(c *actor.Context, s *state, _ none) (int, error) { return s.add(c), nil }),
 			"get":  actor.JSON(func(_ *actor.Context, s *state, _ none) (*state, error) { return s, nil }),
@@ -39,7 +48,7 @@ func main() {
 			"pad":  actor.JSON(func(c *actor.Context, s *state, n int) (string, error) { s.add(c); return strings.Repeat("x", n), nil }),
 			"hold": actor.JSON(addAndHold), "block": actor.JSON(block), "fail": actor.JSON(fail),
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
-			"crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray),
+			"hang": hang, "crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray), "sendKept": actor.JSON(sendKept),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
 			"note": actor.JSON(note), "tell": actor.JSON(tell),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
@@ -51,7 +60,7 @@ func main() {
 			_, err := actor.Call[int](c, os.Args[1], "witness", "relay", route{})
 			return err
 		},
-		OnStateLost: onStateLost,
+		OnStateLost: lost,
 		OnAlarm:     onAlarm, OnConnect: onConnect, OnMessage: onMessage, OnClose: onClose,
 	})
 	if err != nil {
@@ -60,6 +69,7 @@ func main() {
 }
 
 func onStateLost(c *actor.Context, s *state) error {
+	fmt.Println("told", c.Key())
 	s.Count += 1000
 	if taken, restored := c.BackupTime(); restored {
 		s.Log += fmt.Sprint("restored ", taken.UnixMilli(), ";")
@@ -114,12 +124,22 @@ func fail(c *actor.Context, s *state, how string) (_ none, err error) {
 	switch how {
 	case "large":
 		c.Put("large", make([]byte, 3<<20))
+	case "large, then drain":
+		c.Put("large", make([]byte, 3<<20))
+		for _, left := c.Get("failed"); left; _, left = c.Get("failed") {
+			c.Delete("failed")
+		}
 	case "panic":
 		panic("a bug")
 	default:
 		err = errors.New("no")
 	}
 	return none{}, err
+}
+
+func hang(*actor.Context, *state, []byte) ([]byte, error) {
+	fmt.Println("hanging")
+	select {}
 }
 
 // exitIf ends the host, as a fatal error would. Version 2 of the program is the one with the fix.
@@ -316,12 +336,23 @@ func onMessage(c *actor.Context, _ *state, conn actor.Conn, m actor.Message) err
 		c.Broadcast(actor.Text("overran"))
 	case "grow":
 		c.Put("grown", make([]byte, 1000))
+	case "keep":
+		kept.Store(&conn)
+		c.Broadcast(actor.Text("kept"))
 	case "answer late":
 		context.AfterFunc(c, func() { conn.Send(actor.Text("late")) })
 	default:
 		c.Broadcast(actor.Text(unquote(conn.Attachment()) + ": " + text))
 	}
 	return nil
+}
+
+// kept is a connection that outlives its handler, and its generation.
+var kept atomic.Pointer[actor.Conn]
+
+func sendKept(*actor.Context, *state, none) (none, error) {
+	kept.Load().Send(actor.Text("late"))
+	return none{}, nil
 }
 
 func onClose(c *actor.Context, _ *state, conn actor.Conn, code int, _ string) error {

@@ -30,8 +30,11 @@ var overloads = map[string]struct{ why, advice string }{
 
 func (a *assembly) diagnoseHosts(dc wire.DC) {
 	name, fit := a.dcName(dc), 0
-	vanished := map[string]bool{}
+	vanished, abridged := map[string]bool{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
+		for _, namespace := range a.reports[node].GetAbridged() {
+			abridged[namespace] = true
+		}
 		for _, host := range a.reports[node].GetOmens().GetVanishedHosts() {
 			vanished[host] = true
 		}
@@ -46,6 +49,10 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 		} else if !h.Draining {
 			fit++
 		}
+		if h.hungActors > 0 {
+			a.report(Warning, name, fmt.Sprintf("%s still runs handlers that it has given up on, of %s. They can save nothing, but they keep their memory.", h.Name, h.nameHung()),
+				"Read that host's log, and see what the handlers wait for. Make them heed their context or signal. Restart the host to end them.")
+		}
 		if h.Slow && !h.Silent {
 			a.report(Warning, name, h.Name+" answers much more slowly than the other hosts of its kind. It keeps its actors, and gets no new ones.",
 				"See whether it is starved of CPU or memory. Restart it to move its actors.")
@@ -54,6 +61,10 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 	if hosts := slices.Sorted(maps.Keys(vanished)); len(hosts) > 0 {
 		a.report(Warning, name, fmt.Sprintf("%s went without draining in the last five minutes: a crash, a freeze or a cut.", list(hosts)),
 			"Find out why, and see that enough hosts are left. Actors wake on those by themselves, after some seconds.")
+	}
+	if namespaces := slices.Sorted(maps.Keys(abridged)); len(namespaces) > 0 {
+		a.report(Warning, name, fmt.Sprintf("The hosts of %s are too many, or have too many kinds, to be listed in full.", list(namespaces)),
+			"They serve all the same. If a tenant should not have so many, limit its `connections`, or suspend it.")
 	}
 	if fit == 0 {
 		a.report(Warning, name, fmt.Sprintf("%s has no host that takes actors, so none that is homed there can wake.", name), "Start a host there.")
@@ -120,8 +131,22 @@ func (a *assembly) diagnoseHold() {
 	for _, report := range a.reports {
 		if slices.ContainsFunc(report.Leaders, (*wire.LeaderReport).GetHolding) {
 			a.report(Warning, "", "Actors that have lost their state are held for a restore: their calls fail with `held_for_restore`.",
-				"Run `berth restore FILE...` with the backups that you have, if any. Then `berth restore release` lets the rest go on without their state.")
+				"Run `berth restore FILE...` with the backups that you have, if any. Then `berth restore release --afresh` lets the rest go on without their state.")
 			return
 		}
 	}
+}
+
+func (h Host) nameHung() string {
+	var names []string
+	for _, key := range h.hungKeys {
+		names = append(names, fmt.Sprintf("%q", key))
+	}
+	switch named := uint64(len(names)); {
+	case named == 0:
+		return "some actors"
+	case h.hungActors > named:
+		names = append(names, fmt.Sprintf("%d more", h.hungActors-named))
+	}
+	return list(names)
 }

@@ -54,6 +54,10 @@ type Binding struct {
 	Holds bool `protobuf:"varint,110,opt,name=holds,proto3" json:"holds,omitempty"`
 	// Only under that key. By datacenter: an operator has released the losses that were found or declared up to this life.
 	ReleasedLives []uint32 `protobuf:"varint,112,rep,packed,name=released_lives,json=releasedLives,proto3" json:"released_lives,omitempty"`
+	// Only under that key. As released_lives, for the releases that start actors afresh. See internal/home/afresh.go.
+	AfreshLives []uint32 `protobuf:"varint,114,rep,packed,name=afresh_lives,json=afreshLives,proto3" json:"afresh_lives,omitempty"`
+	// The datacenter that adopts the orphans of those losses.
+	AfreshIn uint32 `protobuf:"varint,115,opt,name=afresh_in,json=afreshIn,proto3" json:"afresh_in,omitempty"`
 	// By datacenter: the life at which the actor lost all of its state in that earlier home, or 0.
 	// Until those losses are released, it may not start afresh. See internal/directory/hold.go.
 	LostLives []uint32 `protobuf:"varint,113,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
@@ -62,8 +66,9 @@ type Binding struct {
 	// The highest of any host that the actor was placed on in its earlier homes.
 	HostVersion uint64 `protobuf:"varint,100,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
 	// By datacenter: when the actor last left it, by a move or as an orphan, in milliseconds since 1970, or 0.
-	// Only backups read it.
 	LeftAt []uint64 `protobuf:"varint,111,rep,packed,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	// The found_at of each Loss of a second copy for which an earlier home has marked the actor's state.
+	SecondCopies []uint64 `protobuf:"varint,160,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
 	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
 	Stays         []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -191,6 +196,20 @@ func (x *Binding) GetReleasedLives() []uint32 {
 	return nil
 }
 
+func (x *Binding) GetAfreshLives() []uint32 {
+	if x != nil {
+		return x.AfreshLives
+	}
+	return nil
+}
+
+func (x *Binding) GetAfreshIn() uint32 {
+	if x != nil {
+		return x.AfreshIn
+	}
+	return 0
+}
+
 func (x *Binding) GetLostLives() []uint32 {
 	if x != nil {
 		return x.LostLives
@@ -219,6 +238,13 @@ func (x *Binding) GetLeftAt() []uint64 {
 	return nil
 }
 
+func (x *Binding) GetSecondCopies() []uint64 {
+	if x != nil {
+		return x.SecondCopies
+	}
+	return nil
+}
+
 func (x *Binding) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
@@ -228,9 +254,14 @@ func (x *Binding) GetStays() []*Stay {
 
 // Destroy says which actor a destroy ended.
 type Destroy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The leader that proposed it, and when, in seconds on that leader's monotonic clock. See internal/home/destroys.go.
+	Datacenter    uint32 `protobuf:"varint,3,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	Life          uint32 `protobuf:"varint,4,opt,name=life,proto3" json:"life,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	ProposedAt    int64  `protobuf:"varint,6,opt,name=proposed_at,json=proposedAt,proto3" json:"proposed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +308,34 @@ func (x *Destroy) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Destroy) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
+	}
+	return 0
+}
+
+func (x *Destroy) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Destroy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Destroy) GetProposedAt() int64 {
+	if x != nil {
+		return x.ProposedAt
+	}
+	return 0
 }
 
 // Stay covers all the time that an actor has spent in one earlier home. Its numbers are lives of that home.
@@ -353,7 +412,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xa0\x04\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\x86\x05\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -371,16 +430,26 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	" \x03(\x06R\x05moves\x12.\n" +
 	"\bdestroys\x18\x93\x01 \x03(\v2\x11.berth.v1.DestroyR\bdestroys\x12\x14\n" +
 	"\x05holds\x18n \x01(\bR\x05holds\x12%\n" +
-	"\x0ereleased_lives\x18p \x03(\rR\rreleasedLives\x12\x1d\n" +
+	"\x0ereleased_lives\x18p \x03(\rR\rreleasedLives\x12!\n" +
+	"\fafresh_lives\x18r \x03(\rR\vafreshLives\x12\x1b\n" +
+	"\tafresh_in\x18s \x01(\rR\bafreshIn\x12\x1d\n" +
 	"\n" +
 	"lost_lives\x18q \x03(\rR\tlostLives\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
-	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"/\n" +
+	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
+	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"{\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18\x03 \x01(\rR\n" +
+	"datacenter\x12\x12\n" +
+	"\x04life\x18\x04 \x01(\rR\x04life\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vproposed_at\x18\x06 \x01(\x03R\n" +
+	"proposedAt\"{\n" +
 	"\x04Stay\x12\x1e\n" +
 	"\n" +
 	"datacenter\x18\x01 \x01(\rR\n" +

@@ -18,6 +18,8 @@ type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number; 
 
 const name = process.argv[2] as string;
 let overran = false;
+/** A connection that outlives its handler, and its generation. */
+let kept: { send(message: string): void } | undefined;
 
 function note(c: C, event: string): void {
   c.state.log += `${event};`;
@@ -54,11 +56,17 @@ function exitIf(poison: boolean): void {
   process.exit(3);
 }
 
+function onStateLost(c: C): void {
+  console.log(`told ${c.key}`);
+  c.state.count += 1000;
+  if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
+}
+
 const probe = actor({
   name,
   state: { count: 0, log: "" },
   attachment: "",
-  callTimeout: 9000,
+  callTimeout: Number(process.env.PROBE_CALL_TIMEOUT_MS ?? 9000),
   methods: {
     add,
     get: (c) => c.state,
@@ -83,9 +91,15 @@ const probe = actor({
     fail(c, how: string) {
       add(c);
       c.kv.put("failed", "");
-      if (how === "large") c.kv.put("large", "x".repeat(3 << 20));
-      else throw how === "panic" ? new TypeError("a bug") : new Error("no");
+      if (!how.startsWith("large")) throw how === "panic" ? new TypeError("a bug") : new Error("no");
+      c.kv.put("large", "x".repeat(3 << 20));
+      while (how === "large, then drain" && c.kv.get("failed") !== undefined) c.kv.delete("failed");
     },
+    hang() {
+      console.log("hanging");
+      return new Promise<void>(() => {});
+    },
+    sendKept: () => kept?.send("late"),
     crash: () => exitIf(true),
     async pause(c, ms: number) {
       await sleep(ms);
@@ -160,10 +174,7 @@ const probe = actor({
     exitIf(c.key === "crash-on-destroy");
     return c.actor<Self>(name, "witness").call.relay({});
   },
-  onStateLost(c) {
-    c.state.count += 1000;
-    if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
-  },
+  ...(name.endsWith("-bare") ? {} : { onStateLost }),
   async onAlarm(c, { name, payload, failures }) {
     if (name === "flush") return flush(c, failures);
     exitIf(name === "crash");
@@ -184,7 +195,9 @@ const probe = actor({
       overran = true;
       await once(c.signal, "abort");
     }
-    if (message === "bye") connection.close(4000, "bye");
+    if (message === "keep") kept = connection;
+    if (message === "keep") c.broadcast("kept");
+    else if (message === "bye") connection.close(4000, "bye");
     else if (message === "fail") throw new Error("no");
     else if (message === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));
     else if (message === "answer late") setTimeout(() => connection.send("late"));
