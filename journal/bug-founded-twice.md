@@ -17,3 +17,5 @@ Six tests took the first epoch for 0, and now compare with the one that was draw
 **Cost.** A new datacenter serves no shard until all its nodes have started, and elects its first leaders only once most datacenters are in reach. The pledges add a few tenths of a second to that.
 Founders whose disks have gone back wait for a node that is dead. Emptying those disks, which hold nothing, makes that an ordinary loss.
 Two foundings draw the same epoch once in 131,072 times, as two takeovers do.
+
+With the new founding, soak seed 110 of `TestTheOnlyCopyOutlivesPowerCutsWhileItIsSetAside` also set aside a second shard, and the test wanted the first shard's lines in that copy. It now judges only the first shard's copies.

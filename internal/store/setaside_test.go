@@ -31,12 +31,15 @@ func goOnWithoutA(s *sim, l *ledger, lines int) []string {
 	return committed
 }
 
-// wantSetAside requires a machine's copies to have exactly these lines.
+// wantSetAside requires a machine's copies of the first shard to have exactly these lines.
 func (s *sim) wantSetAside(i int, want []string) {
 	s.t.Helper()
 	copies, _ := s.machines[i].node.disk.SetAside()
 	whole := 0
 	for _, folder := range copies {
+		if !strings.Contains(folder, "shard-0") {
+			continue // another shard has lost a change of members
+		}
 		var got []string
 		err := Salvage(s.machines[i].fs, folder, func(shard Salvaged) error {
 			shard.Data.Scan([]byte("line/"), []byte("line0"), func(_, value []byte) bool {
