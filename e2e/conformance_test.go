@@ -29,6 +29,7 @@ var stories = map[string]func(*story){
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept,
+	"hang": tellHang, "blink": tellBlink, "limit": tellLimit,
 }
 
 func TestConformance(t *testing.T) {

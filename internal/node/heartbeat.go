@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/health"
 	"berth.dev/berth/internal/wire"
 )
@@ -28,6 +29,8 @@ type hostHeartbeats struct {
 	// These are set by the first heartbeat.
 	size       uint32
 	kept       int      // what it is charged for
+	kinds      []string // of its methods, in order
+	kindBytes  int      // what those take in a Report
 	namespaces []string // of its methods: only a host with no token can have several
 }
 
@@ -40,6 +43,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	if !h.guest.hosts(m.Methods...) {
 		return
 	}
+	m.HungKeys = h.ownKeys(m.HungKeys)
 	before := h.last.Load()
 	if before == nil {
 		if !h.keep(m) {
@@ -60,11 +64,26 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
+	current := n.namespaces.Current()
 	for _, l := range n.leaders {
-		if n.view.Load().Leader(n.self.DC(), l.shard) == n.self {
+		switch {
+		case n.view.Load().Leader(n.self.DC(), l.shard) != n.self:
+		case current:
 			l.post(h.from, f)
+		default: // an operator may have stopped the host, so it gets no lease; but it may know that the shard's disks have gone back
+			h.guest.Send(wire.Frame{From: n.self, Shard: l.shard, Body: new(wire.Witness)})
 		}
 	}
+}
+
+// ownKeys bounds what a host can make the node keep, and keeps it from blaming another namespace's actors in the status.
+func (h *hostHeartbeats) ownKeys(keys []string) (own []string) {
+	for _, key := range keys[:min(len(keys), wire.MaxHungKeys)] {
+		if len(key) <= wire.MaxKey+2*(wire.MaxName+1) && h.guest.pass.NeedKey(auth.Run, key) == nil {
+			own = append(own, key)
+		}
+	}
+	return own
 }
 
 // keep charges the namespace for a host's first heartbeat, which stays in memory until release. It reports whether there is room.
@@ -87,6 +106,12 @@ func (h *hostHeartbeats) meet(f wire.Frame, m *wire.Heartbeat) {
 		if !slices.Contains(h.namespaces, namespace) {
 			h.namespaces = append(h.namespaces, namespace)
 		}
+		h.kinds = append(h.kinds, wire.KindOf(method))
+	}
+	slices.Sort(h.kinds)
+	h.kinds = slices.Clone(slices.Compact(h.kinds))
+	for _, kind := range h.kinds {
+		h.kindBytes += len(kind) + fieldOverhead
 	}
 }
 

@@ -235,6 +235,11 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.Hosts = tmpContainer
 	}
+	if rhs := m.Abridged; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Abridged = tmpContainer
+	}
 	if rhs := m.Tallies; rhs != nil {
 		tmpContainer := make([]*Tally, len(rhs))
 		for k, v := range rhs {
@@ -423,10 +428,16 @@ func (m *HostReport) CloneVT() *HostReport {
 	r.Full = m.Full
 	r.Slow = m.Slow
 	r.HostVersion = m.HostVersion
+	r.HungActors = m.HungActors
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Kinds = tmpContainer
+	}
+	if rhs := m.HungKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HungKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1067,6 +1078,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.Abridged) > 0 {
+		for iNdEx := len(m.Abridged) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Abridged[iNdEx])
+			copy(dAtA[i:], m.Abridged[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Abridged[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if m.NoRoomForSnapshot {
 		i--
 		if m.NoRoomForSnapshot {
@@ -1591,6 +1611,24 @@ func (m *HostReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HungKeys) > 0 {
+		for iNdEx := len(m.HungKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HungKeys[iNdEx])
+			copy(dAtA[i:], m.HungKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HungKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.HungActors != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HungActors))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HostVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostVersion))
 		i--
@@ -2101,6 +2139,12 @@ func (m *Report) SizeVT() (n int) {
 	if m.NoRoomForSnapshot {
 		n += 2
 	}
+	if len(m.Abridged) > 0 {
+		for _, s := range m.Abridged {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Slow {
 		n += 3
 	}
@@ -2309,6 +2353,15 @@ func (m *HostReport) SizeVT() (n int) {
 	}
 	if m.HostVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostVersion))
+	}
+	if m.HungActors != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HungActors))
+	}
+	if len(m.HungKeys) > 0 {
+		for _, s := range m.HungKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4025,6 +4078,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoRoomForSnapshot = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Abridged = append(m.Abridged, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -5273,6 +5358,57 @@ func (m *HostReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungActors", wireType)
+			}
+			m.HungActors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HungActors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HungKeys = append(m.HungKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

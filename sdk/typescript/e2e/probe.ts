@@ -56,11 +56,17 @@ function exitIf(poison: boolean): void {
   process.exit(3);
 }
 
+function onStateLost(c: C): void {
+  console.log(`told ${c.key}`);
+  c.state.count += 1000;
+  if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
+}
+
 const probe = actor({
   name,
   state: { count: 0, log: "" },
   attachment: "",
-  callTimeout: 9000,
+  callTimeout: Number(process.env.PROBE_CALL_TIMEOUT_MS ?? 9000),
   methods: {
     add,
     get: (c) => c.state,
@@ -85,8 +91,13 @@ const probe = actor({
     fail(c, how: string) {
       add(c);
       c.kv.put("failed", "");
-      if (how === "large") c.kv.put("large", "x".repeat(3 << 20));
-      else throw how === "panic" ? new TypeError("a bug") : new Error("no");
+      if (!how.startsWith("large")) throw how === "panic" ? new TypeError("a bug") : new Error("no");
+      c.kv.put("large", "x".repeat(3 << 20));
+      while (how === "large, then drain" && c.kv.get("failed") !== undefined) c.kv.delete("failed");
+    },
+    hang() {
+      console.log("hanging");
+      return new Promise<void>(() => {});
     },
     sendKept: () => kept?.send("late"),
     crash: () => exitIf(true),
@@ -163,10 +174,7 @@ const probe = actor({
     exitIf(c.key === "crash-on-destroy");
     return c.actor<Self>(name, "witness").call.relay({});
   },
-  onStateLost(c) {
-    c.state.count += 1000;
-    if (c.backupTime !== undefined) note(c, `restored ${c.backupTime}`);
-  },
+  ...(name.endsWith("-bare") ? {} : { onStateLost }),
   async onAlarm(c, { name, payload, failures }) {
     if (name === "flush") return flush(c, failures);
     exitIf(name === "crash");

@@ -48,6 +48,7 @@ export class ActorConnection implements Connection<unknown> {
   close(code = 1000, reason = ""): void {
     if (isLate(this.#turn, this.#program, "close")) {
       loseSend(this.#turn.actor, this.id);
+      close(this.#turn, this.id, 1000, ""); // this is never saved, but a loop that closes every connection must see it
       return;
     }
     if (code !== 1000 && !(Number.isInteger(code) && code >= 3000 && code <= 4999)) {
