@@ -222,6 +222,7 @@ func tellFail(s *story) {
 		s.Fatalf("the caller of a handler that says no gets %s", a.Body)
 	}
 	s.fails("fail", `"large"`, "too_large")
+	s.fails("fail", `"large, then drain"`, "too_large")
 	s.fails("fail", `{not json`, "bad_request")
 	s.fails("missing", "", "unknown_method")
 	s.until("a handler is cut off by its caller's timeout", func() bool {

@@ -50,7 +50,7 @@ func (s *Shard) LoseBroadcast(now time.Duration, c *Call, except []string) {
 
 // lose commits a close at once if the actor runs here, so that it is numbered ahead of anything that a handler goes on to send.
 func (s *Shard) lose(now time.Duration, sender *actor, to string, except []string) {
-	s.now = now
+	s.setTime(now)
 	if a := s.actors[sender.id]; a == nil || a.phase != serving && a.phase != stopping {
 		s.reportLoss(sender, to, except)
 	} else if s.closeLate(a, to, except) {
