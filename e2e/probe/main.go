@@ -30,20 +30,13 @@ type none = struct{}
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-<<<<<<< HEAD
 	lost := onStateLost
 	if strings.HasSuffix(os.Args[1], "-bare") {
 		lost = nil
 	}
-=======
->>>>>>> ready/backups
 	callTimeout, err := time.ParseDuration(cmp.Or(os.Getenv("PROBE_CALL_TIMEOUT_MS"), "9000") + "ms")
 	if err != nil {
 		log.Fatal(err)
-	}
-	lost := onStateLost
-	if strings.HasSuffix(os.Args[1], "-bare") {
-		lost = nil
 	}
 	err = actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
 		Name:        os.Args[1],
