@@ -56,6 +56,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [Faults on real processes, and real losses of power](real-faults.md)
 - [An audit from the outside](audit.md), [a second with sockets, alarms and streams](audit-second.md), [that on separate machines](audit-machines.md), and [one of old disks and dead nodes](audit-old-disks.md)
 - [Holding the cluster to its promises](audit-promises.md)
+- [Tests that raced](tests-that-raced.md)
+- Suspicions, proved or dismissed: [of the SDKs](sdk-suspicions.md), and [of access and operations](suspicions-of-access.md)
 - [Reading the core as a newcomer](reading-the-core.md)
 
 **Speed**
@@ -96,74 +98,52 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
-- [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms serves a third of what it could
-- [backup-precedes-witness](bug-backup-precedes-witness.md): A backup can replace the only file with writes whose loss is not yet known
-- [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
-- [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets keep memory that is not counted
-- [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` is taken for an empty one
-- [exception-text-leaks](bug-exception-text-leaks.md): The text of an unexpected exception reaches the caller
-- [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor loses writes and is not told
-- [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
-- [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor
-- [ignored-writes-spin](bug-ignored-writes-spin.md): A loop that empties a queue can hang its host
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant can use up a shard's limits
-- [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
-- [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost is not woken
-- [method-list-full](bug-method-list-full.md): One bad host can fill its namespace's list of methods
-- [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that leads to two running machines can let both act as one node
-- [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that is repeated after 16 later ones destroys the key's actor
-- [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard takes a datacenter out of its load balancer
-- [overload-not-refused](bug-overload-not-refused.md): Overload is not always refused in time
-- [overwrites-run-out](bug-overwrites-run-out.md): A shard lets only 1,000 intact actors be overwritten
-- [partial-declaration](bug-partial-declaration.md): A declaration of loss can fail after some shards have saved it
-- [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
-- [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherits are not counted
-- [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release can cover a loss that nobody has seen
-- [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads makes some fail
-- [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica may never end
-- [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject is still served
-- [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage reads nothing from a store that lacks a file
-- [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
-- [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
-- [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasts its authority
-- [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant can make a datacenter look down
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
-- [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state can still lose fields with no error
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
-- [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` can report a loss that did not happen
 - [wake-hook-needs-room](bug-wake-hook-needs-room.md): A read fails if its actor's hook for waking has no room
 
 **Bugs that are fixed**
 
+- [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
+- [busy-replacement-unnoticed](bug-busy-replacement-unnoticed.md): A replaced machine opened its store if its replacement was slow to answer
+- [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
 - [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
 - [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
 - [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
 - [client-loses-its-nodes](bug-client-loses-its-nodes.md): The TypeScript client lost its nodes
 - [client-reuses-buffer](bug-client-reuses-buffer.md): The TypeScript client sent other bytes than it was given
+- [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets kept memory that was not counted
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
+- [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` was taken for an empty one
 - [deposed-leader-state](bug-deposed-leader-state.md): A deposed leader gave a host old state
 - [destroy-skips-hook](bug-destroy-skips-hook.md): Destroys skipped their hook
 - [dropped-save-hangs](bug-dropped-save-hangs.md): A home dropped an honest host's Save for ever
 - [empty-backup-replaces-good](bug-empty-backup-replaces-good.md): The next scheduled backup replaced the only good file
 - [evicted-handler-sees-nothing](bug-evicted-handler-sees-nothing.md): A TypeScript handler that outlived its generation saw an empty actor
 - [examples-lose-edits](bug-examples-lose-edits.md): The examples lost edits
+- [exception-text-leaks](bug-exception-text-leaks.md): The text of an unexpected exception reached the caller
 - [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
+- [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
+- [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
 - [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
 - [host-fills-log](bug-host-fills-log.md): A host filled a node's log
+- [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor
+- [ignored-writes-spin](bug-ignored-writes-spin.md): A loop that empties a queue can hang its host
 - [inner-call-wrong-receipt](bug-inner-call-wrong-receipt.md): A call by an actor succeeded on the receipt of another body
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
@@ -172,13 +152,26 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-loss-skips-close-hook](bug-late-loss-skips-close-hook.md): A late loss left a connection that was never closed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
+- [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
+- [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
+- [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
+- [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
+- [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
+- [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
 - [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
 - [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
+- [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard took a datacenter out of its load balancer
 - [only-copy-erased](bug-only-copy-erased.md): The only copy of acknowledged writes was erased
 - [only-replica-erases-itself](bug-only-replica-erases-itself.md): An only replica erased its intact data if one small file was missing
+- [outlived-voter-counts](bug-outlived-voter-counts.md): A disk that was known to be old passed for a whole one
+- [overload-not-refused](bug-overload-not-refused.md): Overload was not always refused in time
+- [overwrites-run-out](bug-overwrites-run-out.md): A shard let only 1,000 intact actors be overwritten
+- [partial-declaration](bug-partial-declaration.md): A declaration of loss could be refused after some shards had saved it
+- [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
+- [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted
 - [proposed-life-completes-epoch](bug-proposed-life-completes-epoch.md): A life that was never committed let a vouch serve disks that lacked commits
 - [prototype-pollution](bug-prototype-pollution.md): A dictionary with no prototype came back with one
 - [read-blocks-restore](bug-read-blocks-restore.md): One read made an actor's backup unrestorable
@@ -186,17 +179,32 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
+- [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
+- [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
+- [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads made some fail
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
+- [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
+- [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
+- [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
+- [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
+- [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
+- [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
+- [stalled-body-is-final](bug-stalled-body-is-final.md): A request whose body stalled was refused for good
 - [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
+- [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
+- [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
+- [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
+- [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
+- [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
