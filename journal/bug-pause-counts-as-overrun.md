@@ -12,7 +12,7 @@ In Node.js blocking code is a gap too, and nothing says whose it was. If the pro
 
 The simulator's `overranClose` is gone, as are the sentence in P8 and the audit's three excuses for a frozen host.
 
-**Tests.** `TestACloseHooksWritesOutlastAPauseOfItsHost`, `TestAPauseOfTheHostIsNotAnOverrun` and `TestTheWritesOfAHookForSleepOutlastAPauseOfItsHost` in `internal/host`, twins in `overrun.test.ts`, and `blink` in `TestConformance`.
+**Tests.** `TestACloseHooksWritesOutlastAPauseOfItsHost`, `TestAPauseOfTheHostIsNotAnOverrun` and `TestTheWritesOfAHookForSleepOutlastAPauseOfItsHost` in `internal/host`, twins in `overrun.test.ts`, `TestAHandlersContextOutlastsAPauseOfItsHost` in `actor`, and `blink` in `TestConformance`.
 Tests that moved the clock in one jump to mean a slow handler now say that the host ran meanwhile: `pass`, `lapse`, `TestAFailedCallLeavesNoTrace`, `TestAConnectionClosesThoughItsHookHangsForAsLongAsTheKindAllows`, and `Story.wait`.
 `TestACloseHookThatOverrunsHasStillRun` now counts the runs that saved nothing.
 
