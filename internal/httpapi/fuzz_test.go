@@ -45,7 +45,9 @@ func (b *hostileBackend) Advice() string { return "" }
 func (b *hostileBackend) Vouch(context.Context, Vouch) ([]string, *wire.Error) {
 	return nil, b.refuse(operated)
 }
-func (b *hostileBackend) Hold(context.Context, bool, string) *wire.Error { return b.refuse(operated) }
+func (b *hostileBackend) Hold(context.Context, bool, bool, string) *wire.Error {
+	return b.refuse(operated)
+}
 
 func (b *hostileBackend) Define(context.Context, *wire.Namespace) ([]string, *wire.Error) {
 	return nil, b.refuse(operated)
@@ -100,7 +102,7 @@ func FuzzHandler(f *testing.F) {
 		{Role: auth.RoleAdmin, Namespace: auth.Everywhere},
 		{Role: auth.RoleClient, Namespace: "default", Actor: "counter", Prefix: "k", Allow: []string{"list", "move"}},
 	} {
-		token, _ := signer.Sign("test", "", scope, time.Now().Add(24*time.Hour))
+		token, _ := signer.Sign("test", "ann", scope, time.Now().Add(24*time.Hour))
 		tokens = append(tokens, token)
 	}
 	const stranger, admin = 0, 1
@@ -144,7 +146,7 @@ func FuzzHandler(f *testing.F) {
 	})
 }
 
-func guarded(f *testing.F) (*auth.Gate, *namespace.Set, *auth.Signer) {
+func guarded(f testing.TB) (*auth.Gate, *namespace.Set, *auth.Signer) {
 	dir, namespaces := f.TempDir(), namespace.NewSet([]string{"default", "other"})
 	namespaces.MarkComplete()
 	signer, err := auth.NewSigner(dir + "/key")

@@ -9,8 +9,10 @@ package httpapi
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"sync"
+	"time"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/limit"
@@ -31,6 +33,8 @@ type Backend interface {
 	// Stream is Submit for a call that streams. If the reply says Opened, receive then gets
 	// each part, and does not block; and flow, which neither of the two may call, answers them.
 	Stream(req *wire.Request, done func(reply *wire.Reply, flow func(*wire.Flow)), receive func(*wire.Part))
+	// Log is the node's.
+	Log() *slog.Logger
 	// Ready says what the node waits for, if anything. No other node should be stopped meanwhile.
 	Ready() error
 	// Serving says why the node should get no traffic, if it should not.
@@ -96,7 +100,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) (admitted bool) 
 		refuse(w, wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it"))
 	default:
 		if t.pass = h.admit(w, r, route, t); t.pass != nil {
-			route.serve(h, w, r, t)
+			h.serveAdmitted(w, r, route, t)
 		}
 	}
 	return t.pass != nil
@@ -109,6 +113,12 @@ func submits(op wire.Op) serveFunc {
 
 func (h *handler) serveActor(w http.ResponseWriter, r *http.Request, t target, op wire.Op) {
 	req, err := parseRequest(w, r, t, op)
+	if err == nil {
+		err = t.pass.NeedHome(req)
+	}
+	if err == nil && r.ContentLength != 0 { // its caller may have held the body back until it was shut out
+		err = h.gate.Lapsed(t.pass, "", time.Now())
+	}
 	if err != nil {
 		refuse(w, err)
 		return

@@ -36,7 +36,7 @@ const (
 // A nil meter, for a handler that is not under NewServer, charges nothing.
 type meter struct {
 	net.Conn
-	stranger *limit.Stranger
+	stranger atomic.Pointer[limit.Stranger]
 	secure   bool
 	begun    atomic.Bool                   // it has asked the strangers' budget for the first time
 	tenant   atomic.Pointer[limit.Account] // nil for a stranger
@@ -51,7 +51,8 @@ func newMeter(raw net.Conn, secure bool) *meter {
 	if secure {
 		handshake = limit.HandshakePrice
 	}
-	m := &meter{Conn: raw, secure: secure, stranger: limit.Strangers().Enter(raw, handshake, maxStrangersWait)}
+	m := &meter{Conn: raw, secure: secure}
+	m.stranger.Store(limit.Strangers().Enter(raw, handshake, maxStrangersWait))
 	m.open, m.closed = context.WithCancel(context.Background())
 	return m
 }
@@ -110,7 +111,7 @@ func (m *meter) pay(price time.Duration) bool {
 	}
 	var err error
 	if tenant := m.tenant.Load(); tenant == nil {
-		err = m.stranger.Pay(price)
+		err = m.stranger.Load().Pay(price)
 		// Under TLS the handshake fails instead, which also tells the caller that its request was not taken.
 		if first := !m.begun.Swap(true); first && !m.secure && errors.Is(err, context.DeadlineExceeded) {
 			writeProblem(m.Conn, wire.Errorf(wire.CodeOverloaded, "too many new connections are waiting for this node"))
@@ -153,7 +154,7 @@ func (m *meter) account() *limit.Account {
 	if tenant := m.tenant.Load(); tenant != nil {
 		return tenant
 	}
-	return m.stranger.Account()
+	return m.stranger.Load().Account()
 }
 
 // payload reads a body or a message, whose bytes are no waste.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 
 	"berth.dev/berth/internal/auth"
 	"berth.dev/berth/internal/gateway"
@@ -34,6 +35,9 @@ func (n *node) Stream(request *wire.Request, done func(*wire.Reply, func(*wire.F
 // Gate implements httpapi.Connector.
 func (n *node) Gate() *auth.Gate { return n.gate }
 
+// Log implements httpapi.Backend.
+func (n *node) Log() *slog.Logger { return n.log }
+
 // Namespaces implements httpapi.Backend.
 func (n *node) Namespaces() *namespace.Set { return n.namespaces }
 
@@ -64,7 +68,7 @@ func (n *node) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *w
 }
 
 // Hold implements httpapi.Backups.
-func (n *node) Hold(ctx context.Context, on bool, only string) *wire.Error {
-	n.log.Warn("an operator says whether actors that have lost their state wait for a restore", "hold", on)
-	return n.admin.Hold(ctx, on, only)
+func (n *node) Hold(ctx context.Context, on, afresh bool, only string) *wire.Error {
+	n.log.Warn("an operator says whether actors that have lost their state wait for a restore", "hold", on, "afresh", afresh)
+	return n.admin.Hold(ctx, on, afresh, only)
 }
