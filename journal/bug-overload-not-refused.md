@@ -18,3 +18,8 @@ The 6,827 timeouts of the benchmark were all at one node, in a run that froze on
 ## The runs
 
 `agents.json`, cut to 35 s and 120,000 actors at scale 0.08, saturated the four cores of its cluster. In two runs, 9,013 operations a second were answered. None failed or timed out, the sweep included, and no node took more than 718 MiB.
+
+`surge.json` ran three times over HTTP at scale 0.016, with a surge of 20 s and no frozen node. The surging datacenter's nodes shared one core. Of about 7,600 requests a second, a third to two thirds were refused, all as `overloaded`, and none timed out.
+The slowest refusals took 9.3, 6.4 and 5.6 s. Nothing failed later than a second after the surge, and no node took more than 769 MiB.
+
+Both were on `c4ea28aa`, on a quiet machine. No surge before the fix got as far as its report, and `agents.json` failed nothing before it either, so these do not show how much it helped. Neither workload was run at full length, or under TLS.
