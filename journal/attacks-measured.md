@@ -183,3 +183,18 @@ The last column ran at load averages of 210 to 280. We have not explained the 1,
 | Steal, s | 180, 17, 3 | 49, 24, 51 |
 
 The medians differ by 1.8%, and the pairs by -3.8%, +1.8% and +4.5%. This compares all changes between the two commits, and not only the defenses.
+
+## After limits were shared among namespaces
+
+One run of each attack but `large-backup` and `poison-call`, on `32b96246`, with `-for 5s -cores 28,29 -other-cores 22-27`.
+Other work kept the machine's load average between 104 and 229, so the latencies say nothing about the target: with no attack, the victim's p99 was 96 ms.
+
+- **None of the victim's writes failed,** of about 520 in each of the 34 runs. Its p99 was between 31 and 457 ms, and the node's peak was 710 MiB.
+- **Four new callers and three health checks failed,** in three runs. The first failure of each kind was a connection that was reset, and the slowest of them took 5 s.
+  Each of those attacks opens 2,000 connections or more at once from the victim's own address, which is [a known limit](../docs/operations/limits.md#what-is-not-limited). We did not repeat them on a quiet machine.
+
+| Attack | New callers that failed | Health checks that failed |
+|---|---|---|
+| `unread-streams` | 1 of 31 | 0 of 13 |
+| `unread-responses` | 2 of 30 | 2 of 13 |
+| `slow-headers` | 1 of 28 | 1 of 12 |

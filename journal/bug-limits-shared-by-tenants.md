@@ -18,4 +18,4 @@ On a cluster, in the soak, `TestOneUsersFlowsCannotDisconnectAHost`.
 
 **Cost.** With n namespaces that each take all they can, a shard holds up to 1 + ln(n) times a limit.
 
-**What is left.** The cursor that goes back is one for all namespaces. So an alarm that could not run when it was due can still wait behind another namespace's backlog.
+**What is left.** The cursor that goes back is one for all namespaces. So an alarm that could not run when it was due can [still wait](bug-late-alarms-wait-for-others.md) behind another namespace's backlog.

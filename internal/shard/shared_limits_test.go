@@ -2,9 +2,11 @@ package shard
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -108,4 +110,42 @@ func TestOneNamespaceCannotHoldUpAnothersAlarms(t *testing.T) {
 
 	answers = true
 	alarms.wantRung(t, 6*time.Second, len(keys)+1, len(keys)+1) // also those that were passed over
+}
+
+// The neighbour's host answers no ring either, so after 13 s its alarm is left to be rung again, which takes 2 s more.
+func TestOneNamespaceCannotHoldUpAnothersLateAlarms(t *testing.T) {
+	if os.Getenv("BERTH_SOAK") == "" && !knownbug.Showing() {
+		t.Skip("it runs in the soak")
+	}
+	t.Parallel()
+	knownbug.Expect(t, "late-alarms-wait-for-others")
+	if late := lastRingBeside(t, 100); late < 14*time.Second {
+		t.Skipf("even with no backlog, the last ring comes %v after the alarm was due", late) // a failure would pass for the bug
+	}
+	if late := lastRingBeside(t, 14_000); late < 14*time.Second {
+		t.Fatalf("the alarm is not rung again: the last ring came %v after it was due", late)
+	}
+}
+
+// lastRingBeside returns when, in its first 19 s, an unanswered alarm is last rung beside so many of another namespace.
+func lastRingBeside(t *testing.T, others int) time.Duration {
+	const neighbour = kind + "neighbour"
+	s := newBackupStage(t)
+	alarms := &alarmStage{stage: s.stage, rungAt: map[string]time.Duration{}}
+	keys, _ := homeOtherTenant(s, others)
+	s.wake("neighbour")
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if m, rings := f.Body.(*wire.Ring); rings {
+			alarms.rungAt[m.Key] = s.now
+		} else {
+			s.send(f)
+		}
+	}
+	due := s.now + 100*time.Millisecond
+	for _, key := range keys {
+		alarms.setFor(key, due)
+	}
+	alarms.setFor(neighbour, due+time.Millisecond)
+	s.run(19 * time.Second)
+	return alarms.rungAt[neighbour] - due
 }
