@@ -99,6 +99,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
+- [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that is tried again can wait behind another namespace's backlog
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
