@@ -28,3 +28,20 @@ the socket was interrupted at 11,734 ms, the assertion came at 11,940 ms, and th
 Under the race detector `internal/shard` and `internal/store` took ten minutes each, mostly on one core. Their slow deterministic tests now call `t.Parallel`,
 and so do the 400 seeds of `TestCountsHoldWhileHostsLoseSingleNodes` and the 150 of `TestOneEmptyDiskAtATimeLosesNothing`. Tests that go by real time still run one at a time, before the others.
 `make test` gives each package a third of the cores, so that these do not starve `TestAudit`, which runs real processes beside them.
+
+## Runs on a busy machine
+
+All of `e2e` passed without the race detector, two clusters at a time, at a load average of about 200 on 32 cores. So did the TypeScript unit tests, three times on three cores,
+and the Go packages that go by real time, the audit among them, three times on six cores with the detector.
+
+With the detector, at a load of 170 to 300 and with up to 60% of the CPU stolen, `e2e` cannot pass: nodes stall for 20 s and more, and clusters take over two minutes to start.
+One of those failures was [a bug](bug-stalled-body-is-final.md). The others were taken for overload, and not traced one by one. Twice the test's own process ran out of its 20,000 descriptors:
+greetings time out after 1.5 s, nodes dial again at once, and the starved proxy between datacenters holds every abandoned connection.
+
+Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
+
+## What was left
+
+- `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.
+- `TestNodesKeepToTheirMemoryBudget` has one call's 10 s for its read beside the deaf clients. That is what it tests.
+- `TestPoison` must finish each story within a first quarantine, which is 18 s.
