@@ -89,6 +89,7 @@ func check(r *Record) *verdict {
 	v.listings(keys)
 	v.actors(keys)
 	v.progress()
+	v.lags()
 	return v
 }
 

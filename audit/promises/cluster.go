@@ -229,17 +229,25 @@ func (r *run) stop() {
 			r.saw(map[bool]string{true: "(R9,damaged-disk)", false: "R9"}[spoiled], "%s has: %s", filepath.Base(path), line)
 		}
 	}
-	for _, path := range glob("/*.execs") {
-		data, _ := os.ReadFile(path)
-		for line := range bytes.Lines(data) {
-			if e := new(Exec); json.Unmarshal(line, e) == nil {
-				r.rec.Execs = append(r.rec.Execs, e)
-			}
-		}
-	}
+	r.rec.Execs = r.execs()
+	r.readLags()
 	for _, path := range append(glob("/*.execs*"), glob("/*.backup*")...) {
 		os.Remove(path)
 	}
+}
+
+// execs returns what the hosts have logged so far.
+func (r *run) execs() (all []*Exec) {
+	paths, _ := filepath.Glob(r.dir + "/*.execs")
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		for line := range bytes.Lines(data) {
+			if e := new(Exec); json.Unmarshal(line, e) == nil {
+				all = append(all, e)
+			}
+		}
+	}
+	return all
 }
 
 // note records a fault, and returns it so that it can be ended.

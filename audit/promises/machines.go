@@ -104,16 +104,21 @@ func oldEpoch(r *run, d T) {
 	r.heal("an old disk", "R4", nil)
 }
 
-// fullDisk makes a datacenter's disks too small for what they hold. Its actors grow whenever they fall asleep.
-func fullDisk(r *run, d T) {
-	r.probes()
-	dc, all := r.shuffled()[0], upTo(168)
-	of := func(kind string, i int) Attempt {
-		return Attempt{Kind: kind, Class: "full", Key: fmt.Sprint("g/document-", i), DC: dc}
-	}
+const documents = 168
+
+func document(kind, name, dc string, i int) Attempt {
+	return Attempt{Kind: kind, Class: "full", Key: fmt.Sprint(name, "/document-", i), DC: dc}
+}
+
+func (r *run) grow(dc string) *Attempt {
+	return r.send(Attempt{Kind: "add", Class: "full", Key: r.freshKey(), DC: dc})
+}
+
+// fill saves large actors of one name in a datacenter, and then makes its disks too small for them.
+func (r *run) fill(dc, name string) {
 	r.phase(Phase{Name: "the disks of " + dc + " fill"}, 0, nil)
-	for _, i := range all {
-		a := of("add", i)
+	for i := range documents {
+		a := document("add", name, dc, i)
 		a.Noise = 512 << 10
 		r.insist("R8", patience, a)
 	}
@@ -123,10 +128,24 @@ func fullDisk(r *run, d T) {
 		r.configure(n, map[string]any{"disk_mb": 448})
 	}
 	r.roll(dc)
-	write := func() *Attempt { return r.send(Attempt{Kind: "add", Class: "full", Key: r.freshKey(), DC: dc}) }
-	if !within(30*sec, func() bool { return write().Code == "disk_full" }) {
+	if !within(30*sec, func() bool { return r.grow(dc).Code == "disk_full" }) {
 		r.saw("R11", "no write was refused as disk_full")
 	}
+}
+
+func (r *run) awaitRoom(dc string) {
+	if !within(60*sec, func() bool { return r.grow(dc).ok() }) {
+		r.saw("R11", "writes did not resume within a minute of the destroys: %v", r.grow(dc))
+	}
+	r.heal("full disks", "R11", nil)
+}
+
+// fullDisk makes a datacenter's disks too small for what they hold. Its actors grow whenever they fall asleep.
+func fullDisk(r *run, d T) {
+	r.probes()
+	dc, all := r.shuffled()[0], upTo(documents)
+	of := func(kind string, i int) Attempt { return document(kind, "g", dc, i) }
+	r.fill(dc, "g")
 	for _, kind := range []string{"get", "get", "destroy"} {
 		r.phase(Phase{Name: "full disks: " + kind}, 0, nil)
 		var wg sync.WaitGroup
@@ -145,8 +164,62 @@ func fullDisk(r *run, d T) {
 		wg.Wait()
 		time.Sleep(d / 2)
 	}
-	if !within(60*sec, func() bool { return write().ok() }) {
-		r.saw("R11", "writes did not resume within a minute of the destroys: %v", write())
+	r.awaitRoom(dc)
+}
+
+// fullLocks is locks on a full disk, where a host keeps its fences in memory. Each lock is asked for several times, so that the later fences follow a notice.
+// Once all have found it taken, its generation may end, and it is freed. Only then do the attempts that were held up arrive. Each write shrinks its actor, so that the disk takes it.
+func fullLocks(r *run, _ T) {
+	const locks, tries = 30, 4
+	r.probes()
+	o := r.shuffled()
+	dc, rounds := o[0], strings.Fields("cut pause cut pause cut pause")
+	lock := func(kind string, round, i, noise int) Attempt {
+		return Attempt{Order: Order{Noise: noise}, Kind: kind, Class: "lock", Key: fmt.Sprintf("%c/lock-%d-%d", "aaq"[i%3], round, i), DC: dc}
 	}
-	r.heal("full disks", "R11", nil)
+	each(upTo(len(rounds)*locks), func(i int) { r.insist("R8", patience, lock("take", i/locks, i%locks, 20_000)) })
+	r.fill(dc, "a")
+	for round, how := range rounds {
+		far, node, victim := o[1+round%4], nodeName(dc, 1+round%nodesPerDC), hostName(dc, 1+round%hostsPerDC)
+		within(20*sec, func() bool { return r.allReady(dc) })
+		each(upTo(locks), func(i int) { a := lock("get", round, i, 0); a.DC = far; r.send(a) })
+		r.phase(Phase{Name: "locks on full disks: " + how}, 0, nil)
+		undo := func() { r.do("resume", node) }
+		if how == "cut" {
+			undo = r.cut([]string{far}, o[:1], false)
+		} else {
+			r.do("pause", node)
+		}
+		answered, killed := sync.WaitGroup{}, make(chan bool)
+		var freed sync.WaitGroup
+		for i := range locks {
+			answered.Add(1)
+			freed.Go(func() {
+				each(upTo(tries), func(try int) {
+					time.Sleep(T(try) * 60 * ms)
+					take := lock("take", round, i, 100)
+					if take.Keyed = chance(0.3); how == "cut" {
+						take.DC = far
+					} else {
+						take.Node = "sdk"
+					}
+					r.send(take)
+				})
+				answered.Done()
+				if <-killed; i%2 == 0 {
+					r.send(lock("reschedule", round, i, 0))
+				}
+				r.insist("R11", patience, lock("release", round, i, 2_500))
+			})
+		}
+		answered.Wait()
+		r.do("kill", victim)
+		r.do("start", victim)
+		close(killed)
+		freed.Wait()
+		undo()
+		time.Sleep(2 * sec)
+	}
+	each(upTo(documents), func(i int) { r.insist("R11", patience, document("destroy", "a", dc, i)) })
+	r.awaitRoom(dc)
 }

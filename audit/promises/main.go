@@ -153,6 +153,9 @@ func (a *Attempt) String() string {
 		}
 	}
 	s += fmt.Sprintf(" at %s %.3f..%.3f: %s %s id=%s home=%s gen=%d", strings.Replace(a.Node, "sdk", a.DC+"-sdk", 1), a.Sent.Seconds(), a.Done.Seconds(), a.Outcome, a.Code, a.ID, a.Home, a.Gen)
+	if a.Began != 0 {
+		s += fmt.Sprintf(" client=%.3f..%.3f", a.Began.Seconds(), a.Ended.Seconds())
+	}
 	if a.Reply != nil {
 		s += fmt.Sprintf(" n=%d head=%s host=%s", a.Reply.N, a.Reply.Head, a.Reply.Host)
 	}

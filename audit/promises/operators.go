@@ -173,3 +173,87 @@ func unheld(r *run, d T) {
 		}
 	})
 }
+
+// afresh loses the state of actors that nobody calls, and their alarms with it, and releases them with --afresh while a node is upset.
+// Each must then be told within d, with no call, and only once. One that has no hook must serve.
+func afresh(r *run, d T) {
+	how := r.variant("all disks emptied", "lost and declared lost", "all disks old", "all disks emptied, and restored")
+	o := r.begin(1)
+	dc, into, n, all := o[0], o[0], nodesOf(o[0]), upTo(150)
+	sleeper := func(kind string, i int) Attempt {
+		return Attempt{Kind: kind, Class: "afresh", Key: fmt.Sprint("q/sleeper-", i), DC: dc}
+	}
+	bare := func(from, method string, i int) (int, string) {
+		return r.ask(r.pickNode(from, false), "", "POST", fmt.Sprint("namespaces/default/actors/n/apart-", i, "/call/", method), "{}")
+	}
+	each(all, func(i int) {
+		a := sleeper("add", i)
+		if i%3 == 0 { // it was born elsewhere
+			a.DC = o[1]
+		}
+		r.insist("R8", patience, a)
+		a.Kind, a.To = "move", dc
+		r.insist("R8", patience, a)
+		within(patience, func() bool { got, _ := bare(dc, "add", i); return got == 200 })
+	})
+	if strings.HasSuffix(how, "old") {
+		r.together(n...)
+		r.do("resume", n...)
+	} else if strings.HasSuffix(how, "restored") {
+		r.command("B2", "backup", "take", r.dir+"/afresh.backup", "--dc", dc)
+	}
+	each(all, func(i int) {
+		a := sleeper("set", i)
+		a.Name, a.In = "lost", time.Hour
+		r.insist("R8", patience, a)
+	})
+	time.Sleep(3 * sec) // so that the other datacenters are witnesses
+	r.phase(Phase{Name: dc + ": " + how}, 0, nil)
+	if strings.HasPrefix(how, "lost") {
+		r.destroyAll(o[:1])
+		time.Sleep(4 * sec)
+		r.declare(o[:1], o[1:])
+		into = o[1]
+	} else {
+		r.lost(dc)
+		r.power("kill", dc)
+		r.do(map[bool]string{true: "rollback", false: "wipe"}[strings.HasSuffix(how, "old")], n...)
+		r.power("start", dc)
+		within(40*sec, func() bool { return r.allReady(dc) })
+	}
+	if !strings.HasSuffix(how, "old") {
+		r.expectHeld(dc, o[1])
+	}
+	if strings.HasSuffix(how, "restored") {
+		r.command("B3", "restore", "from", r.dir+"/afresh.backup", "--dc", dc)
+	}
+	r.phase(Phase{Name: "released afresh"}, 0, nil)
+	r.rec.Held[1] = min(r.rec.Held[1], now())
+	r.command("B6", "restore", "release", dc, "--afresh", "--dc", o[1])
+	_, upset := r.upset(into)
+	upset()
+	var untold []int
+	if !within(d, func() bool {
+		time.Sleep(sec)
+		told := groupBy(r.execs(), func(e *Exec) (string, bool) { return e.Key, e.What == "told" })
+		untold = slices.DeleteFunc(slices.Clone(all), func(i int) bool { return told[sleeper("", i).Key] != nil })
+		return len(untold) == 0
+	}) {
+		r.saw("B9", "%v after the release, %d actors that had lost an alarm were not told, such as %s", d, len(untold), sleeper("", untold[0]).Key)
+	}
+	r.heal("released afresh", "R8", func() {
+		if into != dc {
+			r.replace(o[:1])
+			within(40*sec, func() bool { return r.allReady(dc) })
+		}
+	})
+	kept := map[bool]int64{true: 1}[strings.HasSuffix(how, "old") || strings.HasSuffix(how, "restored")]
+	each(all, func(i int) {
+		if a := r.insist("R8", patience, sleeper("get", i)); a.ok() && a.Reply.N != kept+1 {
+			r.saw("D6", "an actor should have %d writes, and then one of its hook: %v", kept, a)
+		}
+		if got, text := bare(o[1], "get", i); got != 200 || strings.Contains(text, `"N":`) != (kept > 0) {
+			r.saw("B9", "n/apart-%d has no hook, and should serve %d writes: %d %s", i, kept, got, text)
+		}
+	})
+}

@@ -51,6 +51,7 @@ type Attempt struct {
 	DC, Node        string // Node is "sdk" for the Go client
 	Sent, Wrote     T
 	Done            T
+	Began, Ended    T `json:",omitempty"` // when the TypeScript client was given a slow request, and answered it
 
 	Outcome        string // ok, no or maybe
 	Code, Detail   string `json:",omitempty"`
@@ -129,6 +130,7 @@ type Record struct {
 	Seed       uint64
 	TypeScript bool                      // of the hosts, and of the client that is called "sdk"
 	Stalls     [][2]T                    // when the machine itself held everything up
+	Lags       [][2]T                    // when the event loop of the TypeScript client's process did not turn
 	Load       []float64                 // the machine's load average, every 5 s
 	RTT        map[string]map[string]int // ms
 	Attempts   []*Attempt

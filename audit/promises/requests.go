@@ -135,11 +135,10 @@ func deposed(r *run, d T) {
 	r.heal("deposed leaders", "R8", nil)
 }
 
-// hangs calls a method that never returns. That may cost those calls, and nothing else.
+// hangs calls a method that never returns, 4,000 times, and then while hosts pause for less than their lease. That may cost those calls, and nothing else.
 func hangs(r *run, d T) {
 	dc := r.begin(1)[0]
-	r.phase(Phase{Name: "handlers hang", Owed: "R9"}, 0, nil)
-	each(upTo(10), func(i int) {
+	call := func(i int) {
 		a := Attempt{Kind: "add", Class: "hung", Key: fmt.Sprint("a/hung-", i), DC: dc}
 		hang := a
 		hang.Kind, hang.Timeout = "hang", 150*ms
@@ -148,7 +147,19 @@ func hangs(r *run, d T) {
 			r.send(hang)
 		}
 		r.insist("R9", d, a)
-	})
+	}
+	r.phase(Phase{Name: "handlers hang", Owed: "R9"}, 0, nil)
+	each(upTo(200), call)
+	r.phase(Phase{Name: "handlers hang, and hosts pause"}, 0, nil)
+	var wg sync.WaitGroup
+	wg.Go(func() { each(upTo(30), call) })
+	for _, h := range hostsOf(dc) {
+		time.Sleep(r.between(100*ms, 500*ms))
+		r.do("pause", h)
+		time.Sleep(r.between(200*ms, sec))
+		r.do("resume", h)
+	}
+	wg.Wait()
 	r.heal("hangs", "R9", nil)
 }
 
@@ -198,5 +209,29 @@ func lateWrites(r *run, _ T) {
 			}
 		}
 		r.saw("D12", "no host logged the late write of %s", a.Key)
+	})
+	r.lateSends(dc)
+}
+
+// lateSends has handlers send on a socket 2 s after they have returned. By then the actor sleeps, has been rescheduled or has moved.
+// The message must not arrive, and the socket must close and say so.
+func (r *run) lateSends(dc string) {
+	r.phase(Phase{Name: "late sends", Owed: "W2"}, 0, nil)
+	each(upTo(24), func(i int) {
+		key, meanwhile := fmt.Sprint("s/apart-late-", i), []string{"call/get", "reschedule", "move"}[i%3]
+		path := "namespaces/default/actors/" + key
+		r.ask(r.pickNode(dc, false), "", "PUT", path, "")
+		s, err := r.listen(r.pickNode(dcs[i%5], false), key, "")
+		if err != nil {
+			r.saw("W2", "%s: %v", key, err)
+			return
+		}
+		defer s.Close()
+		s.send(Order{Name: "apart", Seq: 1, In: 2 * sec})
+		time.Sleep(sec)
+		r.ask(r.pickNode(dc, false), "", "POST", path+"/"+meanwhile, map[bool]string{true: `{"home":"` + pick(except(dc)) + `"}`, false: "{}"}[meanwhile == "move"])
+		if code, heard := s.end(patience); code != 1012 || strings.Contains(heard, "too late") {
+			r.saw("W2", "after %s and a late send, the socket to %s got %q, and ended with %d", meanwhile, key, heard, code)
+		}
 	})
 }

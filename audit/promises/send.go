@@ -93,7 +93,9 @@ func (r *run) sendFor(a Attempt, wait T) *Attempt {
 	ctx, cancel := context.WithTimeout(context.Background(), wait)
 	defer cancel()
 	req := r.request(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { wrote.Store(int64(now())) }}), &a)
-	a.Sent = now()
+	if a.Sent = now(); a.Node == "sdk" {
+		req.Header.Set("Audit-Sent", fmt.Sprint(int64(a.Sent)))
+	}
 	var data []byte
 	resp, err := client.Do(req)
 	if err == nil {

@@ -4,9 +4,8 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -16,20 +15,7 @@ func tenants(r *run, _ T) {
 	o := r.begin(0)
 	cli := func(args ...string) string { out, err := r.cli(args...); must(err); return strings.TrimSpace(out) }
 	ask := func(dc, token, method, path, body string, headers ...string) (int, string) {
-		req, _ := http.NewRequest(method, r.nodes[r.pickNode(dc, false)].URL+"/v1/"+path, strings.NewReader(body))
-		for i := 0; i < len(headers); i += 2 {
-			req.Header.Set(headers[i], headers[i+1])
-		}
-		if token != "" {
-			req.Header.Set("Authorization", "Bearer "+token)
-		}
-		resp, err := (&http.Client{Timeout: patience}).Do(req)
-		if err != nil {
-			return 0, err.Error()
-		}
-		defer resp.Body.Close()
-		data, _ := io.ReadAll(resp.Body)
-		return resp.StatusCode, string(data)
+		return r.ask(r.pickNode(dc, false), token, method, path, body, headers...)
 	}
 	expect := func(promise string, status int, token, method, path, body string, headers ...string) {
 		each(dcs, func(dc string) {
@@ -133,4 +119,64 @@ func tenants(r *run, _ T) {
 		r.saw("S9", "a destroy over the quota: %d %s", got, text)
 	}
 	cli("namespace", "set", "default", "--limit", "actors=0")
+}
+
+// revoked revokes a subject while a node, or all of a datacenter's, is down or frozen. From 5 s later nothing of that subject's may be served there:
+// no request that waited in a frozen node or came as it started, and no message of a socket that was open, in either direction.
+func revoked(r *run, d T) {
+	o := r.begin(1)
+	dc := o[0]
+	for round, how := range []struct {
+		verb, undo string
+		nodes      int
+	}{{"pause", "resume", 1}, {"kill", "start", 1}, {"pause", "resume", nodesPerDC}, {"kill", "start", nodesPerDC}} {
+		away, subject := r.nodesAtRandom(dc)[:how.nodes], fmt.Sprint("user-", round)
+		token, err := r.cli("token", "client", "-n", "default", "--actor", "s", "--prefix", "apart-", "--subject", subject)
+		must(err)
+		token = strings.TrimSpace(token)
+		keys := []string{"s/apart-near-" + subject, "s/apart-far-" + subject}
+		call := func(node, token, key, name string) (int, string) {
+			return r.ask(node, token, "POST", "namespaces/default/actors/"+key+"/call/add", `{"Name":"`+name+`"}`)
+		}
+		var sockets []*listener
+		for i, key := range keys {
+			if !within(30*sec, func() bool { got, _ := call(r.pickNode(o[i], false), token, key, "before"); return got == 200 }) {
+				r.saw("S5", "%s was not served before its revocation", subject)
+			}
+			s, err := r.listen(away[0], key, token)
+			must(err)
+			sockets = append(sockets, s)
+		}
+		r.phase(Phase{Name: fmt.Sprint(subject, " is revoked after a ", how.verb, " of ", away)}, 0, func() { r.do(how.verb, away...) })
+		r.command("S5", "namespace", "revoke", "default", subject, "--dc", o[1])
+		time.Sleep(d)
+		call(r.pickNode(o[1], false), "", keys[1], "secret")
+		for _, s := range sockets {
+			s.send(Order{Name: "revoked", Seq: 1})
+		}
+		var wg sync.WaitGroup
+		wg.Go(func() { time.Sleep(200 * ms); r.do(how.undo, away...) })
+		for end := now() + 5*sec; now() < end; time.Sleep(5 * ms) {
+			wg.Go(func() {
+				if got, text := call(pick(away), token, pick(keys), "revoked"); got == 200 {
+					r.saw("S5", "%s was served after a %s of %v: %.100s", subject, how.verb, away, text)
+				}
+			})
+		}
+		wg.Wait()
+		for _, s := range sockets {
+			if code, heard := s.end(5 * sec); code == 0 || strings.Contains(heard, "secret") {
+				r.saw("S5", "after a %s of %v, a socket of %s got %q, and ended with %d", how.verb, away, subject, heard, code)
+			}
+		}
+		if !within(20*sec, func() bool { got, _ := call(away[0], token, keys[0], "revoked"); return got == 403 && r.allReady(dc) }) {
+			r.saw("S5", "%s does not refuse %s with 403", away[0], subject)
+		}
+	}
+	r.heal("revocations", "R8", nil)
+	for _, e := range r.execs() {
+		if e.Name == "revoked" {
+			r.saw("S5", "a handler ran for a revoked subject: %v", e)
+		}
+	}
 }

@@ -27,22 +27,22 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld"
-	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld"
+	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh"
 )
 
 // testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
 var testedBy = map[string]string{
 	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
 	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites",
-	"E12": "overload", "E13": "locks",
+	"E12": "overload", "E13": "locks fulllocks",
 	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
-	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk",
+	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
 	"B1": withBackups, "B2": withBackups, "B3": withBackups, "B4": withBackups, "B5": withBackups, "B6": withBackups,
-	"B7": "unheld oldepoch lose1 lose2 zombie", "B8": "unheld",
+	"B7": "unheld oldepoch lose1 lose2 zombie", "B8": "unheld", "B9": "afresh",
 	"H3": "routine", "H4": "tenants", "H6": "flushes",
-	"S1": "tenants", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
+	"S1": "tenants", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.

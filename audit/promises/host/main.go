@@ -239,6 +239,8 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	switch kind {
 	case "h":
 		k.OnWake, k.OnSleep, k.OnDestroy = hook("wake"), hook("sleep"), hook("destroy")
+	case "n":
+		k.OnStateLost = nil
 	case "g":
 		k.OnSleep = func(c *actor.Context, s *state) error {
 			step(kind, c, s, "sleep", order{Fat: 300_000}, nil)
@@ -266,6 +268,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			var o order
 			err := json.Unmarshal(m.Data, &o)
 			step(kind, c, s, "message", o, attached(conn, o.Name))
+			if o.In > 0 {
+				time.AfterFunc(o.In, func() { conn.Send(actor.Text("too late")) })
+			}
 			return err
 		}
 		k.OnClose = func(c *actor.Context, s *state, conn actor.Conn, _ int, _ string) error {
@@ -366,7 +371,7 @@ func main() {
 	ready := func() { _ = os.WriteFile(fmt.Sprint(os.Args[1], ".", os.Getpid(), ".ready"), nil, 0o644) }
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
-		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second)}
+		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second)}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}
