@@ -1,13 +1,15 @@
-# An alarm that is tried again can wait behind another namespace's backlog
+# An alarm that was tried again could wait behind another namespace's backlog
 
-**Open.** It is what [limits-shared-by-tenants](bug-limits-shared-by-tenants.md) left.
+It is what [limits-shared-by-tenants](bug-limits-shared-by-tenants.md) left.
 
-**How it shows.** One namespace has over 8,192 alarms due in a shard, and its hosts answer none. Another's alarm could not run when it was due, or was past its own namespace's part of those being rung.
-It is tried again only after the first namespace's earlier alarms, at about 400 a second. It is late, and is not lost.
+**How it showed.** One namespace had over 8,192 alarms due in a shard, and its hosts answered none. Another's alarm could not run when it was due.
+It was tried again only after the first namespace's earlier alarms, at about 400 a second.
 
-**Cause.** The cursor that goes back over alarms that have not run is one for all namespaces, and stops at the first alarm that it has no room for.
+**Cause.** The cursor that goes back over alarms that have not run was one for all namespaces, and stopped at the first alarm that it had no room for.
+It could not pass over those: each pass starts from the earliest, so alarms that never succeed would have kept their own namespace's later ones out for good.
 
-**What was tried.** The cursor that follows the clock now passes over such alarms. The other cannot simply do the same: each of its passes starts from the earliest, so alarms that never succeed could keep their own namespace's later ones out for good.
-A fix needs one such cursor for each namespace. That has not been tried.
+**Fix.** Each namespace has such a cursor (`home/ring.go: rear`), and they take turns. One waits only for its own namespace's room, and reads only from the first alarm that it has missed to the last.
 
-**Test.** `TestOneNamespaceCannotHoldUpAnothersLateAlarms` in `internal/shard`, in the soak, is expected to fail.
+**Test.** `TestOneNamespaceCannotHoldUpAnothersLateAlarms` in `internal/shard`, in the soak.
+
+**Cost.** The index is in order of time, so a cursor reads past other namespaces' alarms that lie between its own. Together they pass at most 100,000 a second.

@@ -18,4 +18,29 @@ On a cluster, in the soak, `TestOneUsersFlowsCannotDisconnectAHost`.
 
 **Cost.** With n namespaces that each take all they can, a shard holds up to 1 + ln(n) times a limit.
 
-**What is left.** The cursor that goes back is one for all namespaces. So an alarm that could not run when it was due can [still wait](bug-late-alarms-wait-for-others.md) behind another namespace's backlog.
+Alarms that are tried again were [fixed later](bug-late-alarms-wait-for-others.md).
+
+## Saves
+
+A host that wrote faster than the disk made its shard's leader congested, which then dropped every namespace's frames. Saves that wait to commit are now shared by the same rule, up to half of what makes a leader congested.
+A fixed rate would be wrong for most disks, while this bound lets each namespace go as fast as the disk does. `TestOneNamespacesSavesCannotShutOutAnothers` shows it.
+
+**Cost.** A namespace has 8 MiB of Saves on their way to a shard's disk, where it could have about 16. Its neighbours' writes still wait behind those, since a shard has one log.
+Three or more namespaces that flood one after another can still make a leader congested until their first Saves have committed.
+
+## One user and its namespace's account
+
+One narrowed token could hold all the memory for its namespace's large payloads, and fill the line for CPU time with 2,000 connections. Each subject of such tokens now gets a fair part of that memory, and one place in each line (`limit/users.go`).
+`users_test.go` in `internal/limit` shows both.
+
+**Cost.** A user that is alone gets four fifths of the account's memory. While CPU time is short, its connections pay one at a time.
+
+## A flood of handshakes
+
+No design avoids this one. Until its handshake has been paid for, a connection has shown nothing but its source address. If a flood has the same address as honest newcomers, a node cannot tell them apart,
+and any order serves each newcomer with the same chance as each of the flood's connections: [three were measured](charging-before-parsing.md). Taking addresses from a balancer would help only until the flood has many of them.
+Connections that are open are not affected, and a newcomer that is turned away has sent no request, so it can safely try again.
+
+## Checked independently
+
+`TestMessagesThatWaitForTheirActorShareThatRoomToo` was changed for [closed sockets](bug-closed-sockets-keep-memory.md), and is as strict as before.

@@ -10,4 +10,8 @@ A host whose methods did not fit has them tried again every 5 s, so it need not 
 
 **Tests.** `TestANamespaceCanAddAMethodAfterABadHostHasGone` and `TestARunningHostGetsItsMethodsListedOnceThereIsRoom`, in `internal/shard`.
 
-**Cost.** 16 bytes for each method of each session. In a namespace whose list is full, a method whose hosts are all down may be removed. Until one is back, its calls then fail as `unknown_method` or `unknown_name`, and not as `no_host`.
+**Cost.** 16 bytes for each method of each session. In a namespace whose list is full, a method whose hosts are all down may be removed. Once a namespace's list has been full in a datacenter, a mistyped name or method fails there as `no_host` for good, after the request's whole time.
+
+**What a review found.** A create, or a move, for a method that had been removed or left out got a final error, though its hosts were only down, or even running. The list now keeps a mark for a namespace that it has had no room for
+(`directory/catalog.go: overflowMark`), which is stored and sent to other datacenters as a method is. What is missing under a mark is refused as retryable. Calls, alarms and destroys of actors that exist go by sessions, and an orphan already got `no_host`.
+`TestAMethodThatHasMadeRoomIsNotRefusedForGood` shows it. `TestARunningHostGetsItsMethodsListedOnceThereIsRoom` demanded the final error, and now demands the retryable one.

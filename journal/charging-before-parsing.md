@@ -75,4 +75,3 @@ A frame and most bodies announce their length. A WebSocket message does not, so 
 
 - A connection's own buffers are bounded only by the number of connections. That is bounded for each subject, but a namespace may by default have far more than fit in 1 GiB.
 - Small, well-formed frames are free. Calls meet the gateway's limits, but a flood of a host's replies to nothing, or of a stream's acknowledgements, is only as slow as the node's reading.
-- One user of a namespace can use up the account for all its other users.

@@ -25,6 +25,10 @@ const (
 	maxPartBytes, partOfFree = 256 << 10, 16
 )
 
+// overflowMark is the entry that says that the catalog has had no room for some method of a namespace. It is stored and sent
+// as a method is, and never leaves. What is missing there may exist, so it is not refused with a final error.
+func overflowMark(namespace string) string { return namespace + "//" }
+
 func (d *Directory) loadCatalog() {
 	d.catalogSize = catalogSize{byNamespace: map[string]int{}, users: map[string]int{}, inUse: map[string]int{}}
 	d.t.Scan(lead.Catalog, "", nil, func(method, _ []byte) bool {
@@ -52,6 +56,11 @@ func (d *Directory) newsFor(p *peer) []string {
 	return d.methods
 }
 
+func has(sorted []string, method string) bool {
+	_, found := slices.BinarySearch(sorted, method)
+	return found
+}
+
 func anyWithPrefix(sorted []string, prefix string) bool {
 	i, _ := slices.BinarySearch(sorted, prefix)
 	return i < len(sorted) && strings.HasPrefix(sorted[i], prefix)
@@ -60,7 +69,7 @@ func anyWithPrefix(sorted []string, prefix string) bool {
 // Announce adds a host's methods, each a "namespace/name/method", to this datacenter's catalog.
 // It returns the size of the catalog if it had to rebuild that, and otherwise 0.
 func (d *Directory) Announce(methods []string) (rebuiltBytes int) {
-	var unknown, added []string
+	var unknown, added, marks []string
 	for _, method := range methods {
 		if _, known := slices.BinarySearch(d.methods, method); !known {
 			unknown = append(unknown, method)
@@ -68,15 +77,26 @@ func (d *Directory) Announce(methods []string) (rebuiltBytes int) {
 	}
 	slices.Sort(unknown)
 	unknown = slices.Compact(unknown)
+	add := func(method string) {
+		d.catalogSize.add(method)
+		added = append(added, method)
+		d.t.Write(kv.Put, lead.Catalog, method, nil, nil)
+	}
 	for _, method := range unknown {
 		if d.catalogSize.fits(method) {
-			d.catalogSize.add(method)
-			added = append(added, method)
-			d.t.Write(kv.Put, lead.Catalog, method, nil, nil)
+			add(method)
+		} else {
+			marks = append(marks, overflowMark(wire.NamespaceOf(method)))
 		}
 	}
-	if len(added) < len(unknown) {
+	if len(marks) > 0 {
 		d.t.Note("left a method out of a full catalog")
+	}
+	fitted := added // sorted
+	for _, mark := range slices.Compact(marks) {
+		if !has(d.methods, mark) && !has(fitted, mark) && d.catalogSize.total < maxCatalogBytes {
+			add(mark)
+		}
 	}
 	if len(added) == 0 {
 		return 0
@@ -116,11 +136,17 @@ func (d *Directory) MakeRoom(methods []string) (rebuiltBytes int) {
 		}
 	}
 	c, removed := &d.catalogSize, map[string]bool{}
+	var marks []string
 	for _, namespace := range slices.Sorted(maps.Keys(wanted)) {
 		// Each new method takes up to four times its length from what is free, and so a little from every namespace's part.
 		fits := func() bool { return c.hasRoom(namespace, wanted[namespace], 4*wanted[namespace]) }
 		if fits() || c.inUse[namespace] == c.byNamespace[namespace] {
 			continue
+		}
+		if mark := overflowMark(namespace); !has(d.methods, mark) { // it is shorter than any method that leaves
+			c.add(mark)
+			marks = append(marks, mark)
+			d.t.Write(kv.Put, lead.Catalog, mark, nil, nil)
 		}
 		for _, method := range d.unused(namespace) {
 			if fits() {
@@ -131,10 +157,11 @@ func (d *Directory) MakeRoom(methods []string) (rebuiltBytes int) {
 			d.t.Write(kv.Delete, lead.Catalog, method, nil, nil)
 		}
 	}
-	if len(removed) == 0 {
+	if len(removed)+len(marks) == 0 {
 		return 0
 	}
-	d.methods = slices.DeleteFunc(slices.Clone(d.methods), func(method string) bool { return removed[method] }) // the old list may be in a Renew
+	d.methods = slices.DeleteFunc(slices.Concat(d.methods, marks), func(method string) bool { return removed[method] }) // the old list may be in a Renew
+	slices.Sort(d.methods)
 	d.methodsSum = checksum(d.methods)
 	return c.total
 }
@@ -203,6 +230,9 @@ func (c *catalogSize) add(method string) {
 	namespace, _, _ := wire.SplitKey(method)
 	c.byNamespace[namespace] += len(method)
 	c.total += len(method) + methodOverhead
+	if method == overflowMark(namespace) {
+		c.use(method, 1)
+	}
 }
 
 // NeedMethod returns an error unless a datacenter runs the key's actor name, and the method if one is given.
@@ -219,13 +249,16 @@ func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
 	}
 	kind := wire.KindOf(key)
 	prefix := key[:len(kind)+1]
-	if !anyWithPrefix(methods, prefix) {
-		return wire.Errorf(wire.CodeUnknownName, "no host in %s has ever run %s", d.name(dc), kind)
-	}
-	if _, known := slices.BinarySearch(methods, prefix+method); !known && method != "" {
+	named := anyWithPrefix(methods, prefix)
+	switch {
+	case named && (method == "" || has(methods, prefix+method)):
+		return nil
+	case has(methods, overflowMark(wire.NamespaceOf(key))):
+		return wire.Errorf(wire.CodeNoHost, "no host in %s is known to run %s%s, but the namespace's list of methods there has been full", d.name(dc), prefix, method)
+	case named:
 		return wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", kind, method)
 	}
-	return nil
+	return wire.Errorf(wire.CodeUnknownName, "no host in %s has ever run %s", d.name(dc), kind)
 }
 
 // NeedHostVersion returns an error unless another datacenter has lately had a host for the key of that version or higher.

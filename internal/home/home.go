@@ -49,6 +49,7 @@ type Home struct {
 	awake    map[string]*actor // filled from the store as actors are asked for
 	changes  map[string]*change
 	changing valve.Shares // counts those
+	saving   valve.Shares // see maxSaving
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
 	tickets  tickets

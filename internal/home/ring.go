@@ -12,7 +12,7 @@ import (
 
 // To ring an actor is to wake it and tell its host that an alarm is due. The ringer reads the index with two cursors. The
 // front follows the wall clock and never waits, so alarms that cannot run hold up no others. Those stay in the index, and
-// the rear goes over them again and again.
+// the rear goes over them again and again. Each namespace has a rear of its own, which waits when the namespace has no room.
 //
 // It writes nothing that it has read off the wall clock, so a wrong clock does no harm that outlasts it.
 const (
@@ -20,12 +20,14 @@ const (
 	// So it slows down when hosts or disks do, and a call waits behind few of them.
 	ringStep   = 10 * time.Millisecond
 	ringWindow = 32
-	// The rear reads at least this many in a step.
+	// The rears read at least this many in a step.
 	rearShare = ringWindow / 4
 	// maxRings bounds those that are in line or unanswered. Namespaces share it.
 	maxRings = 8 << 10
-	// In a step the front passes over at most this many alarms of namespaces that have their share, and leaves them to the rear.
+	// In a step the front passes over at most this many alarms of namespaces that have their share, and leaves them to their rears.
+	// The rears together pass over as many of other namespaces, and each that has a turn counts for rearTurn of those.
 	maxPassed = 1 << 10
+	rearTurn  = 32
 
 	// A ring is repeated after firstRepeat, since the host's clock may be a little behind, and then after twice as long each time.
 	firstRepeat = 25 * time.Millisecond
@@ -49,13 +51,24 @@ type ringer struct {
 	front listing // all before it have been rung, or left to the rear
 	next  uint64  // none from there on is due before this
 
-	rear   listing       // "" between passes
-	missed listing       // where the next pass starts, or "" if none is needed
-	rearAt time.Duration // and when
+	rears   map[string]*rear // by namespace
+	turns   []*rear
+	passing int // those of them that are in a pass
 
 	timer   timer.Timer
 	stepped time.Duration
 }
+
+// rear goes back over the alarms of one namespace that have not run.
+type rear struct {
+	namespace string
+	pass      span          // what is left of it, or empty between passes
+	missed    span          // the next pass
+	startAt   time.Duration // and when that may start
+}
+
+// span is the listings in [from, to). It is empty if from is "".
+type span struct{ from, to listing }
 
 // ring is the effort to have one actor run its earliest alarm. It ends when a Save lists the actor anew.
 type ring struct {
@@ -101,7 +114,7 @@ func (q *ringLine) pop() *ring {
 func (h *Home) loadAlarms() {
 	k := &h.ringer
 	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(0)), noAlarm, h.stepRinger
-	k.line.byNamespace = map[string][]*ring{}
+	k.line.byNamespace, k.rears = map[string][]*ring{}, map[string]*rear{}
 	h.t.Scan(lead.Alarms, "", nil, func(first, _ []byte) bool {
 		h.onListed(listing(first))
 		return false
@@ -125,8 +138,16 @@ func (h *Home) onListed(l listing) {
 }
 
 func (k *ringer) miss(l listing) {
-	if k.missed == "" || l < k.missed {
-		k.missed = l
+	r := k.rears[l.namespace()]
+	if r == nil {
+		r = &rear{namespace: l.namespace()}
+		k.rears[r.namespace], k.turns = r, append(k.turns, r)
+	}
+	if r.missed.from == "" || l < r.missed.from {
+		r.missed.from = l
+	}
+	if l >= r.missed.to {
+		r.missed.to = l + "\x00"
 	}
 }
 
@@ -134,12 +155,12 @@ func (k *ringer) miss(l listing) {
 func (h *Home) armRinger() {
 	k, wait := &h.ringer, glanceEvery
 	switch {
-	case k.line.length > 0 || k.rear != "":
+	case k.line.length > 0 || k.passing > 0:
 		wait = 0
 	case k.next != noAlarm:
 		now := wire.Millis(h.t.Wall())
 		wait = time.Duration(min(max(k.next, now)-now, uint64(wait.Milliseconds()))) * time.Millisecond
-	case k.missed == "" && len(k.rings) == 0:
+	case len(k.rears) == 0 && len(k.rings) == 0:
 		return
 	}
 	h.t.Timers.Set(&k.timer, max(h.t.Now+wait, k.stepped+ringStep))
@@ -153,15 +174,10 @@ func (h *Home) stepRinger() {
 		h.t.Note("went back for alarms with the wall clock")
 		k.front, k.next = listing(lead.Number(now)), now
 	}
-	if k.rear == "" && h.t.Now >= k.rearAt {
-		k.rear, k.missed = k.missed, ""
-	}
-	// The rear's share comes first, since the front takes all the room that there is.
-	if k.rear != "" {
-		h.stepRear()
-	}
+	// The rears' share comes first, since the front takes all the room that there is.
+	h.stepRears()
 	if k.next <= now {
-		k.front, k.next = h.readIndex(k.front, listing(lead.Number(now+1)), 2*ringWindow, maxPassed)
+		k.front, k.next = h.readIndex(span{k.front, listing(lead.Number(now + 1))}, nil, &allowance{2 * ringWindow, maxPassed})
 	}
 	for room := ringWindow - k.recent; room > 0 && k.line.length > 0 && !h.t.Congested(); room-- {
 		if r := k.line.pop(); k.rings[r.listing] == r {
@@ -173,34 +189,57 @@ func (h *Home) stepRinger() {
 	h.armRinger()
 }
 
-func (h *Home) stepRear() {
+// allowance is how many more listings a step may line up, and pass over.
+type allowance struct{ lineUp, pass int }
+
+// stepRears lets the rears take turns, and forgets those that have nothing to do.
+func (h *Home) stepRears() {
 	k := &h.ringer
-	var next uint64
-	k.rear, next = h.readIndex(k.rear, k.front, max(rearShare, ringWindow-k.line.length), 0)
-	if next != 0 {
-		h.t.Note("went back over alarms that had not run")
-		k.rear, k.rearAt = "", h.t.Now+rearPause
+	left := allowance{max(rearShare, ringWindow-k.line.length), maxPassed}
+	for n := len(k.turns); n > 0 && left.lineUp > 0 && left.pass > 0; n-- {
+		r := k.turns[0]
+		k.turns[0], k.turns = nil, k.turns[1:]
+		if r.pass.from == "" && h.t.Now >= r.startAt {
+			if r.missed.from == "" {
+				delete(k.rears, r.namespace)
+				continue
+			}
+			r.pass, r.missed, k.passing = r.missed, span{}, k.passing+1
+		}
+		k.turns = append(k.turns, r)
+		if r.pass.from == "" || !k.shares.Admits(r.namespace, maxRings) {
+			continue
+		}
+		var next uint64
+		r.pass.from, next = h.readIndex(span{r.pass.from, min(r.pass.to, k.front)}, r, &left)
+		if left.pass -= rearTurn; next != 0 {
+			h.t.Note("went back over alarms that had not run")
+			r.pass, r.startAt, k.passing = span{}, h.t.Now+rearPause, k.passing-1
+		}
 	}
 }
 
-// readIndex lines up a number of the listings in [from, to), and may pass over some that have no room. It returns where to go on,
-// and when the first at or after to is due, or 0 if it did not get that far.
-func (h *Home) readIndex(from, to listing, limit, mayPass int) (_ listing, next uint64) {
-	next = noAlarm
+// readIndex lines up some of a span's listings, for a rear or else for the front. A rear passes over those of other namespaces,
+// and the front those that have no room. It returns where to go on, and when the first after the span is due, or 0 if it did not get that far.
+func (h *Home) readIndex(s span, r *rear, left *allowance) (from listing, next uint64) {
+	from, next = s.from, noAlarm
 	h.t.Scan(lead.Alarms, "", []byte(from), func(key, _ []byte) bool {
-		switch l := listing(key); {
-		case l >= to:
+		l := listing(key)
+		switch own := r == nil || l.namespace() == r.namespace; {
+		case l >= s.to:
 			next = max(1, l.due())
-		case limit <= 0:
+		case left.lineUp <= 0:
 			next = 0
-		case h.ringer.shares.Admits(l.namespace(), maxRings):
+		case own && h.ringer.shares.Admits(l.namespace(), maxRings):
 			h.lineUp(l)
-			from, limit = l+"\x00", limit-1
-		case mayPass > 0:
-			h.ringer.miss(l)
-			from, mayPass = l+"\x00", mayPass-1
-		default:
+			from, left.lineUp = l+"\x00", left.lineUp-1
+		case left.pass <= 0 || own && r != nil:
 			next = 0
+		default:
+			if own {
+				h.ringer.miss(l)
+			}
+			from, left.pass = l+"\x00", left.pass-1
 		}
 		return next == noAlarm
 	})

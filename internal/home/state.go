@@ -10,6 +10,10 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// maxSaving bounds the bytes of the Saves that wait to commit, each with saveOverhead. Namespaces share it. It is half of what
+// makes a leader congested, or a host that writes faster than the disk would have every namespace's frames dropped.
+const maxSaving, saveOverhead = 8 << 20, 512
+
 const (
 	// Any number of first pages may be on their way at once, so they are smaller than the rest.
 	firstPageBytes = 64 << 10
@@ -45,6 +49,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	if m.Term != h.t.Number() || !h.wellFormed(m) {
 		return
 	}
+	namespace, weight := wire.NamespaceOf(m.Key), 0
 	a := h.heardFrom(host, m.Key, m.Id, m.Generation, m.LastSave)
 	// A suspended session has no record, so on disk its actors are asleep. The host repeats the Save.
 	if a == nil || a.session.suspended() {
@@ -82,12 +87,17 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 			h.refuseSaves(a)
 			return
 		}
+		if !h.saving.Admits(namespace, maxSaving) {
+			h.t.Note("shed a message") // its host repeats it
+			return
+		}
 		size, fits := h.sizeAfter(a, m)
 		if !fits {
 			h.refuseSaves(a) // if it waited for room, the actor could not be read, moved or destroyed
 			return
 		}
-		a.saved = m.Seq
+		a.saved, weight = m.Seq, saveBytes(m)+saveOverhead
+		h.saving.Add(namespace, weight)
 		h.noteSave(a, m.Entries)
 		h.putLastSave(m.Id, this)
 		h.saveAlarm(a.binding, m.Entries)
@@ -106,7 +116,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	}
 	saved.Seal, saved.LastSave = h.t.Seal(saved.Beat), h.nameSave(m.Id, m.Generation, this)
 	if a.size != before || a.tenant != nil && h.limitsDisk(&a.tenant.space) {
-		saved.Quota = h.quota(wire.NamespaceOf(m.Key))
+		saved.Quota = h.quota(namespace)
 	}
 	arrived := h.t.Now
 	a.committing++
@@ -116,6 +126,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 			h.sendRiders(m, tickets, a.session, wire.Microseconds(h.t.Now-arrived))
 		}
 		a.committing--
+		h.saving.Add(namespace, -weight)
 	})
 }
 
@@ -130,10 +141,13 @@ func (h *Home) countSave() {
 
 // wellFormed bounds a Save, since a host is a tenant's program, and may send anything.
 func (h *Home) wellFormed(m *wire.Save) bool {
-	return m.SizeVT()+len(m.Entries)*len(statePrefix(m.Id, 0)) <= wire.MaxSave &&
+	return saveBytes(m) <= wire.MaxSave &&
 		!slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return homesOwn(e) || len(e.Key) > wire.MaxEntryKey }) &&
 		len(m.Riders) <= maxRiders && outbox.WellFormed(m.Outbox) && h.ridersFit(m)
 }
+
+// saveBytes is about how much a Save writes.
+func saveBytes(m *wire.Save) int { return m.SizeVT() + len(m.Entries)*len(statePrefix(m.Id, 0)) }
 
 // homesOwn reports whether an entry is one that the home writes, and so trusts.
 func homesOwn(e *wire.Entry) bool {

@@ -190,7 +190,7 @@ func (c *conn) pass(gate *auth.Gate, token *auth.Pass, upgrading bool) *wire.Err
 			return err
 		}
 		c.caller.Store(&to)
-		c.meter.tenant.Store(limit.AccountOf(to.Party))
+		c.meter.tenant.Store(limit.AccountFor(to))
 		if last == nil {
 			c.meter.stranger.Load().Leave()
 		}

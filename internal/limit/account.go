@@ -57,6 +57,16 @@ type Account struct {
 	memory *Share
 	budget *Budget
 	first  chan struct{} // held by the first in line for memory
+	users  *users
+	user   string // whose part of the party's account this is, or "" for the whole
+}
+
+// AccountFor returns what a caller's connections are charged to in this process.
+func AccountFor(c Caller) *Account {
+	if !c.Subject.Narrowed {
+		return AccountOf(c.Party)
+	}
+	return AccountOf(c.Party).partOf(c.Subject.Name)
 }
 
 // AccountOf returns a party's Account in this process.
@@ -70,7 +80,7 @@ func AccountOf(p Party) *Account {
 
 // NewAccount returns one that shares a pool and a budget with others.
 func NewAccount(pool *Pool, budget *Budget) *Account {
-	return &Account{memory: pool.NewShare(), budget: budget, first: make(chan struct{}, 1)}
+	return &Account{memory: pool.NewShare(), budget: budget, first: make(chan struct{}, 1), users: &users{byName: map[string]*user{}}}
 }
 
 // TryPay pays for CPU time if that needs no waiting.
@@ -78,24 +88,52 @@ func (a *Account) TryPay(price time.Duration) bool { return a.budget.TryPay(pric
 
 // Pay waits until CPU time has been paid for, or ctx ends.
 func (a *Account) Pay(ctx context.Context, price time.Duration) error {
-	return a.budget.Pay(ctx, a, price)
+	if a.user != "" {
+		return a.inTurn(ctx, forTime, func() error { return a.budget.Pay(ctx, a.memory, price) })
+	}
+	return a.budget.Pay(ctx, a.memory, price)
 }
 
 // TryReserve counts bytes until Release, if that needs no waiting.
 func (a *Account) TryReserve(bytes int) bool {
-	return len(a.first) == 0 && a.memory.TakeAtLeastOnce(bytes)
+	if len(a.first) > 0 || !a.userHasRoom(bytes) || !a.memory.TakeAtLeastOnce(bytes) {
+		return false
+	}
+	a.countForUser(bytes)
+	return true
 }
 
 // Reserve waits until it can count bytes, or ctx ends. The caller must reserve at once all that it needs to finish:
 // if readers waited for more while they held some, they could all wait for each other.
 func (a *Account) Reserve(ctx context.Context, bytes int) error {
+	if a.user == "" {
+		return a.reserve(ctx, bytes)
+	}
+	return a.inTurn(ctx, forMemory, func() error {
+		// A user that has its part waits outside the party's line, or it would hold up the others there.
+		if err := await(ctx, func() bool { return a.userHasRoom(bytes) }); err != nil {
+			return err
+		}
+		if err := a.reserve(ctx, bytes); err != nil {
+			return err
+		}
+		a.countForUser(bytes)
+		return nil
+	})
+}
+
+func (a *Account) reserve(ctx context.Context, bytes int) error {
 	select {
 	case a.first <- struct{}{}:
 		defer func() { <-a.first }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for !a.memory.TakeAtLeastOnce(bytes) {
+	return await(ctx, func() bool { return a.memory.TakeAtLeastOnce(bytes) })
+}
+
+func await(ctx context.Context, room func() bool) error {
+	for !room() {
 		select {
 		case <-time.After(retryReserve):
 		case <-ctx.Done():
@@ -109,6 +147,7 @@ func (a *Account) Reserve(ctx context.Context, bytes int) error {
 func (a *Account) Release(bytes int) {
 	if bytes != 0 {
 		a.memory.Return(bytes)
+		a.countForUser(-bytes)
 	}
 }
 

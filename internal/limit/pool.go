@@ -60,6 +60,9 @@ func (s *Share) TakeAtLeastOnce(bytes int) bool {
 	return s.Take(bytes)
 }
 
+// room returns how much more the share could take.
+func (s *Share) room() int64 { return (greed*s.pool.free() - s.held.Load()) / (greed + 1) }
+
 // Return undoes a Take.
 func (s *Share) Return(bytes int) { s.Add(-bytes) }
 

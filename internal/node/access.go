@@ -74,7 +74,7 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 		return
 	}
 	defer n.tenants.Disconnect(callerOf(pass, hello))
-	conn.ChargeTo(limit.AccountOf(callerOf(pass, hello).Party))
+	conn.ChargeTo(limit.AccountFor(callerOf(pass, hello)))
 	conn.ChargeQueueTo(limit.SendsOf(callerOf(pass, hello).Party))
 	g := &guest{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()

@@ -238,8 +238,8 @@ func TestARunningHostGetsItsMethodsListedOnceThereIsRoom(t *testing.T) {
 		return s.ask(dcA, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: "default/next/k", Method: method, Create: true, Home: dcA}).(*wire.Answer).Error
 	}
 	s.run(2 * time.Second)
-	if call().GetCode() != wire.CodeUnknownName {
-		t.Fatal("the list is not full")
+	if err := call(); err.GetCode() != wire.CodeNoHost || !strings.Contains(err.Detail, "has been full") {
+		t.Fatalf("a method that a running host has, and that the list has no room for: %v", err)
 	}
 	if s.run(20 * time.Second); s.leaders[dcA].dir.NeedMethod(dcA, "default/junk/k", strings.TrimPrefix(junk[0], "default/junk/")) != nil {
 		t.Fatal("a running host has lost a method")
@@ -258,4 +258,45 @@ func TestARunningHostGetsItsMethodsListedOnceThereIsRoom(t *testing.T) {
 	if err := call(); err != nil {
 		t.Fatalf("under the next leader: %v", err)
 	}
+}
+
+// The method's hosts are all down when a bad host fills the list. That is a fault, and must give no final error.
+func TestAMethodThatHasMadeRoomIsNotRefusedForGood(t *testing.T) {
+	s := newBackupStage(t)
+	method := strings.Repeat("m", 100)
+	beat := func(host uint64, methods ...string) {
+		s.deliver(wire.Frame{From: wire.HostAddr(host), To: wire.LeaderAddr(0), Body: &wire.Heartbeat{Methods: methods, AskedAt: int64(s.now)}}, tick)
+	}
+	beat(1000, "default/down/"+method)
+	s.run(10 * time.Second)
+	if err := s.leaders[dcA].dir.NeedMethod(dcA, "default/mistyped/k", ""); err.GetCode() != wire.CodeUnknownName {
+		t.Fatalf("a mistyped name, while the list has room: %v", err)
+	}
+	for host := range uint64(2) { // each fits, once the methods before it have made room
+		var junk []string
+		for i := range 1400 + 1290*host {
+			junk = append(junk, fmt.Sprintf("default/junk/%s%d%04d", strings.Repeat("x", 79), host, i))
+		}
+		beat(1001+host, junk...)
+		s.run(20 * time.Second)
+	}
+	check := func(when string) {
+		t.Helper()
+		for _, asked := range []wire.DC{dcA, dcB} {
+			err := s.leaders[asked].dir.NeedMethod(dcA, "default/down/k", method)
+			if err == nil {
+				t.Fatalf("%s, the method is still listed", when)
+			}
+			if !err.Retryable() {
+				t.Fatalf("%s, a method whose hosts are down gets a final error: %v", when, err)
+			}
+		}
+		if err := s.leaders[dcA].dir.NeedMethod(dcA, "other/mistyped/k", ""); err.GetCode() != wire.CodeUnknownName {
+			t.Fatalf("%s, another namespace's mistyped name: %v", when, err)
+		}
+	}
+	check("at first")
+	s.changeLeader(dcA)
+	s.run(3 * time.Second)
+	check("under the next leader")
 }

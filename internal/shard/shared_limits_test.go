@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -114,13 +113,12 @@ func TestOneNamespaceCannotHoldUpAnothersAlarms(t *testing.T) {
 
 // The neighbour's host answers no ring either, so after 13 s its alarm is left to be rung again, which takes 2 s more.
 func TestOneNamespaceCannotHoldUpAnothersLateAlarms(t *testing.T) {
-	if os.Getenv("BERTH_SOAK") == "" && !knownbug.Showing() {
+	if os.Getenv("BERTH_SOAK") == "" {
 		t.Skip("it runs in the soak")
 	}
 	t.Parallel()
-	knownbug.Expect(t, "late-alarms-wait-for-others")
 	if late := lastRingBeside(t, 100); late < 14*time.Second {
-		t.Skipf("even with no backlog, the last ring comes %v after the alarm was due", late) // a failure would pass for the bug
+		t.Fatalf("even with no backlog, the last ring comes %v after the alarm was due", late)
 	}
 	if late := lastRingBeside(t, 14_000); late < 14*time.Second {
 		t.Fatalf("the alarm is not rung again: the last ring came %v after it was due", late)
@@ -148,4 +146,48 @@ func lastRingBeside(t *testing.T, others int) time.Duration {
 	alarms.setFor(neighbour, due+time.Millisecond)
 	s.run(19 * time.Second)
 	return alarms.rungAt[neighbour] - due
+}
+
+// The other namespace's host writes 40 MiB while the disk takes nothing.
+func TestOneNamespacesSavesCannotShutOutAnothers(t *testing.T) {
+	s := newBackupStage(t)
+	neighbour, l := s.wake("neighbour"), s.leaders[0]
+	var saves []*wire.Save
+	saved := map[string]bool{}
+	l.t.Transmit = func(f wire.Frame) {
+		switch m := f.Body.(type) {
+		case *wire.State:
+			entries := []*wire.Entry{{Key: []byte("s"), Value: make([]byte, 512<<10)}}
+			saves = append(saves, &wire.Save{Key: m.Key, Id: m.Id, Generation: m.Generation, Term: m.Term, Seq: 1, LastSave: m.LastSave, Entries: entries})
+		case *wire.Saved:
+			saved[m.Id] = true
+		default:
+			s.send(f)
+		}
+	}
+	keys, _ := homeOtherTenant(s, 80)
+	if len(saves) != len(keys) {
+		t.Fatalf("%d actors have been sent their states", len(saves))
+	}
+	flood := func() {
+		for _, m := range saves {
+			s.deliver(wire.Frame{From: wire.HostAddr(77), To: wire.LeaderAddr(0), Body: m}, tick)
+		}
+		s.run(100 * time.Millisecond)
+	}
+
+	resume := s.stall()
+	flood()
+	s.save(neighbour, "hello", "")
+	s.run(10 * tick)
+	resume()
+	if s.run(100 * time.Millisecond); !saved[neighbour.woken.Id] {
+		t.Fatal("another namespace's Save was dropped")
+	}
+	for range 10 {
+		flood()
+	}
+	if len(saved) != len(keys)+1 {
+		t.Fatalf("only %d Saves were answered, though the rest were repeated", len(saved))
+	}
 }
