@@ -40,6 +40,11 @@ greetings time out after 1.5 s, nodes dial again at once, and the starved proxy 
 
 Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 
+## A fault of the simulator's checker
+
+Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
+The checker replays such a disk's commits, and compared the old restore with the latest binding. It now makes that one comparison only the first time that it sees a commit. Its other checks of a restore apply to the replay as before.
+
 ## What was left
 
 - `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.
