@@ -18,3 +18,5 @@ Surges in the simulator have alarms again.
 `TestASaveIsNotRepeatedWhileEarlierOnesAreBeingAnswered`, which has a mutant, and `question.test.ts` show the rule.
 
 **Cost.** A Save that is lost behind a long queue is repeated only when the queue has passed its place. The ringer is unchanged, so under overload alarms still go before the calls that gateways refuse.
+
+The test's two seeds of the short run were checked independently: they fail without the fix.
