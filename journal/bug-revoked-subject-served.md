@@ -15,6 +15,16 @@ So a datacenter that restarts in a cut goes by what its own nodes know, and serv
 An HTTP connection has a watch on its last token. When that is revoked, suspended, expired or withdrawn, the connection is a stranger's again: it counts against no namespace, and is closed when the node needs its place.
 It is not closed at once, since a proxy may be sending another user's request on it. A request's token is also checked again after its body has been read, which a caller could otherwise hold back.
 
+**Found by review, and fixed.**
+- A thawed node wrote to WebSockets and HTTP streams what had arrived during its freeze, before it had heard of the revocation. Both now wait until it is current, and a socket whose token has lapsed gets only its close.
+  `TestAThawedNodeHoldsASocketsMessagesUntilItKnowsWhoIsRevoked` and `TestAThawedNodeHoldsAStreamsPartsUntilItKnowsWhoIsRevoked` show it.
+- The expiry was on the runtime's clock, which stops while a machine sleeps, so a node woke up current. It is now on `clock.Now`, as leases are. No test suspends a machine.
+- A node asked each neighbour once. In a cut, one that heard "not current" waited its whole 3 s, however soon that changed. It now asks again (`TestANodeNoticesThatItsNeighbourHasBecomeCurrent`).
+- The only node of a cluster waited 3 s for nobody (`TestTheOnlyNodeOfAClusterWaitsForNobody`).
+
+A node that is not current can let a host's session end during a trial. That quarantine ends with the first heartbeat that it passes on, as after any pause.
+A thawed node still passes on answers to calls that it had admitted, and, on a native connection, a stream's parts until its canvass ends.
+
 **Options that lost.** Waiting for shard 0 would stop every shard with that one, and be wrong after a whole datacenter's absence. Waiting for a majority would stop a datacenter that is cut off.
 
 **Tests.** `TestWhenANodeThatHasStartedLetsTenantsIn` and `TestANodeKeepsUpWithoutShardZero` in `internal/admin`, `TestANodeThatMayHaveMissedARevocationLetsNoTenantIn` in `internal/auth`,
@@ -23,3 +33,4 @@ In `e2e`, `TestARevokedSubjectIsRefusedByANodeThatWasDown`; and in its soak `Tes
 
 **Cost.** A node that starts refuses tenants until it has a link to a neighbour that runs, or for 3 s if its whole datacenter has restarted without a majority in reach.
 One that hears no other node and leads no shard refuses them after 5 s; it could serve nothing anyway. Each request reads the clock once more. The protocol has a new message, `Canvass`.
+A message to a socket or an HTTP stream reads the clock too.

@@ -21,3 +21,5 @@ Scoping keys to the token itself lost: a repeat under a refreshed token would ru
 Two of its steps and of `TestAnOperatorFindsAndStopsACaller`, `tellWhoCalls` and `openEverything`, place actors abroad, and now have a token that allows it.
 
 **Cost.** These were accepted and now fail, each with an error that says what to change: a narrowed token with no `sub`; a home from a host's token, or from a narrowed one without `move`; a key of mode 0644; a URL with no scheme.
+
+The changes to existing tests were checked independently. `tryEveryOp` is stricter, the others only give their tokens or URLs what is now required, and `TestANarrowedTokenNeedsASubject` replaces the case of a narrowed token with no subject.

@@ -14,3 +14,5 @@ and connect anew when a root has left it (`pki/withdrawal.go`, `watchRoots` in T
 `TestHostsAndClientsLeaveANodeWhoseRootIsWithdrawn` in `e2e` has both SDKs. The first had been failing for a wrong reason: it asked the stolen node for its process number after it had killed it. It now asks before.
 
 **Cost.** Two more checks of a certificate for each connection between nodes. The withdrawal of a root costs every host and client one reconnection.
+
+The new order of `TestReplacingTheAuthorityShutsOutAStolenKey` was checked independently: it only learns the node's process sooner, and demands the same.

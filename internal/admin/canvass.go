@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
 )
@@ -28,7 +29,7 @@ const (
 // keepCurrent canvasses whenever the namespaces are near their expiry or past it, until ctx ends.
 func (a *Admin) keepCurrent(ctx context.Context) {
 	for ctx.Err() == nil {
-		wait := time.Until(a.cfg.Namespaces.Expiry().Add(-canvassBefore))
+		wait := a.cfg.Namespaces.Expiry() - canvassBefore - clock.Now()
 		if wait <= 0 {
 			a.canvass(ctx)
 			continue
@@ -41,7 +42,7 @@ func (a *Admin) keepCurrent(ctx context.Context) {
 }
 
 func (a *Admin) canvass(ctx context.Context) {
-	set, c, began := a.cfg.Namespaces, a.cfg.View().Cluster(), time.Now()
+	set, c, began := a.cfg.Namespaces, a.cfg.View().Cluster(), clock.Now()
 	returning, patience := !set.Current(), canvassPatience
 	if returning {
 		patience = returningPatience
@@ -53,21 +54,33 @@ func (a *Admin) canvass(ctx context.Context) {
 
 	var mu sync.Mutex
 	heard := canvassed{a.cfg.Self: false}
-	for _, node := range c.Nodes() {
-		if node == a.cfg.Self {
-			continue
+	hear := func(node wire.Addr) (current bool) {
+		m := ask[*wire.Namespaces](ctx, a, node, 0, func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} })
+		if m == nil {
+			return false
 		}
+		set.Learn(m.Namespaces...)
+		mu.Lock()
+		defer mu.Unlock()
+		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
+		if heard[node] = m.Current; returning && heard.enough(c, a.cfg.Self.DC()) {
+			cancel()
+		}
+		return m.Current
+	}
+	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node wire.Addr) bool { return node == a.cfg.Self })
+	if returning && len(others) == 0 {
+		cancel()
+	}
+	for _, node := range others {
 		asking.Go(func() {
-			m := ask[*wire.Namespaces](ctx, a, node, 0, func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} })
-			if m == nil {
-				return
-			}
-			set.Learn(m.Namespaces...)
-			mu.Lock()
-			defer mu.Unlock()
-			// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
-			if heard[node] = m.Current; returning && heard.enough(c, a.cfg.Self.DC()) {
-				cancel()
+			// A neighbour that began to ask sooner will be current sooner.
+			for !hear(node) && returning && node.DC() == a.cfg.Self.DC() {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(backoff):
+				}
 			}
 		})
 	}
@@ -75,13 +88,13 @@ func (a *Admin) canvass(ctx context.Context) {
 	asking.Wait()
 
 	// A node that has heard nobody and leads nothing is not a datacenter that goes on by itself. It has only lost its links.
-	if len(heard) == 1 && !a.leadsAnyShard() {
+	if len(heard) == 1 && len(others) > 0 && !a.leadsAnyShard() {
 		return
 	}
 	if !set.Current() {
 		a.cfg.Sweep() // or the connections that it has kept would be served until the next one
 	}
-	set.ExpireAt(began.Add(currentFor))
+	set.ExpireAt(began + currentFor)
 }
 
 // canvassed has the nodes that have answered, and whether each was current.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
@@ -41,7 +42,7 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 		if set.Learn(&wire.Namespace{Name: "acme", Version: 1}); slices.Contains(knowing, node) {
 			set.Learn(revocation)
 		} else {
-			set.ExpireAt(time.Now())
+			set.ExpireAt(clock.Now())
 		}
 		w.others[node] = set
 	}
@@ -114,6 +115,34 @@ func TestWhenANodeThatHasStartedLetsTenantsIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The neighbour was left alone in a cut, and so had expired too. It had begun to ask before this node was back.
+func TestANodeNoticesThatItsNeighbourHasBecomeCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2 := wire.NodeAddr(0, 1)
+		w := newTown(t, false, false, []wire.Addr{a2}, nil)
+		time.AfterFunc(450*time.Millisecond, func() { w.others[a2].ExpireAt(clock.Now() + currentFor) })
+		if got := w.await(); got != "510ms [] swept=true" {
+			t.Errorf("tenants are let in at %s", got)
+		}
+	})
+}
+
+func TestTheOnlyNodeOfAClusterWaitsForNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: []cluster.Node{{Name: "a1"}}}}}
+		self, set := wire.NodeAddr(0, 0), namespace.NewSet(nil)
+		set.ExpireAt(clock.Now())
+		a := New(Config{Cluster: c, Self: self, Namespaces: set, View: mesh.New(c, self, 0).View, Sweep: func() {}})
+		go a.keepCurrent(t.Context())
+		for range 100 {
+			if synctest.Wait(); !set.Current() {
+				t.Fatal("it refuses tenants")
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
 }
 
 func TestANodeKeepsUpWithoutShardZero(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
@@ -20,7 +21,7 @@ func (a *Admin) FollowNamespaces(ctx context.Context) {
 	defer canvassing.Wait()
 	canvassing.Go(func() { a.keepCurrent(ctx) })
 	for sum := uint64(0); ctx.Err() == nil; {
-		began := time.Now()
+		began := clock.Now()
 		all := ask[*wire.Namespaces](ctx, a, wire.LeaderAddr(a.cfg.Self.DC()), wire.NamespaceShard,
 			func(seq uint64) wire.Message { return &wire.Census{Seq: seq, Sum: sum} })
 		if all != nil && all.Error == nil {
@@ -28,7 +29,7 @@ func (a *Admin) FollowNamespaces(ctx context.Context) {
 			a.cfg.Namespaces.MarkComplete()
 			sum = all.Sum
 			if a.cfg.Namespaces.Current() { // otherwise the shard may have been away for as long as this node
-				a.cfg.Namespaces.ExpireAt(began.Add(currentFor))
+				a.cfg.Namespaces.ExpireAt(began + currentFor)
 			}
 		}
 		select {

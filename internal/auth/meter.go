@@ -2,6 +2,7 @@ package auth
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -71,6 +72,21 @@ func (g *Gate) needCurrent(p *Pass, right Right) *wire.Error {
 
 // Current reports whether the node knows whom operators have stopped.
 func (g *Gate) Current() bool { return g.namespaces.Current() }
+
+// currentPoll is how often whoever waits for Current looks again.
+const currentPoll = 50 * time.Millisecond
+
+// AwaitCurrent reports whether Current came true before ctx ended. By then every watch on a stopped caller has been ended.
+func (g *Gate) AwaitCurrent(ctx context.Context) bool {
+	for !g.Current() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(currentPoll):
+		}
+	}
+	return true
+}
 
 // Pace counts a WebSocket's message against its subject's rate, and returns how long to hold it back.
 func (g *Gate) Pace(p *Pass, namespace string) time.Duration {

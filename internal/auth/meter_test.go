@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func TestWhomAnOperatorHasStopped(t *testing.T) {
 
 func TestANodeThatMayHaveMissedARevocationLetsNoTenantIn(t *testing.T) {
 	o := newOffice(t)
-	o.namespaces.ExpireAt(time.Now())
+	o.namespaces.ExpireAt(clock.Now())
 	for _, name := range []string{"acme", "unheard-of"} {
 		for _, scope := range []Scope{{Role: RoleClient, Namespace: name}, {Role: RoleHost, Namespace: name}, operator} {
 			if err := o.Admit(o.pass(o.sign(o.operator, "", scope, time.Hour)), Call, name, "doc", "k"); err.GetCode() != wire.CodeUnavailable {
@@ -58,7 +59,7 @@ func TestANodeThatMayHaveMissedARevocationLetsNoTenantIn(t *testing.T) {
 			t.Errorf("the cluster's admin is refused: %v", err)
 		}
 	}
-	o.namespaces.ExpireAt(time.Now().Add(time.Hour))
+	o.namespaces.ExpireAt(clock.Now() + time.Hour)
 	if err := o.Admit(o.pass(o.sign(o.operator, "ann", backend, time.Hour)), Call, "acme", "doc", "k"); err != nil {
 		t.Errorf("a node that is current refuses: %v", err)
 	}

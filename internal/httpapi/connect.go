@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -70,7 +71,10 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	} else if conn, err := accept(w, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
 	} else {
+		var lapsed atomic.Bool
+		client.mayWrite = func(ctx context.Context) bool { return h.gate.AwaitCurrent(ctx) && !lapsed.Load() }
 		watch := h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) {
+			lapsed.Store(true)
 			code := uint32(wire.CloseUnauthenticated)
 			if wire.Blocked(why.Code) {
 				code = wire.CloseBlocked

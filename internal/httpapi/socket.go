@@ -41,6 +41,9 @@ type socket struct {
 	meter   *meter // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
 	linger func() (release func())
+	// mayWrite, if it is set, is asked before each message, and may wait. It is false only once the socket is closing. A node that
+	// has been frozen finds messages from after a revocation that it has yet to hear of.
+	mayWrite func(context.Context) bool
 
 	mu        sync.Mutex
 	writable  sync.Cond
@@ -200,11 +203,12 @@ func (s *socket) run(conn *websocket.Conn, actor Socket) {
 	s.watch(ctx, cancel, conn)
 
 	var writer sync.WaitGroup
-	writer.Go(func() { s.write(conn) })
+	writer.Go(func() { s.write(ctx, conn) })
 	code, reason := s.read(ctx, cancel, conn, actor)
 	actor.Close(code, reason)
 	s.Close(code, reason)
 	_ = conn.CloseNow() // it may be closed already
+	cancel()
 	writer.Wait()
 }
 
@@ -300,7 +304,7 @@ func (s *socket) readAhead(bytes int) bool {
 }
 
 // write ends with the close, or at the first failure, which the reader sees too.
-func (s *socket) write(conn *websocket.Conn) {
+func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 	send := func(kind websocket.MessageType, data []byte) error {
 		return conn.Write(context.Background(), kind, data)
 	}
@@ -314,6 +318,12 @@ func (s *socket) write(conn *websocket.Conn) {
 		if post.Code != 0 {
 			_ = conn.Close(websocket.StatusCode(post.Code), post.Reason)
 			return
+		}
+		if s.mayWrite != nil && !s.mayWrite(ctx) {
+			if s.release(post); ctx.Err() != nil {
+				return // or a close that follows would say that nothing was lost
+			}
+			continue
 		}
 		if post.Text {
 			kind = websocket.MessageText

@@ -77,6 +77,10 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 	events := eventWriter{w: w, control: http.NewResponseController(w), opening: reply}
 	for r.Context().Err() == nil && events.err == nil {
 		part := parts.Take()
+		// A node that has been frozen finds parts from after a revocation that it has yet to hear of.
+		if part != nil && part.Error == nil && !h.gate.AwaitCurrent(ctx) && lapsed.Load() == nil {
+			return // the caller has left
+		}
 		if why := lapsed.Load(); why != nil {
 			part = &wire.Part{Kind: wire.Part_END, Error: &wire.Error{Code: why.Code, Detail: why.Detail, Maybe: true}}
 		}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -22,7 +23,7 @@ type Set struct {
 	records  atomic.Pointer[map[string]*wire.Namespace]
 	blocks   atomic.Uint64 // see BlocksSum
 	complete atomic.Bool
-	expiry   atomic.Pointer[time.Time] // see Current
+	expiry   atomic.Pointer[time.Duration] // see Current
 	founding []string
 	learned  chan struct{}
 }
@@ -100,17 +101,18 @@ func (s *Set) Complete() bool { return s.complete.Load() }
 // Current reports whether the Set is recent enough to let a tenant in by. One that was never given an expiry always is.
 func (s *Set) Current() bool {
 	expiry := s.expiry.Load()
-	return expiry == nil || time.Until(*expiry) > 0
+	return expiry == nil || clock.Now() < *expiry
 }
 
-// Expiry is when the Set stops being Current, or the zero time if it has been given none.
-func (s *Set) Expiry() time.Time { return *cmp.Or(s.expiry.Load(), new(time.Time)) }
+// Expiry is when the Set stops being Current, or 0 if it has been given none.
+func (s *Set) Expiry() time.Duration { return *cmp.Or(s.expiry.Load(), new(time.Duration)) }
 
-// ExpireAt sets the expiry, unless the Set has a later one.
-func (s *Set) ExpireAt(at time.Time) {
+// ExpireAt sets the expiry, unless the Set has a later one. It is on clock.Now, since the runtime's clock stops while the
+// machine sleeps, and a node would wake up believing that it had missed nothing.
+func (s *Set) ExpireAt(at time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if expiry := s.expiry.Load(); expiry == nil || at.After(*expiry) {
+	if expiry := s.expiry.Load(); expiry == nil || at > *expiry {
 		s.expiry.Store(&at)
 	}
 }
