@@ -31,7 +31,7 @@ type Config struct {
 	Nodes []string
 	// CAFile holds the certificate of the cluster's authority. If empty it is $BERTH_CA.
 	CAFile string
-	// TLS, if set, is used in place of CAFile.
+	// TLS, if set, is used in place of CAFile. Connections then outlast the withdrawal of a root, until the host restarts.
 	TLS *tls.Config
 	// Token returns the host's token, whose namespace must be that of all its kinds. It is asked again halfway through each
 	// token's life, at least once a minute, and when a node has refused one; no connection or actor is disturbed by that.

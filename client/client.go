@@ -46,7 +46,7 @@ type Config struct {
 	Nodes []string
 	// CAFile holds the certificate of the cluster's authority. The default is BERTH_CA.
 	CAFile string
-	// TLS, if set, is used instead of CAFile.
+	// TLS, if set, is used instead of CAFile. Connections then outlast the withdrawal of a root, until the client is closed.
 	TLS *tls.Config
 	// Token returns the token to use now. It is asked again halfway through each token's life, at least once a minute, and when
 	// a node has refused one; connections and sockets take the new token as they run. The default is BERTH_TOKEN, or else

@@ -13,3 +13,5 @@ For the same reason a node that has just started takes a shard for stopped only 
 **Test.** `TestANodeThatServesSomeShardsStaysInTheService` in `e2e` takes its probe from the shipped file. Nothing has been run on Kubernetes itself.
 
 **Cost.** One more route. While a shard has stopped, a disruption budget no longer holds back the eviction of a node, unless another pod is down. Existing load balancers must be pointed at the new probe.
+
+The changes to that test were checked independently: they only add demands.
