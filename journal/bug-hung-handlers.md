@@ -9,7 +9,7 @@ The host logged nothing, and `berth status` said that all was well.
 A handler that was given up on still saves nothing. Each overrun is logged. Once an actor's handlers have run on for 5 s, the host logs an error and names the actor in its heartbeats, and `berth status` shows a warning until they return or the host ends.
 
 **Tests.** `TestAnActorOutlivesAnAlarmHookThatHangs`, `TestHandlersThatNeverReturnStopNoOtherActor` and `TestHandlersThatDoNotReturnAreReportedUntilTheyDo` in `internal/host`, twins in `overrun.test.ts`, and `hang` in `TestConformance`.
-The third replaces `TestRunawayHandlersAreBounded`, which demanded the refusal. `TestAHandlerStartsOnlyForAReaderAndUnderALease` now looks at the count itself.
+The third replaces `TestRunawayHandlersAreBounded`, which demanded the refusal. `TestAHandlerStartsOnlyForAReaderAndUnderALease` now looks at the count itself. Both changes were checked independently.
 
 **Cost.** `Heartbeat` and `HostReport` have two more fields. Only the host's memory budget now bounds such handlers: each keeps its goroutine and its request, and a host that they fill says `full` and sheds its actors like any other.
 Nothing bounds the processor time of Go handlers that spin for ever.

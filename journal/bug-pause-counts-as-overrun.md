@@ -15,6 +15,7 @@ The simulator's `overranClose` is gone, as are the sentence in P8 and the audit'
 **Tests.** `TestACloseHooksWritesOutlastAPauseOfItsHost`, `TestAPauseOfTheHostIsNotAnOverrun` and `TestTheWritesOfAHookForSleepOutlastAPauseOfItsHost` in `internal/host`, twins in `overrun.test.ts`, and `blink` in `TestConformance`.
 Tests that moved the clock in one jump to mean a slow handler now say that the host ran meanwhile: `pass`, `lapse`, `TestAFailedCallLeavesNoTrace`, `TestAConnectionClosesThoughItsHookHangsForAsLongAsTheKindAllows`, and `Story.wait`.
 `TestACloseHookThatOverrunsHasStillRun` now counts the runs that saved nothing.
+Those changes were checked independently, and are as strict as before. That check found [one bug in the fix](bug-blocking-handler-never-overruns.md).
 
 **Cost.** An idle Go host goes back to ticking every 100 ms as soon as a handler starts. A handler may get up to 100 ms too much for each pause, and a gap of up to 150 ms still counts against it.
 A TypeScript handler that blocks without computing, or beside others, may succeed after its limit.

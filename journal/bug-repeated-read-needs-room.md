@@ -13,10 +13,11 @@ One call still has one outcome:
 - A fence goes into memory only once a notice is durable, and its result leaves only under a lease. So every later generation finds the notice.
 - That generation cannot know which calls were answered, so it refuses every call once, with a fence of its own, until the notice expires. Only whoever still waits for a call takes it past a fence.
 - A notice lasts 30 s, and so at least 20 s after the last such answer. No attempt lives longer than 14 s.
-- These fences' numbers depend on the actor's ID and generation, and are unlike any age. So no earlier attempt can name one.
+- These fences' numbers depend on the actor's ID and generation, or on its notice if they are inherited, and are unlike any age. So no earlier attempt can name one.
 
 **Tests.** `TestRepeatedReadsWorkOnAFullDiskHoweverMany` in `internal/shard`, `memoryfence_test.go` in `internal/host`, and `fence.test.ts`. There are two mutants.
+A second check found [one bug in the fix](bug-inherited-fence-never-passed.md).
 
-**The cost.** For 30 s of its awake time after a notice, each call to an actor's later generations takes one more attempt. The host protocol has one more rule, and no new field.
+**The cost.** For 30 s of its awake time after a notice, each call to an actor's later generations takes one more attempt, and now and then two. The host protocol has one more rule, and no new field.
 What is saved now grows with the actors that are read, and not with the reads: about 100 bytes for each in 10 s. The least rate that a home allows, 32 KiB a second, covers about 3,000 such actors in each shard of a namespace.
 Beyond that, once the tolerance is used up, a Save is still refused, and its read fails as retryable.

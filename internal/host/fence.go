@@ -32,7 +32,7 @@ func (r *receipts) fence(idempotencyKey string, now time.Duration) uint64 {
 		case number != 0:
 			return number
 		case !known && now < m.inheritedUntil:
-			return m.first
+			return m.inherited + r.savedFence(idempotencyKey, now)
 		}
 	}
 	return r.savedFence(idempotencyKey, now)

@@ -16,8 +16,11 @@ const noticeEvery = 10 * time.Second
 
 // memoryFences are one generation's. Their numbers follow first, which is unlike any age, and any other generation's.
 type memoryFences struct {
-	first, count   uint64
-	inheritedUntil time.Duration // until then, a call that this generation has not fenced must name first
+	first, count uint64
+
+	// Until then, a call that this generation has not fenced must name inherited plus the number of its saved fence.
+	inherited      uint64
+	inheritedUntil time.Duration
 
 	noticeIn    uint64 // the Save that has the latest notice
 	noticeUntil time.Duration
@@ -30,10 +33,12 @@ type memoryFences struct {
 func (a *actor) fencesInMemory() *memoryFences {
 	r := a.receipts
 	if r.memory == nil {
-		r.memory = &memoryFences{first: 1<<62 | wire.HashKey(a.id+strconv.FormatUint(a.generation, 10))>>2}
+		r.memory = &memoryFences{first: numberUnlikeAnAge(a.id + strconv.FormatUint(a.generation, 10))}
 	}
 	return r.memory
 }
+
+func numberUnlikeAnAge(seed string) uint64 { return 1<<62 | wire.HashKey(seed)>>2 }
 
 func (m *memoryFences) find(idempotencyKey string) (number uint64, known bool) {
 	key := digestOf(fenceKey(idempotencyKey))
@@ -57,10 +62,13 @@ func (m *memoryFences) expire(by time.Duration) {
 	}
 }
 
-// inheritFences follows the loading of an actor's receipts.
+// inheritFences follows the loading of an actor's receipts. Their numbers change with each notice and each saved fence, and not
+// with the generation, or an actor that is asleep again before a refused caller is back would refuse every attempt.
 func (s *Shard) inheritFences(a *actor) {
 	if notice, ok := a.receipts.find(fenceKey(""), s.now); ok {
-		a.fencesInMemory().inheritedUntil = notice.expires
+		m := a.fencesInMemory()
+		m.inherited = numberUnlikeAnAge(a.id + "/" + strconv.FormatUint(a.receipts.savedFence("", s.now), 10))
+		m.inheritedUntil = notice.expires
 	}
 }
 

@@ -88,3 +88,29 @@ func TestNoFenceIsKeptInMemoryBeforeItsNoticeIsSaved(t *testing.T) {
 	s.finish("busy")
 	s.want("run a", "run b", "save 1 in term 1: slot0")
 }
+
+// An actor with a short idle time is asleep again before a refused caller is back, so each attempt meets a new generation.
+func TestAnInheritedFenceCanBePassedInALaterGeneration(t *testing.T) {
+	s := noticedStory(t)
+	s.restart()
+	inherited := s.refusal("a", 0)
+	s.pass(TickEvery)
+	s.restart()
+	s.again("a", inherited)
+	s.want("run a")
+	s.finish("busy")
+	s.ack()
+	s.restart()
+	s.refusal("a", inherited)
+}
+
+// A call that has passed an inherited fence may be answered behind one in memory, of which the disk has only a new notice.
+func TestANewNoticeChangesTheInheritedFence(t *testing.T) {
+	s := noticedStory(t)
+	s.restart()
+	inherited := s.refusal("a", 0)
+	s.fenceOff("b", s.refusal("b", 0))
+	s.readUnsaved("a", inherited)
+	s.restart()
+	s.refusal("a", inherited)
+}

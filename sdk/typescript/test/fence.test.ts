@@ -180,3 +180,33 @@ test("on a full disk fences are kept in memory, and a later generation fences ev
   await next.call("take", { idempotencyKey: "b" });
   equal(next.replies.at(-1)?.error, undefined);
 });
+
+// An actor with a short idle time is asleep again before a refused caller is back, so each attempt meets a new generation.
+test("an inherited fence can be passed in a later generation, until its call is fenced again", async () => {
+  const entries: wire.Entry[] = [];
+  const fullDisk = create(wire.QuotaSchema, { namespace: "default", disk: { noWrites: true } });
+  async function successor(last: Story): Promise<Story> {
+    entries.push(...last.saves.flatMap((save) => save.entries));
+    const next = new Story(lock);
+    next.generation = last.generation + 1n;
+    await next.lease();
+    await next.state(entries);
+    return next;
+  }
+  let story = await Story.awake(lock);
+  story.shard.quotas.learn(fullDisk, story.time);
+  await fenceOff(story);
+
+  story = await successor(story);
+  const [a, b] = [await refusal(story, "a"), await refusal(story, "b")];
+  story = await successor(story);
+  deepEqual(await story.call("take", { idempotencyKey: "a", repeat: true, fence: a }), ["save 1"]);
+  await story.saved(1);
+
+  story = await successor(story);
+  story.shard.quotas.learn(fullDisk, story.time);
+  await fenceOff(story, await refusal(story, "a", a)); // with a new notice
+  await story.call("take", { idempotencyKey: "b", repeat: true, fence: b });
+  deepEqual([story.replies.at(-1)?.error, story.saves.length], [undefined, 1]);
+  await refusal(await successor(story), "b", b);
+});

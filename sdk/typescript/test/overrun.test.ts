@@ -191,6 +191,45 @@ for (const [name, { pause, computes, fails, rest, want }] of Object.entries({
   });
 }
 
+/** Has the event loop blocked for a second at a time with no computing, as by `execSync`, until the host says something. */
+async function blockUntilHeard(s: Story): Promise<string[]> {
+  const said: string[] = [];
+  for (let seconds = 0; seconds < 60 && said.length === 0; seconds++) {
+    s.time += 1000;
+    said.push(...(await s.lease()), ...(await s.wait(0)));
+  }
+  return said;
+}
+
+test("a message that keeps blocking the event loop overruns, and is not handled again", async () => {
+  let runs = 0;
+  const s = await Story.awake(actor({ name: "room", callTimeout: 1000, onMessage: () => new Promise(() => runs++) }));
+  await s.socket({ kind: SocketEvent_Kind.CONNECT });
+  await knownSave(s);
+  await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n });
+  await blockUntilHeard(s);
+  equal(s.saves[1]?.outbox?.posts[0]?.code, 1011);
+  await knownSave(s);
+  await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n }); // its gateway's repeat
+  equal(runs, 1);
+});
+
+test("a hook for sleep that keeps blocking the event loop is given up on", async () => {
+  const s = await Story.awake(actor({ name: "job", methods: { get: () => 0 }, onSleep: () => new Promise(() => {}) }));
+  await s.call("get");
+  await s.order(Order_Kind.STOP);
+  deepEqual(await blockUntilHeard(s), ["stopped"]);
+});
+
+test("one long pause is not a message's overrun", async () => {
+  const s = await Story.awake(actor({ name: "room", callTimeout: 1000, onMessage: () => new Promise(() => {}) }));
+  await s.socket({ kind: SocketEvent_Kind.CONNECT });
+  await knownSave(s);
+  await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n });
+  s.time += 60_000;
+  deepEqual([...(await s.lease()), ...(await s.wait(0))], ["reply 2: timeout"]);
+});
+
 test("a late send closes its socket though the actor has slept", async () => {
   let kept: Connection<unknown> | undefined;
   const room = actor({

@@ -8,16 +8,19 @@ import type { Bytes } from "./bytes.js";
 export const NOTICE_EVERY = 10_000;
 const LIFE = 30_000;
 
+const numberUnlikeAnAge = (hash: number): bigint => (1n << 62n) | (BigInt(hash) << 30n);
+
 /** One generation's fences. Their numbers follow the first, which is unlike any age, and any other generation's. */
 export class MemoryFences {
-  /** Until then, a call that this generation has not fenced must name the first number. */
-  inheritedUntil = Number.NEGATIVE_INFINITY;
   /** The Save that has the latest notice. */
   noticeIn = 0;
   noticeUntil = Number.NEGATIVE_INFINITY;
 
   readonly #first: bigint;
   #count = 0n;
+  // Until then, a call that this generation has not fenced must name this number plus that of its saved fence.
+  #inherited = 0n;
+  #inheritedUntil = Number.NEGATIVE_INFINITY;
   // By call. 0 says that this generation has saved the call's latest fence. The older half is dropped as a whole.
   #recent = new Map<Bytes, bigint>();
   #older = new Map<Bytes, bigint>();
@@ -26,17 +29,27 @@ export class MemoryFences {
 
   /** Takes 32 bits that depend on the actor's ID and generation. */
   constructor(hash: number) {
-    this.#first = (1n << 62n) | (BigInt(hash) << 30n);
+    this.#first = numberUnlikeAnAge(hash);
   }
 
-  /** Returns the number that an attempt at a call must name, or 0 if only a saved fence counts. */
-  fence(idempotencyKey: Bytes, now: number): bigint {
+  /**
+   * Takes 32 bits that depend on the actor's ID and on the notice that it has loaded. They must not depend on the
+   * generation, or an actor that is asleep again before a refused caller is back would refuse every attempt.
+   */
+  inherit(hash: number, until: number): void {
+    this.#inherited = numberUnlikeAnAge(hash);
+    this.#inheritedUntil = until;
+  }
+
+  /** Returns the number that an attempt at a call must name, given that of its saved fence or 0. */
+  fence(idempotencyKey: Bytes, saved: bigint, now: number): bigint {
     if (now - this.#lastAt >= LIFE) {
       this.#recent.clear();
       this.#older.clear();
     }
     const number = this.#recent.get(idempotencyKey) ?? this.#older.get(idempotencyKey);
-    return number ?? (now < this.inheritedUntil ? this.#first : 0n);
+    if (number !== undefined) return number || saved;
+    return now < this.#inheritedUntil ? this.#inherited + saved : saved;
   }
 
   add(idempotencyKey: Bytes, now: number): void {

@@ -1,10 +1,17 @@
-import { TICK_EVERY } from "./host.js";
+import { MAX_TIMEOUT, TICK_EVERY } from "./host.js";
 import type { Turn } from "./turn.js";
 
 /** A host is ticked, so a longer gap between two checks means that its event loop was not turning. */
 const LONGEST_GAP = TICK_EVERY * 1.5;
 /** Bounds the time that a handler is given back for code that blocked the event loop, which may have been its own. */
 const MAX_BLOCKED = 3000;
+/** No lease outlasts a gap as long as this. */
+const LONGEST_LEASE = 3000;
+/**
+ * Bounds the time that a handler is given back for shorter gaps. Code that blocks without computing, as `execSync` does,
+ * looks like a pause. It would otherwise hold its actor for ever, or outlast its request and be run again and again.
+ */
+const MAX_SHORT_GAPS = MAX_TIMEOUT - TICK_EVERY;
 
 /**
  * Gives running handlers back the time in which their host did not run, or ran only another handler's code.
@@ -39,7 +46,8 @@ export class Pauses {
     // Node does not say whose code has blocked it. If only one handler is running, it is taken to be that one's.
     if (blocked && this.#running.size === 1) return now;
     for (const [turn, given] of this.#running) {
-      const pause = blocked ? Math.min(gap, MAX_BLOCKED - given) : gap;
+      let pause = blocked ? Math.min(gap, MAX_BLOCKED - given) : gap;
+      if (gap < LONGEST_LEASE) pause = Math.min(pause, Math.max(MAX_SHORT_GAPS - turn.extended, 0));
       if (blocked) this.#running.set(turn, given + pause);
       if (since < turn.deadline) turn.extend(pause);
     }

@@ -127,7 +127,7 @@ export class Storage {
     this.lost = this.stateAsOf !== undefined || (page.lost && this.entries.size === 0 && own.length === 0);
     if (own.length > 0) this.receipts = new Receipts(this.#host.receipts, this.#host.now(), own);
     const notice = this.receipts?.find(fenceKey(NO_BYTES), this.#host.now());
-    if (notice) this.#fencesInMemory().inheritedUntil = notice.expires;
+    if (notice) this.#fencesInMemory().inherit(hashText(`${this.#of.id}/${notice.savedAt}`), notice.expires);
     this.numbering.load(own);
     return true;
   }
@@ -188,7 +188,8 @@ export class Storage {
   fence(idempotencyKey: Bytes): bigint {
     if (!idempotencyKey) return 0n;
     const now = this.#host.now();
-    return this.#memoryFences?.fence(idempotencyKey, now) || (this.receipts?.fence(idempotencyKey, now) ?? 0n);
+    const saved = this.receipts?.fence(idempotencyKey, now) ?? 0n;
+    return this.#memoryFences?.fence(idempotencyKey, saved, now) ?? saved;
   }
 
   #fencesInMemory(): MemoryFences {
@@ -304,9 +305,11 @@ function firstAge(of: Generation, calls: readonly Call[]): number {
   return calls.some((call) => call.fenced) ? hashOf(of) / 2 ** 32 : 0;
 }
 
-function hashOf({ id, generation }: Generation): number {
+const hashOf = ({ id, generation }: Generation): number => hashText(id + generation);
+
+function hashText(text: string): number {
   let hash = 0;
-  for (const character of id + generation) hash = Math.imul(hash ^ character.charCodeAt(0), 0x9e3779b1);
+  for (const character of text) hash = Math.imul(hash ^ character.charCodeAt(0), 0x9e3779b1);
   return hash >>> 0;
 }
 
