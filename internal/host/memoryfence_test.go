@@ -92,6 +92,7 @@ func TestNoFenceIsKeptInMemoryBeforeItsNoticeIsSaved(t *testing.T) {
 // An actor with a short idle time is asleep again before a refused caller is back, so each attempt meets a new generation.
 func TestAnInheritedFenceCanBePassedInALaterGeneration(t *testing.T) {
 	s := noticedStory(t)
+	s.shard.learnQuotas(&wire.Quota{Namespace: "default"}) // so that no new notice changes the number
 	s.restart()
 	inherited := s.refusal("a", 0)
 	s.pass(TickEvery)
