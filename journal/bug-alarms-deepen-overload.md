@@ -14,7 +14,7 @@ No call timed out, and none was wrongly answered. The simulator charges a repeat
 It is repeated as before once a later Save has been answered, or none for 400 ms. A longer fixed wait, or one that follows how long Saves have lately taken, would delay every Save that is really lost.
 Surges in the simulator have alarms again.
 
-**Tests.** `TestASurgeWithAlarmsKeepsItsThroughput` in `internal/sim` passes all of its 100 seeds. It runs them all in the soak, and otherwise the first few.
+**Tests.** `TestASurgeWithAlarmsKeepsItsThroughput` in `internal/sim` passes all of its 100 seeds. It runs them all in the soak, and otherwise the first few. That was checked independently: the floor is the same, and the first seed fails without the fix.
 `TestASaveIsNotRepeatedWhileEarlierOnesAreBeingAnswered`, which has a mutant, and `question.test.ts` show the rule.
 
 **Cost.** A Save that is lost behind a long queue is repeated only when the queue has passed its place. The ringer is unchanged, so under overload alarms still go before the calls that gateways refuse.

@@ -210,3 +210,22 @@ test("an inherited fence can be passed in a later generation, until its call is 
   deepEqual([story.replies.at(-1)?.error, story.saves.length], [undefined, 1]);
   await refusal(await successor(story), "b", b);
 });
+
+test("no fence is kept in memory before its notice is saved, or once that is 10 s old", async () => {
+  const story = await Story.awake(lock);
+  story.shard.quotas.learn(create(wire.QuotaSchema, { namespace: "default", receiptsFull: true }), story.time);
+  await story.call("take", { idempotencyKey: "a", repeat: true });
+  await story.call("take", { idempotencyKey: "b", repeat: true });
+  await story.saved(1);
+  await story.wait(10_000);
+  await story.lease();
+  deepEqual(await story.call("take", { idempotencyKey: "c", repeat: true }), ["save 2"]);
+
+  // Two results that wait for one Save are released together, so the second comes before the first one's notice is saved.
+  const other = await Story.awake(lock);
+  await other.call("take", { idempotencyKey: "a", repeat: true });
+  other.shard.quotas.learn(create(wire.QuotaSchema, { namespace: "default", receiptsFull: true }), other.time);
+  await other.call("take", { idempotencyKey: "b", repeat: true });
+  await other.call("take", { idempotencyKey: "c", repeat: true });
+  deepEqual(await other.saved(1), ['reply 1: "busy"', "save 2"]);
+});
