@@ -239,7 +239,11 @@ func omittedField(left, found reflect.Value, seen map[reference]bool) (path stri
 		}
 	case reflect.Map:
 		for entries := left.MapRange(); entries.Next(); {
-			if path := omittedField(entries.Value(), found.MapIndex(entries.Key()), seen); path != "" {
+			other := found.MapIndex(entries.Key())
+			if other.IsValid() && !isEmpty(entries.Value()) && isEmpty(other) {
+				return "[…]"
+			}
+			if path := omittedField(entries.Value(), other, seen); path != "" {
 				return "[…]" + path
 			}
 		}
@@ -274,8 +278,27 @@ func belongsToLibrary(field reflect.StructField) bool {
 	return !field.IsExported() && path != "main" && !strings.HasPrefix(path+"/", mainModule()+"/")
 }
 
+// isEmpty reports whether a value holds nothing to save. It need not be zero: a big.Int that has come down to 0 keeps an empty slice.
 func isEmpty(v reflect.Value) bool {
-	return v.IsZero() || (v.Kind() == reflect.Map || v.Kind() == reflect.Slice) && v.Len() == 0
+	switch v.Kind() {
+	case reflect.Map, reflect.Slice:
+		return v.Len() == 0
+	case reflect.Array:
+		for i := range v.Len() {
+			if !isEmpty(v.Index(i)) {
+				return false
+			}
+		}
+		return true
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if !isLeftOut(v.Type().Field(i)) && !isEmpty(v.Field(i)) {
+				return false
+			}
+		}
+		return true
+	}
+	return v.IsZero()
 }
 
 // keepUnknown returns after, with what saved has and the type t does not know. Before is saved as t reads it.

@@ -11,3 +11,8 @@ An error that a Go handler returns still reaches its caller. So does any other `
 **Tests.** `TestTheTextOfAPanicGoesOnlyToTheLog` in `actor/actortest`, with a mutant; `exceptions.test.ts`; and the story `fail` of `TestConformance`.
 
 **Cost.** A developer reads the host's log to see what went wrong. That includes TypeScript's refusals of a state that cannot be saved, which are a `TypeError`; tests that looked for their text in the caller's error now look in the log.
+
+**What a review found.** Some of Node's own errors have none of those marks, and still reached the caller: that of a child process, with its command line and output; `MODULE_NOT_FOUND`, with the host's paths;
+and a `DOMException`, such as the one in which `structuredClone` quotes a function's source. They are now `actor_panic` too, and `exceptions.test.ts` failed before that.
+
+The changes to `late.test.ts` were checked independently. Each case requires the same pattern as before, in the log, and the code `actor_panic`.

@@ -15,3 +15,6 @@ datacenter knows that it is older than its own term. Whatever comes before an ol
 
 **The cost.** One key takes 128 destroys with an idempotency key in 10.5 minutes. A change of leader starts that wait again for a key that is full. The TypeScript client over HTTP and the command send a key with every destroy; a destroy with none is never refused for this.
 An entry takes about 50 bytes, so such a key's binding grows to about 6.5 KB, until its next destroy after a pause. The binding's format has four more fields.
+
+**What a review found.** A tenant that filled its key's list also had an operator's `berth actor destroy` refused, since the command makes up an idempotency key. If its user gave none, the command now
+repeats a destroy that was refused as `overloaded` without one (`TestADestroyWorksThoughItsKeyCanRememberNoMore`, and a mutant). The console still sends one, and shows the refusal.

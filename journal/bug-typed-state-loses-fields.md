@@ -25,3 +25,9 @@ And a type of another module decides which of its unexported fields are its valu
 **The cost.** While a rollback lasts, calls that change a nested struct with a newer field fail. So do those of a program that has dropped a nested field which saved states still have: keep it with `omitzero`, and clear it (`TestANestedFieldCanBeDroppedOnPurpose`).
 A struct behind an unchanged pointer gets no exception, since `*p = other` replaces it too.
 A write walks the state up to three more times if the saved bytes are not this program's own encoding.
+
+**What a review found.** Inside a type with its own encoding, a struct that held nothing but was not zero passed for one that had been left out. So a call was refused for emptying a slice with `omitempty`,
+for bringing a `big.Int` down to 0, or for filling a cache that was tagged `json:"-"`. `isEmpty` now looks inside structs. And an encoding that dropped a map's values still lost them silently; that is now refused.
+The tests are in `actor/own_encoding_test.go`, with a mutant. What stays silent is an encoding that gives back another value that is not empty, or fewer elements: that cannot be told from one that normalises on purpose.
+
+The five replaced cases were checked independently. Each now demands a refusal that names the field, and what they showed of kept fields is still required by new cases.

@@ -28,3 +28,5 @@ the socket was interrupted at 11,734 ms, the assertion came at 11,940 ms, and th
 Under the race detector `internal/shard` and `internal/store` took ten minutes each, mostly on one core. Their slow deterministic tests now call `t.Parallel`,
 and so do the 400 seeds of `TestCountsHoldWhileHostsLoseSingleNodes` and the 150 of `TestOneEmptyDiskAtATimeLosesNothing`. Tests that go by real time still run one at a time, before the others.
 `make test` gives each package a third of the cores, so that these do not starve `TestAudit`, which runs real processes beside them.
+
+All of these changes were checked independently, against the tests as they were. No assertion, limit, seed or number of seeds was lost.

@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/wire"
 )
 
 // Actor names a key.
@@ -41,14 +42,21 @@ type outcome struct {
 
 // act always sends an idempotency key, so that it can say how to repeat a request that is left in doubt.
 func (s *Session) act(ctx context.Context, a Action, method, suffix string, body []byte) (outcome, []byte, error) {
-	key := cmp.Or(a.IdempotencyKey, rand.Text()[:16])
-	header := http.Header{"Idempotency-Key": {key}}
+	a.IdempotencyKey = cmp.Or(a.IdempotencyKey, rand.Text()[:16])
+	return s.send(ctx, a, method, suffix, body)
+}
+
+func (s *Session) send(ctx context.Context, a Action, method, suffix string, body []byte) (outcome, []byte, error) {
+	header := http.Header{}
+	if a.IdempotencyKey != "" {
+		header.Set("Idempotency-Key", a.IdempotencyKey)
+	}
 	if a.ID != "" {
 		header.Set("Berth-Actor-Id", a.ID)
 	}
 	header, body, err := s.do(ctx, request{method, "/v1" + a.path() + suffix, header, body})
 	if p, ok := errors.AsType[*Problem](err); ok && p.inDoubt() {
-		p.IdempotencyKey, p.ID = key, cmp.Or(p.ID, a.ID)
+		p.IdempotencyKey, p.ID = a.IdempotencyKey, cmp.Or(p.ID, a.ID)
 	}
 	generation, _ := strconv.ParseUint(header.Get("Berth-Generation"), 10, 64) // not every answer has one
 	return outcome{ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host"), Generation: generation}, body, err
@@ -101,6 +109,10 @@ func (s *Session) Reschedule(ctx context.Context, a Action) error {
 // Destroy ends an actor.
 func (s *Session) Destroy(ctx context.Context, a Action) error {
 	o, _, err := s.act(ctx, a, http.MethodDelete, "", nil)
+	// A key remembers only so many idempotency keys. A tenant that has used them up must not keep an operator from ending its actor.
+	if p, ok := errors.AsType[*Problem](err); ok && p.Code == wire.CodeOverloaded && !p.inDoubt() && a.IdempotencyKey == "" {
+		o, _, err = s.send(ctx, a, http.MethodDelete, "", nil)
+	}
 	return s.tell(outcome{ID: o.ID}, err, "%v (%s) is destroyed.", a, o.ID)
 }
 

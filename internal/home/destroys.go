@@ -51,7 +51,7 @@ func (h *Home) mayRememberDestroy(c Change) *wire.Error {
 	if len(recent) < maxDestroys || !slices.ContainsFunc(recent[1:], func(d *wire.Destroy) bool { return d.Datacenter == h.t.DC() }) {
 		return nil
 	}
-	return wire.Errorf(wire.CodeOverloaded, "the key cannot remember more than %d recent destroys that had an idempotency key: try again in 11 minutes", maxDestroys)
+	return wire.Errorf(wire.CodeOverloaded, "the key cannot remember more than %d recent destroys that had an idempotency key: send none, or try again in 11 minutes", maxDestroys)
 }
 
 // destroysAfter returns what a key remembers once a destroy has been decided.

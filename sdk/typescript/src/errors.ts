@@ -92,7 +92,7 @@ export class BerthError extends Error {
   }
 }
 
-/** Thrown by a handler, it fails the call with `bad_request`. Anything else that it throws is an `actor_error`. */
+/** Thrown by a handler, it fails the call with `bad_request`. Its own other errors are an `actor_error`. */
 export class BadRequest extends Error {
   override readonly name = "BadRequest";
 }

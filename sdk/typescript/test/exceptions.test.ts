@@ -1,5 +1,7 @@
 import { deepEqual, doesNotMatch, equal, match, strictEqual } from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
 import { test } from "node:test";
 import { actor, BadRequest, type BerthError } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
@@ -22,6 +24,9 @@ test("the text of what a handler did not mean to throw goes only to the log", as
     () => JSON.parse("hunter2"),
     () => readFileSync("/no/hunter2"),
     () => strictEqual("hunter2", "guess"),
+    () => execFileSync(process.execPath, ["-e", "process.exit(1)", "hunter2"]),
+    () => createRequire(import.meta.url)("/no/hunter2"),
+    () => structuredClone(() => "hunter2"),
     throws(new URIError("hunter2")),
     throws({ password: "hunter2" }),
   ]) {

@@ -1,8 +1,8 @@
 // A handler that runs again may send another body in its nth call to an actor. That call must not pass for done.
 
-import { deepEqual } from "node:assert/strict";
+import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
-import { create } from "@bufbuild/protobuf";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { type ActorDefinition, actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
 import * as wire from "../src/wire/messages.js";
@@ -82,4 +82,53 @@ test("a destroy's hook is a new call once its actor has changed, and not before"
   };
   const first = await destroy(1n, true);
   deepEqual([(await destroy(2n, false)) === first, (await destroy(3n, true)) === first], [true, false]);
+});
+
+/** Has a handler's call go unanswered, and its target be destroyed. It ends when the host has asked for an inquest. */
+async function inquest() {
+  const relay = actor({
+    name: "relay",
+    methods: {
+      run: (c) =>
+        c
+          .actor<ActorDefinition<"ledger", object, { credit(): number }>>("ledger", "k")
+          .call.credit()
+          .catch(({ code, executed }) => (code === "stale_actor" && executed === "maybe" ? -1 : -2)),
+    },
+  });
+  const story = await Story.awake(relay);
+  const answer = async (reply: MessageInitShape<typeof wire.ReplySchema>) => {
+    await story.hear({ ...create(wire.ReplySchema, reply), seq: story.requests.at(-1)?.seq ?? 0n });
+    return story.requests.at(-1);
+  };
+  await story.call("run");
+  const call = await answer({ id: "old" });
+  await story.wait(1000);
+  const asked = await answer({ error: { code: "stale_actor", maybe: true } });
+  deepEqual([asked?.op, asked?.idempotencyKey, asked?.doubtedMs], [wire.Op.INQUEST, call?.idempotencyKey, 1001]);
+  return { story, answer, result: () => Buffer.from(story.replies[0]?.body ?? []).toString() };
+}
+
+test("an unanswered inner call gets its reply from the receipts of a destroyed actor", async () => {
+  const { answer, result } = await inquest();
+  await answer({ id: "old", generation: 1n, body: Buffer.from("7") });
+  equal(result(), "7");
+});
+
+test("an unanswered inner call stays in doubt if an inquest has no finding", async () => {
+  const { answer, result } = await inquest();
+  await answer({ error: { code: "stale_actor" } });
+  equal(result(), "-1");
+});
+
+test("an unanswered inner call goes to the next actor only once a finding covers all of its time", async () => {
+  const { story, answer, result } = await inquest();
+  await story.wait(500);
+  const again = await answer({ error: { code: "not_found" }, settledMs: 1200 });
+  deepEqual([again?.op, again?.doubtedMs], [wire.Op.INQUEST, 1501]);
+  equal((await answer({ error: { code: "not_found" }, settledMs: 2000 }))?.op, wire.Op.GET_OR_CREATE);
+  const call = await answer({ id: "next" });
+  deepEqual([call?.op, call?.id, call?.idempotencyKey], [wire.Op.CALL, "next", again?.idempotencyKey]);
+  await answer({ body: Buffer.from("1") });
+  equal(result(), "1");
 });

@@ -5,8 +5,10 @@ import type { Turn } from "../core/turn.js";
 import { BerthError } from "../errors.js";
 import { isWellFormed } from "../input.js";
 import type { Trace } from "../tracing.js";
-import { Op, type Reply, RequestSchema } from "../wire/messages.js";
+import { Op, type Reply, type Request, RequestSchema } from "../wire/messages.js";
 import type { Program } from "./context.js";
+
+type Asked = Exclude<MessageInitShape<typeof RequestSchema>, Request>;
 
 /** Makes one turn's calls to other actors. The host is their client, and the leader of the turn's shard their gateway. */
 export class Caller {
@@ -21,7 +23,7 @@ export class Caller {
   }
 
   async call(name: string, targetKey: string, method: string, body: Uint8Array, trace?: Trace): Promise<Uint8Array> {
-    const { actor, call, task, deadline, signal } = this.#turn;
+    const { actor, call, task, signal } = this.#turn;
     const key = `${this.#program.namespace}/${name}/${targetKey}`;
     if (name.includes("/")) throw new BerthError("bad_request", `"${name}" is not an actor name`);
     if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
@@ -38,15 +40,44 @@ export class Caller {
       keepReceipt: call?.request.keepReceipt || task.job.type === "alarm",
       chain: [...((call ?? task.before)?.request.chain ?? []), actor.id],
     };
-    return this.#program.pursuer.pinned({
-      key,
-      signal,
-      timeout: Math.min(deadline - actor.shard.host.now(), MAX_TIMEOUT),
-      resolve: (left) => this.#resolve(key, left, trace),
-      attempt: async (id, left, past) => {
-        const repeat = past.repeat || actor.shard.host.now() < actor.doubtUntil;
-        return succeeded(await this.#ask({ ...request, id, repeat, fence: past.fence }, left)).body;
-      },
+    const { host } = actor.shard;
+    const deadline = Math.min(this.#turn.deadline, host.now() + MAX_TIMEOUT);
+    for (;;) {
+      let sentAt = host.now(); // of the first attempt that may have taken effect
+      try {
+        return await this.#program.pursuer.pinned({
+          key,
+          signal,
+          timeout: deadline - host.now(),
+          resolve: (left) => this.#resolve(key, left, trace),
+          attempt: async (id, left, past) => {
+            if (!past.repeat) sentAt = host.now();
+            const repeat = past.repeat || host.now() < actor.doubtUntil;
+            return succeeded(await this.#ask({ ...request, id, repeat, fence: past.fence }, left)).body;
+          },
+        });
+      } catch (error) {
+        if (!(error instanceof BerthError && error.code === "stale_actor" && error.executed === "maybe")) throw error;
+        const finding = await this.#inquire(request, sentAt, deadline).catch(() => undefined);
+        if (!finding) throw error;
+        if (finding !== "saved nothing") return finding.body;
+      }
+    }
+  }
+
+  /** Holds an inquest on a call whose actor has been destroyed. It returns the call's receipt, or nothing if nobody can tell. */
+  #inquire(call: Asked, sentAt: number, deadline: number): Promise<Reply | "saved nothing" | undefined> {
+    const { actor, signal } = this.#turn;
+    const { host } = actor.shard;
+    return this.#program.pursuer.repeat({ timeout: deadline - host.now(), signal }, async (left) => {
+      for (;;) {
+        const doubtedMs = Math.floor(host.now() - sentAt) + 1;
+        const reply = await this.#ask({ ...call, op: Op.INQUEST, chain: [], doubtedMs }, left());
+        if (reply.error?.code === "stale_actor") return undefined;
+        if (reply.error?.code !== "not_found" && succeeded(reply).generation !== 0n) return reply;
+        // The request may have been slow to arrive, and the node's clock may run 5% faster than ours.
+        if (reply.settledMs > (host.now() - sentAt) * 1.05) return "saved nothing";
+      }
     });
   }
 
@@ -58,7 +89,7 @@ export class Caller {
     return succeeded(tombstone ? await this.#ask({ ...request, tombstone }, left) : reply).id;
   }
 
-  #ask(request: MessageInitShape<typeof RequestSchema>, left: number): Promise<Reply> {
+  #ask(request: Asked, left: number): Promise<Reply> {
     return this.#turn.actor.shard.outgoing.ask(this.#turn, create(RequestSchema, request), left);
   }
 

@@ -24,8 +24,9 @@ type Spec = ActorSpec<string, unknown, unknown, Record<string, Handler>>;
 
 const MAX_DETAIL = 1000;
 const HOOKS = { $restore: "onStateLost", $wake: "onWake", $sleep: "onSleep", $destroy: "onDestroy" } as const;
-/** What the language itself throws. */
-const BUGS = [TypeError, ReferenceError, RangeError, SyntaxError, URIError, EvalError, AggregateError];
+/** What the language and its built-in functions throw. */
+const BUGS = [TypeError, ReferenceError, RangeError, SyntaxError, URIError, EvalError, AggregateError, DOMException];
+const NODE_CODE = /^(ERR_|HPE_|UND_ERR_|(ABORT_ERR|ECONNRESET|MODULE_NOT_FOUND)$)/;
 /** All that a caller hears of an unexpected exception. Nobody chose its text for callers, so that may hold secrets. */
 const PANIC_DETAIL = "the handler failed unexpectedly: see its host's log";
 
@@ -203,8 +204,10 @@ function isUnexpected(error: unknown): boolean {
   if (!(error instanceof Error)) return typeof error !== "string";
   if (error instanceof BadRequest) return false;
   const { code, errno, syscall } = error as NodeJS.ErrnoException;
+  // That of a child process has its command line and its output.
+  const fromChild = "signal" in error && ("cmd" in error || "pid" in error);
   const fromNode =
-    errno !== undefined || syscall !== undefined || (typeof code === "string" && code.startsWith("ERR_"));
+    errno !== undefined || syscall !== undefined || fromChild || (typeof code === "string" && NODE_CODE.test(code));
   return fromNode || BUGS.some((type) => error instanceof type);
 }
 

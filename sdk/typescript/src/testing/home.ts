@@ -129,6 +129,7 @@ export class Home implements Host {
     const refuse = (code: string, detail: string) => create(wire.ReplySchema, { error: { code, detail } });
     const name = request.key.split("/", 2).join("/");
     if (!this.kinds.has(name)) return refuse("unknown_actor_name", `the test cluster was not given ${name}`);
+    if (request.op === wire.Op.INQUEST) return refuse("stale_actor", "the test cluster holds no inquests");
     for (;;) {
       if (request.id && this.records.get(request.key)?.id !== request.id)
         return refuse("stale_actor", "it was destroyed");
