@@ -57,3 +57,10 @@ func TestAnEncodingThatDropsAMapsValuesIsRefused(t *testing.T) {
 	refuses(t, `{"a":{}}`, func(v *votes) { (*v)["a"]++ }, "state[…] is left out")
 	saves(t, `{"a":{}}`, func(v *votes) { (*v)["b"] = 0 }, `{"a":{},"b":{}}`)
 }
+
+func TestOmitemptyMayLeaveOutAnEmptyValueThatHasItsOwnEncoding(t *testing.T) {
+	type state struct {
+		Raw json.RawMessage `json:",omitempty"`
+	}
+	saves(t, `{"Raw":1}`, func(s *state) { s.Raw = s.Raw[:0] }, `{}`)
+}

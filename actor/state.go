@@ -178,6 +178,9 @@ func encodedDifference(left, found reflect.Value) (description string, differs b
 	if reflect.DeepEqual(left.Interface(), found.Interface()) {
 		return "", false
 	}
+	if kind := left.Kind(); (kind == reflect.Map || kind == reflect.Slice) && left.Len() == 0 && found.Len() == 0 {
+		return "", false // omitempty makes an empty one nil, and the two may encode differently
+	}
 	encode := func(v reflect.Value) ([]byte, error) {
 		pointer := reflect.New(v.Type()) // its method may need one
 		pointer.Elem().Set(v)

@@ -29,4 +29,26 @@ Under the race detector `internal/shard` and `internal/store` took ten minutes e
 and so do the 400 seeds of `TestCountsHoldWhileHostsLoseSingleNodes` and the 150 of `TestOneEmptyDiskAtATimeLosesNothing`. Tests that go by real time still run one at a time, before the others.
 `make test` gives each package a third of the cores, so that these do not starve `TestAudit`, which runs real processes beside them.
 
-All of these changes were checked independently, against the tests as they were. No assertion, limit, seed or number of seeds was lost.
+All of the changes above were checked independently, against the tests as they were. No assertion, limit, seed or number of seeds was lost.
+
+## Runs on a busy machine
+
+All of `e2e` passed without the race detector, two clusters at a time, at a load average of about 200 on 32 cores. So did the TypeScript unit tests, three times on three cores,
+and the Go packages that go by real time, the audit among them, three times on six cores with the detector.
+
+With the detector, at a load of 170 to 300 and with up to 60% of the CPU stolen, `e2e` cannot pass: nodes stall for 20 s and more, and clusters take over two minutes to start.
+One of those failures was [a bug](bug-stalled-body-is-final.md). The others were taken for overload, and not traced one by one. Twice the test's own process ran out of its 20,000 descriptors:
+greetings time out after 1.5 s, nodes dial again at once, and the starved proxy between datacenters holds every abandoned connection.
+
+Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
+
+## A fault of the simulator's checker
+
+Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
+The checker replays such a disk's commits, and compared the old restore with the latest binding. It now makes that one comparison only the first time that it sees a commit. Its other checks of a restore apply to the replay as before.
+
+## What was left
+
+- `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.
+- `TestNodesKeepToTheirMemoryBudget` has one call's 10 s for its read beside the deaf clients. That is what it tests.
+- `TestPoison` must finish each story within a first quarantine, which is 18 s.
