@@ -228,9 +228,29 @@ func (n *node) supersededHere() (all []*wire.Process) {
 }
 
 func (n *node) learnSuperseded(all []*wire.Process) {
+	byNode := map[wire.Addr][]ousted{}
 	for _, p := range all {
-		if node := wire.Addr(p.Node); node.DC() == n.self.DC() && n.links()[node] != nil {
-			n.links()[node].supersede(ousted{p.Number, p.Displaced})
+		byNode[wire.Addr(p.Node)] = append(byNode[wire.Addr(p.Node)], ousted{p.Number, p.Displaced})
+	}
+	for node, theirs := range byNode {
+		if l := n.links()[node]; node.DC() == n.self.DC() && l != nil {
+			l.learn(theirs)
+		}
+	}
+}
+
+// learn takes in a neighbour's list, oldest first. Once this one is full, whatever comes before the first process that both have
+// has been forgotten here. Taking those back would push out one process after another, and in the end the latest.
+func (l *link) learn(theirs []ousted) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	forgotten := 0
+	if len(l.superseded) == maxSuperseded {
+		forgotten = slices.IndexFunc(theirs, func(o ousted) bool { return l.oustedLocked(o.process) })
+	}
+	for i, o := range theirs {
+		if i >= forgotten || o.process == l.occupant {
+			l.supersedeLocked(o)
 		}
 	}
 }

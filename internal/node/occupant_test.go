@@ -81,3 +81,30 @@ func TestNewsOfAnotherProcessMakesTheOccupantStartAgain(t *testing.T) {
 		t.Error("the next process that answers at the address is shut out")
 	}
 }
+
+// The second neighbour has yet to hear of the last restart, and still lists a process that the first has forgotten.
+func TestLateNewsOfOldProcessesDoesNotPushOutTheLast(t *testing.T) {
+	const last, running = maxSuperseded + 1, maxSuperseded + 2
+	other := wire.NodeAddr(0, 0)
+	neighbour := func(index int, restarts uint64) *node {
+		n := &node{self: wire.NodeAddr(0, index)}
+		n.linkTable.Store(&map[wire.Addr]*link{other: newLink()})
+		for process := range restarts {
+			n.links()[other].found(process+1, clock.Now()+1)
+		}
+		return n
+	}
+	first, second := neighbour(1, running), neighbour(2, last)
+	for range 2 * maxSuperseded {
+		first.learnSuperseded(second.supersededHere())
+	}
+	if first.refuseSuperseded(other, last) == nil {
+		t.Error("the last process could be linked again")
+	}
+	if first.learnLinked([]*wire.Process{{Node: uint32(other), Number: last}}); first.refuseSuperseded(other, running) != nil {
+		t.Error("news of a process that was superseded here displaced its successor")
+	}
+	if second.learnSuperseded(first.supersededHere()); second.refuseSuperseded(other, last) == nil {
+		t.Error("the second neighbour has not learned of the restart")
+	}
+}

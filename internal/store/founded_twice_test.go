@@ -1,8 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+
+	"berth.dev/berth/internal/store/raftlog"
+	"berth.dev/berth/internal/wire"
 )
 
 // foundAgain moves a replica to d, and switches d off with some commits. The founders' disks then go back to before their first start,
@@ -68,5 +72,50 @@ func TestAnAddedNodeKeepsTheOnlyCopyIfTheShardIsFoundedAgain(t *testing.T) {
 	s.run(300)
 	if s.wantSetAside(d, committed); l.losses != 1 {
 		t.Fatalf("the loss was reported %d times", l.losses)
+	}
+}
+
+// Whenever one founder loses its power in a shard's first second, the shard is new all the same.
+func TestAFoundingOutlivesTheRestartOfAnyOneNode(t *testing.T) {
+	for _, i := range []int{a, b, c} {
+		t.Run(fmt.Sprint("machine ", i), func(t *testing.T) {
+			t.Parallel()
+			for steps := 0; steps < 6*stepsPerTick; steps += 2 {
+				s := newSim(t, 1, 3, 1)
+				for range steps {
+					s.step()
+				}
+				s.crash(i)
+				s.run(steps % 3 * 20)
+				if s.converge(); s.ledgers[0].suspects > 0 {
+					t.Errorf("after a restart at step %d, the new shard is Suspect", steps)
+				}
+				s.powerOff(a, b, c)
+			}
+		})
+	}
+}
+
+// d and e hold nothing, but they have seen the shard begin. It is not new, so an operator can go on without its three replicas.
+func TestNodesThatHoldNoReplicaDoNotTakeALostShardForANewOne(t *testing.T) {
+	s, l := withSpares(t, 5)
+	s.reach = always
+	l.write(5)
+	s.run(50)
+	s.powerOff(a, b, c)
+	s.run(100)
+	l.mayLose = true
+	s.vouchOff(a, b, c)
+	if l.write(1); l.losses != 1 || !l.incomplete {
+		t.Fatalf("every commit is gone, with %d reports of a loss", l.losses)
+	}
+}
+
+// These two have heard only of an entry that nobody acknowledged. Their disks may be copies from that moment.
+func TestOnlyFoundersBeginACompleteEpochFromAnEmptyLog(t *testing.T) {
+	members := raftlog.Members{}.With([]wire.Addr{addr(a), addr(b), addr(c)}, 0)
+	floor := raftlog.Position{Term: 1, Index: 1}
+	if complete([]answer{{from: addr(b), members: members, floor: floor}, {from: addr(c), members: members, floor: floor}}) {
+		t.Fatal("the epoch would pass for a founding, and not be Suspect")
 	}
 }

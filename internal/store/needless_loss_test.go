@@ -145,3 +145,27 @@ func TestVouchAfterARestartReportsACommitThatMayBeGone(t *testing.T) {
 		})
 	}
 }
+
+// All that a has beyond b's old disk is that d took its place. That alone shows that the takeover did not count d's commits.
+func TestALostChangeOfMembersIsReported(t *testing.T) {
+	s, l := withSpares(t, 4)
+	s.reach = always
+	l.write(5)
+	s.run(1)
+	oldB, oldC := s.copyDisk(b), s.copyDisk(c)
+	l.swap(a, d)
+	s.powerOff(a)
+	l.write(5)
+	s.powerOff(b, c, d)
+	s.replaceDisk(b, oldB)
+	s.replaceDisk(c, oldC)
+	s.startAll(b, c)
+	s.run(50)
+	l.mayLose = true
+	s.vouchOff(a, d)
+	if l.write(1); l.losses != 0 {
+		t.Fatal("the two old disks have shown a loss")
+	}
+	s.start(a)
+	s.until("the loss is reported", func() bool { return l.losses > 0 })
+}

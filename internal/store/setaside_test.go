@@ -17,10 +17,15 @@ import (
 func goOnWithoutA(s *sim, l *ledger, lines int) []string {
 	l.write(s.rand.IntN(100))
 	s.run(1)
-	old := s.copyDisk(b)
+	old, members := s.copyDisk(b), s.machines[b].node.members()
 	s.crash(c)
 	l.write(lines)
 	committed := slices.Clone(l.lines)
+	for shard, r := range s.machines[a].node.replicas {
+		if r.hard.Members.At.Index != members[shard].Index || !r.settled() {
+			s.ledgers[shard].lostChange = slices.Clone(s.ledgers[shard].lines)
+		}
+	}
 	s.crash(a)
 	s.replaceDisk(b, old)
 	s.startAll(b, c)
@@ -32,25 +37,33 @@ func goOnWithoutA(s *sim, l *ledger, lines int) []string {
 }
 
 // wantSetAside requires a machine's copies of the first shard to have exactly these lines.
+// It may have a copy of another shard only if that has lost a change of members, and then with exactly the lines that it had.
 func (s *sim) wantSetAside(i int, want []string) {
 	s.t.Helper()
 	copies, _ := s.machines[i].node.disk.SetAside()
 	whole := 0
 	for _, folder := range copies {
-		if !strings.Contains(folder, "shard-0") {
-			continue // another shard has lost a change of members
-		}
-		var got []string
+		var (
+			got   []string
+			want  = want
+			other bool
+		)
 		err := Salvage(s.machines[i].fs, folder, func(shard Salvaged) error {
+			if other = shard.Shard != 0; other {
+				if want = s.ledgers[shard.Shard].lostChange; want == nil {
+					s.t.Errorf("%s was set aside, and its shard has lost nothing", folder)
+				}
+			}
 			shard.Data.Scan([]byte("line/"), []byte("line0"), func(_, value []byte) bool {
 				got = append(got, string(value))
 				return true
 			})
 			return nil
 		})
-		if err == nil && slices.Equal(got, want) {
+		switch intact := err == nil && slices.Equal(got, want); {
+		case intact && !other:
 			whole++
-		} else if s.marks["crashed inside a task"] == 0 { // tear, unlike a file system, keeps a part of a folder whose renaming it forgets
+		case !intact && s.marks["crashed inside a task"] == 0: // tear, unlike a file system, keeps a part of a folder whose renaming it forgets
 			s.t.Errorf("%s has %d of %d lines: %v", folder, len(got), len(want), err)
 		}
 	}
