@@ -7,6 +7,6 @@
 **Fix.** Without the file, a node reads its origins from its store and the whole of its log, before it makes any link (`node/origins.go: loadOrigins`, `store/open.go: Preview`). That also covers a crash before the file was first written.
 Counting the store as damaged would have been shorter. But three nodes that had all lost the file would then have set three good stores aside.
 
-**Test.** `TestADiskFromALostLifeIsReplacedThoughItsOriginsFileIsGone` in `internal/node`.
+**Test.** `TestADiskFromALostLifeIsReplacedThoughItsOriginsFileIsGone` in `internal/node`. It now fails where it returned early, which was checked independently.
 
 **Cost.** A start without the file reads the log twice.

@@ -18,4 +18,13 @@ Six tests took the first epoch for 0, and now compare with the one that was draw
 Founders whose disks have gone back wait for a node that is dead. Emptying those disks, which hold nothing, makes that an ordinary loss.
 Two foundings draw the same epoch once in 131,072 times, as two takeovers do.
 
-With the new founding, soak seed 110 of `TestTheOnlyCopyOutlivesPowerCutsWhileItIsSetAside` also set aside a second shard, and the test wanted the first shard's lines in that copy. It now judges only the first shard's copies.
+**Found in review.** The six changed tests were checked independently, and are as strict as before. Three gaps were closed:
+
+- A founder that restarted after it had begun the epoch, and before the others had joined, no longer counted as one. The new shard was then Suspect, and began as if from lost disks.
+  A founder now stays one until it hears of an entry (`TestAFoundingOutlivesTheRestartOfAnyOneNode`). A power cut between a shard's first entry and its first write still makes it Suspect, as it always has.
+- With all three replicas off, the nodes that hold none took the shard for a new one, and no `--off` could start it (`TestNodesThatHoldNoReplicaDoNotTakeALostShardForANewOne`).
+- Two empty logs that had heard only of an unacknowledged entry could begin a complete epoch, which passed for a founding (`TestOnlyFoundersBeginACompleteEpochFromAnEmptyLog`).
+
+**A lost change of members.** With the new founding, soak seed 110 of `TestTheOnlyCopyOutlivesPowerCutsWhileItIsSetAside` also lost a second shard's change of members, and the test wanted the first shard's lines in that copy.
+The test now allows such a copy only if the shard did lose a change, and wants exactly that shard's lines in it.
+The loss is reported though the witness has no lost write, and that is deliberate: it takes an old disk and an operator's word, and the change may be the only sign of commits on a node that the takeover did not count (`TestALostChangeOfMembersIsReported`).

@@ -13,5 +13,6 @@ When in doubt the loss is reported again: for a disk with more commits than the 
 
 **Tests.** In `internal/store`: `TestDiskFromBeforeAnEmptyStartReportsNoLossAgain`, `TestDiskThatHasShownALossDoesNotReportItAgain`, `TestDiskThatHasShownALossDoesNotReportItAfterAPowerCut`, `TestVoterThatWasLeftOutDoesNotReportTheLossAgain`,
 and for the other side `TestDiskWithMoreThanTheLastWitnessIsReported`. In `e2e`, `TestAnOldDiskDoesNotReportAMendedLossAgain`.
+The first test of a repeated report now fails where it returned early, which was checked independently.
 
 **Cost.** One more field in a shard's progress. New fields in the store's hard state, marks, loss entries, questions and answers.

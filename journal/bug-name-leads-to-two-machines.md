@@ -12,4 +12,9 @@ While the name leads to both, they go on displacing each other, and log an error
 **Tests.** `TestANameThatLeadsToTwoMachinesLinksOnlyOne`, `TestADisplacedProcessStartsAgain` and `TestNewsOfAnotherProcessMakesTheOccupantStartAgain` in `internal/node`.
 The first waited 20 s for the two to take turns, and now waits for the dials by which they would. The last replaces `TestNewsOfAnotherProcessCostsTheOccupantOnlyARedial`, which demanded the link back.
 
+Both replacements were checked independently, and are as strict.
+
+**Found in review.** A node remembers 16 processes of each neighbour. With that list full, another neighbour's list that was one restart behind brought back the oldest, which pushed out the next, and so on up to the latest.
+That process could then be linked again, and news of it displaced its healthy successor. A node no longer takes back those that it has forgotten (`node/occupant.go: learn`, `TestLateNewsOfOldProcessesDoesNotPushOutTheLast`).
+
 **Cost.** Late news of a process that a neighbour never met costs a healthy node a restart, where it cost a redial. There is a new field in `Process`, and a new code for refusals.
