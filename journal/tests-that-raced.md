@@ -29,6 +29,8 @@ Under the race detector `internal/shard` and `internal/store` took ten minutes e
 and so do the 400 seeds of `TestCountsHoldWhileHostsLoseSingleNodes` and the 150 of `TestOneEmptyDiskAtATimeLosesNothing`. Tests that go by real time still run one at a time, before the others.
 `make test` gives each package a third of the cores, so that these do not starve `TestAudit`, which runs real processes beside them.
 
+All of the changes above were checked independently, against the tests as they were. No assertion, limit, seed or number of seeds was lost.
+
 ## Runs on a busy machine
 
 All of `e2e` passed without the race detector, two clusters at a time, at a load average of about 200 on 32 cores. So did the TypeScript unit tests, three times on three cores,
@@ -44,6 +46,7 @@ Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 
 Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
 The checker replays such a disk's commits, and compared the old restore with the latest binding. It now makes that one comparison only the first time that it sees a commit. Its other checks of a restore apply to the replay as before.
+That was checked independently too: only a commit that has been current before, and was compared then, is exempt.
 
 ## What was left
 
