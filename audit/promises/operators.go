@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -252,7 +253,8 @@ func afresh(r *run, d T) {
 		if a := r.insist("R8", patience, sleeper("get", i)); a.ok() && a.Reply.N != kept+1 {
 			r.saw("D6", "an actor should have %d writes, and then one of its hook: %v", kept, a)
 		}
-		if got, text := bare(o[1], "get", i); got != 200 || strings.Contains(text, `"N":`) != (kept > 0) {
+		var reply Exec
+		if got, text := bare(o[1], "get", i); got != 200 || json.Unmarshal([]byte(text), &reply) != nil || reply.N != kept {
 			r.saw("B9", "n/apart-%d has no hook, and should serve %d writes: %d %s", i, kept, got, text)
 		}
 	})
