@@ -17,3 +17,8 @@ That ends when the loss has been reported and released, or the operator moves th
 **Cost.** A backup reads the file that it is about to replace. After empty disks, scheduled backups fail until the release, and no longer only until the restore. `Bundle` and `BackedUp` have new fields, and a shard has one more record.
 
 **Limits.** A shard lists 64 jumps, so a file from before the oldest may be kept needlessly. So is the file of a backup that began later and ended sooner.
+
+**Found in review.** After a false vouch no release ended the keeping, so every scheduled backup failed until the file was moved. A vouch skips beats within a life, and its loss is reported two or more lives later.
+Such a skip now belongs to the next life that served (`TestAReleaseAfterAFalseVouchLetsBackupsGoOn`).
+
+The changed tests were checked independently, and are as strict as before.

@@ -16,3 +16,5 @@ The simulator and the other tests of declarations now take both steps too.
 **Cost.** The check has 8 s, and not 10. `Request`, `Ask`, `Reply` and `Answer` carry the number.
 
 **Limit.** A node that dies, or a shard with no leader, can still interrupt the saving. That is no refusal: the command says that some shards may have gone ahead, and running it again finishes it.
+
+The replaced test and the changed helpers were checked independently, and are as strict as before.

@@ -36,7 +36,7 @@ func (c *declareLostCmd) Run(ctx context.Context) error {
 under the same IDs, without their state. If any machine of %[1]s is in fact still running, or is
 started again on its old disk, its actors will exist twice.
 
-Its actors are then held, until you restore a backup or run "berth restore release --afresh".`
+Its actors are then held, until you restore a backup or run "berth restore release %[1]s --afresh".`
 	if err := c.confirm(c.DC, risk); err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		err = fmt.Errorf("%d actors could not be backed up, and %q has all the others", contents.Failed, path)
 	case path != wanted:
 		err = fmt.Errorf("%q is kept, since it may have writes that %s has lost, and this backup is in %q: "+
-			"run `berth restore` with the kept file if you want them, and then `berth restore release`; "+
+			"run `berth restore` with the kept file if you want them, and then `berth restore release %[2]s`; "+
 			"if `berth status` reports no loss, the restore needs --overwrite, and the file is kept until you move it", wanted, printable(contents.Datacenter), path)
 	}
 	return errors.Join(err, s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds()))

@@ -36,13 +36,18 @@ func (d *Directory) Holds() Holds {
 // Orphan reports whether an actor's home has been declared lost.
 func (h Holds) Orphan(b *wire.Binding) bool { return b.HomeLife < h.firstLife[b.Home] }
 
-// Losses names the losses that took all of an actor's state.
+// Losses names the last loss that took all of an actor's state, and the earlier ones unless those are released.
+// Otherwise a release that names the last would not start the actor afresh, for a loss that was dealt with long ago.
 func (h Holds) Losses(b *wire.Binding) []uint32 {
+	earlier := b.LostLives
+	if h.Decided.Releases(earlier) {
+		earlier = nil
+	}
 	if h.Orphan(b) {
-		return wire.WithLife(b.LostLives, b.Home, h.firstLife[b.Home])
+		return wire.WithLife(earlier, b.Home, h.firstLife[b.Home])
 	}
 	if b.Home == h.here && b.HomeLife < h.emptiedIn {
-		return wire.WithLife(b.LostLives, b.Home, h.emptiedIn)
+		return wire.WithLife(earlier, b.Home, h.emptiedIn)
 	}
 	return b.LostLives
 }
@@ -74,10 +79,15 @@ func (d *Directory) livesSoFar() []uint32 {
 // UnreleasedSkips returns the beats that this shard has left out, less those of the losses that an operator has released.
 // A release alone is not enough, since it also covers lives in which no loss has shown yet.
 func (d *Directory) UnreleasedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
-	return slices.DeleteFunc(d.t.SkippedBeats(), func(s *wire.SkippedBeats) bool {
+	skips := d.t.SkippedBeats()
+	return slices.DeleteFunc(slices.Clone(skips), func(s *wire.SkippedBeats) bool {
+		// A vouch skips within a life. Its loss is that of the next life to serve, which need not be the next number.
+		before, after := lifeOf(s.From), lifeOf(s.From)+1
+		if i := slices.IndexFunc(skips, func(next *wire.SkippedBeats) bool { return lifeOf(next.To) > before }); i >= 0 {
+			after = lifeOf(skips[i].To)
+		}
 		return slices.ContainsFunc(losses, func(loss *wire.Loss) bool {
-			before := lifeOf(s.From)
-			explains := before < loss.Life && loss.EarliestLife <= max(before+1, lifeOf(s.To))
+			explains := before < loss.Life && loss.EarliestLife <= after
 			return explains && d.hold.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn))
 		})
 	})

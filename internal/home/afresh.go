@@ -46,12 +46,20 @@ type waking struct {
 	generation uint64        // that was last rung, or 0
 }
 
-// startsAfresh reports whether an operator has said so of every loss that an actor may have had.
+// startsAfresh reports whether an operator has said so of an actor's latest loss, and has released the earlier ones.
+// If this home has lost nothing of it, the order of its losses is not known, and the operator must have said so of them all.
 func (h *Home) startsAfresh(b *wire.Binding) bool {
 	if !h.stateLost(b) {
 		return false
 	}
 	holds := h.dir.Holds()
+	if slices.ContainsFunc(h.losses.Losses, func(loss *wire.Loss) bool { return loss.Life > b.HomeLife }) {
+		if holds.Unreleased(b) || !holds.Decided.StartsAfresh(h.livesOfLosses(b)) {
+			return false
+		}
+		note := h.restoration(b)
+		return !unchanged(note) || holds.Decided.Releases(note.LostLives)
+	}
 	lives := wire.MergeLives(holds.Losses(b), h.livesOfLosses(b))
 	if b.StateLost { // an actor with no state brings no note of which earlier home lost that
 		for _, stay := range b.Stays {

@@ -260,7 +260,7 @@ func (r *bundleReader) add(b *wire.Binding) {
 		r.leftOver = b.Key
 	case state.Entries != nil:
 		r.date(state, &read.note, loss)
-		state.Stays = staysAfterLeaving(b, r.life, r.losses)
+		state.Stays, state.SecondCopies = staysAfterLeaving(b, r.life, r.losses), secondCopiesAfterLeaving(b, r.losses)
 		state.HostVersion, state.Awake = r.h.writerOf(b)
 		r.bundle.Actors, r.size = append(r.bundle.Actors, state), r.size+state.SizeVT()
 		if state.More {

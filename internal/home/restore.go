@@ -88,7 +88,8 @@ func (h *Home) Restore(r Restore) {
 func (h *Home) startRestore(r Restore) {
 	in := &incoming{waiting: &r, asOf: max(1, r.asOf()), writtenUntil: r.writtenUntil()}
 	// A loss that showed only after the backup has left a gap in its state, of which the file knows nothing.
-	if loss := lateLoss(h.losses.Late, &wire.Binding{Stays: r.Stays}); loss != nil {
+	asBackedUp := &wire.Binding{Id: r.Binding.Id, LeftAt: r.Binding.LeftAt, Stays: r.Stays, SecondCopies: r.SecondCopies}
+	if loss := lateLoss(h.losses.Late, asBackedUp); loss != nil {
 		in.asOf = markFor(loss, in.asOf)
 	}
 	c := &change{restore: in, Change: Change{

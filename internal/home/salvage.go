@@ -108,5 +108,5 @@ func (s *Salvage) date(b *wire.Binding, r *reading) {
 		asOf, r.state.WrittenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil
 	}
 	r.state.Entries = withMark(r.state.Entries, asOf)
-	r.state.Stays = b.Stays
+	r.state.Stays, r.state.SecondCopies = b.Stays, b.SecondCopies
 }

@@ -37,7 +37,7 @@ func (a *actor) lossError() *wire.Error {
 	if a.stateAsOf != 0 {
 		return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; an older one is kept, but it has no hook for lost state to accept that, and no operator has run `berth restore release`")
 	}
-	return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; it has no hook for lost state, and no operator has run `berth restore release --afresh`")
+	return wire.Errorf(wire.CodeStateLost, "the actor's home lost its state; it has no hook for lost state, and no operator has run `berth restore release DATACENTER --afresh`")
 }
 
 // StateAsOf returns the time up to which older state is complete, to the hook for lost state.

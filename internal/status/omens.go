@@ -131,7 +131,7 @@ func (a *assembly) diagnoseHold() {
 	for _, report := range a.reports {
 		if slices.ContainsFunc(report.Leaders, (*wire.LeaderReport).GetHolding) {
 			a.report(Warning, "", "Actors that have lost their state are held for a restore: their calls fail with `held_for_restore`.",
-				"Run `berth restore FILE...` with the backups that you have, if any. Then `berth restore release --afresh` lets the rest go on without their state.")
+				"Run `berth restore FILE...` with the backups that you have, if any. Then `berth restore release DATACENTER --afresh` lets the rest of that datacenter's actors go on without their state.")
 			return
 		}
 	}

@@ -104,7 +104,7 @@ func (m *Hold) Follow(answer *Held) *Hold {
 }
 
 // AwaitsRestore is why a held actor cannot be called, or backed up.
-const AwaitsRestore = "the actor lost its state, and waits for an operator to run `berth restore FILE`, or `berth restore release --afresh` if there is no backup"
+const AwaitsRestore = "the actor lost its state, and waits for an operator to run `berth restore FILE`, or `berth restore release DATACENTER --afresh` if the datacenter that lost it has no backup"
 
 // NoteDeparture records in a claim that the actor leaves a datacenter, whose backups then cover it for a round.
 func (b *Binding) NoteDeparture(dc DC, now time.Time) {

@@ -393,6 +393,8 @@ type ActorState struct {
 	WrittenUntil uint64 `protobuf:"varint,6,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
 	// Where the actor had lived, so that a restore can tell it of a loss that shows only after the backup.
 	Stays []*Stay `protobuf:"bytes,7,rep,name=stays,proto3" json:"stays,omitempty"`
+	// As in Binding, and for the same reason: the losses of second copies that the state has been marked for.
+	SecondCopies []uint64 `protobuf:"varint,8,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
 	// A state of more than a page comes in parts, numbered from 0. In a file they are consecutive among their shard's records.
 	// Parts that break off before the last count for nothing: the leader lost its reading, and the backup began the actor again.
 	Part uint32 `protobuf:"varint,130,opt,name=part,proto3" json:"part,omitempty"`
@@ -479,6 +481,13 @@ func (x *ActorState) GetWrittenUntil() uint64 {
 func (x *ActorState) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
+	}
+	return nil
+}
+
+func (x *ActorState) GetSecondCopies() []uint64 {
+	if x != nil {
+		return x.SecondCopies
 	}
 	return nil
 }
@@ -863,9 +872,10 @@ type Piece struct {
 	Last    bool     `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ActorState.
-	HostVersion   uint64  `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	WrittenUntil  uint64  `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
-	Stays         []*Stay `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
+	HostVersion   uint64   `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	WrittenUntil  uint64   `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	Stays         []*Stay  `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
+	SecondCopies  []uint64 `protobuf:"varint,10,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +969,13 @@ func (x *Piece) GetWrittenUntil() uint64 {
 func (x *Piece) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
+	}
+	return nil
+}
+
+func (x *Piece) GetSecondCopies() []uint64 {
+	if x != nil {
+		return x.SecondCopies
 	}
 	return nil
 }
@@ -1396,7 +1413,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\tR\x04home\"\xcb\x02\n" +
+	"\x04home\x18\x04 \x01(\tR\x04home\"\xf0\x02\n" +
 	"\n" +
 	"ActorState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -1405,7 +1422,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\fhost_version\x18\x04 \x01(\x04R\vhostVersion\x12\x14\n" +
 	"\x05awake\x18\x05 \x01(\bR\x05awake\x12#\n" +
 	"\rwritten_until\x18\x06 \x01(\x04R\fwrittenUntil\x12$\n" +
-	"\x05stays\x18\a \x03(\v2\x0e.berth.v1.StayR\x05stays\x12\x13\n" +
+	"\x05stays\x18\a \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
+	"\rsecond_copies\x18\b \x03(\x04R\fsecondCopies\x12\x13\n" +
 	"\x04part\x18\x82\x01 \x01(\rR\x04part\x12\x13\n" +
 	"\x04more\x18\x83\x01 \x01(\bR\x04more\x12\"\n" +
 	"\fpart_offsets\x18\x84\x01 \x03(\x04R\vpartOffsets\x12\x1e\n" +
@@ -1449,7 +1467,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x04 \x01(\v2\x16.berth.v1.BackupHeaderR\x06backup\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12'\n" +
 	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\x12\x1c\n" +
-	"\toverwrite\x18\x14 \x01(\bR\toverwrite\"\x84\x02\n" +
+	"\toverwrite\x18\x14 \x01(\bR\toverwrite\"\xa9\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -1459,7 +1477,9 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12!\n" +
 	"\fhost_version\x18\a \x01(\x04R\vhostVersion\x12#\n" +
 	"\rwritten_until\x18\b \x01(\x04R\fwrittenUntil\x12$\n" +
-	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\"r\n" +
+	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
+	"\rsecond_copies\x18\n" +
+	" \x03(\x04R\fsecondCopies\"r\n" +
 	"\bRestored\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
