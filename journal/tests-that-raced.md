@@ -44,6 +44,7 @@ Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 
 Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
 The checker replays such a disk's commits, and compared the old restore with the latest binding. It now makes that one comparison only the first time that it sees a commit. Its other checks of a restore apply to the replay as before.
+That was checked independently: only a commit that has been part of the history, and so has passed the comparison, is spared it.
 
 ## What was left
 

@@ -45,7 +45,7 @@ func (a *assembly) diagnoseLosses(dc wire.DC) {
 	name := a.dcName(dc)
 	a.report(Warning, name, fmt.Sprintf("%s lost data in %s, and found that on %s. %s", name, which, formatMillis(slices.Max(found)), left),
 		"Each actor is told before it next runs. If you have a newer backup, restore it now: an actor that has written since is not restored. "+
-			"Then `berth restore release` accepts the loss, for actors that have no hook for lost state. This is shown for 24 hours.")
+			"Then `berth restore release "+name+"` accepts the loss, for actors that have no hook for lost state. This is shown for 24 hours.")
 }
 
 // diagnoseDoubts is for shards that may have lost writes of which no witness is left.
