@@ -27,7 +27,8 @@ const LOST = "the actor's home lost its state";
 const GARBLED = "the actor's receipts, alarms or connections were saved in a form that its host cannot read";
 const UNACCEPTED =
   "; an older one is kept, but it has no hook for lost state to accept that, and no operator has run `berth restore release`";
-const NOT_AFRESH = "; it has no hook for lost state, and no operator has run `berth restore release DATACENTER --afresh`";
+const NOT_AFRESH =
+  "; it has no hook for lost state, and no operator has run `berth restore release DATACENTER --afresh`";
 const NOT_WOKEN = new Failure("actor_error", "the actor's hook for waking failed");
 
 /** Runs an actor's handlers and hooks, one at a time. */
