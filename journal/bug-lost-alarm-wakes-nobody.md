@@ -18,6 +18,7 @@ So after a plain release a lost alarm still wakes nobody, and the command says s
 
 **Found in review.** The flag had to have been given for every loss that an actor ever had. So after one plain release in a, a later `release b --afresh` woke no actor that had come from a, and said that it would.
 It is now needed for the latest loss, and earlier ones need only be released (`TestAReleaseStartsAfreshAnActorThatHadAnEarlierLossElsewhere`, and the same for an orphan).
-Five messages advised the flag with no datacenter, which would also have run the hooks of another's actors, and shut their backups out. They now ask for the name.
+A hold that was set afterwards did not stop the waking of restored actors, whose hooks could then shut out a newer file (`TestAHoldStopsTheWakingOfActors`).
+Several messages advised the flag with no datacenter, which would also have run the hooks of another's actors, and shut their backups out. They now ask for the name.
 
 The changed test was checked independently. It gives the flag, and is otherwise stricter: one second where it allowed two minutes.

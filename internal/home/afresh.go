@@ -108,6 +108,10 @@ func (h *Home) wakeAgain() {
 
 func (h *Home) stepWaker() {
 	w, holds := &h.waker, h.dir.Holds()
+	if holds.Decided.GetHolds() { // a hook could shut out a backup that is yet to be restored. The release begins another pass.
+		w.active, w.next, w.waking = false, nil, nil
+		return
+	}
 	if h.dir.Waiting() != nil || h.t.Congested() {
 		h.t.Timers.Set(&w.timer, h.t.Now+firstWakeRepeat)
 		return

@@ -130,3 +130,21 @@ func TestARestoreTellsOfTheWritesThatASecondCopyLost(t *testing.T) {
 		})
 	}
 }
+
+// The operator finds backups after all, sets a hold, and restores an older file first. A hook that writes would shut the newer out.
+func TestAHoldStopsTheWakingOfActors(t *testing.T) {
+	s := newBackupStage(t)
+	rung := false
+	s.onRing = func(_ *host, m *wire.Ring) { rung = rung || m.TellsOfLoss }
+	s.wipe()
+	s.releaseAfresh() // its hook has yet to succeed
+	s.hold(true)
+	s.wantVerdict(1, wire.Verdict_RESTORED)
+	rung = false
+	if s.run(30 * time.Second); rung {
+		t.Fatal("woken during a hold, so its hook may shut a newer backup out")
+	}
+	if s.hold(false); !rung {
+		t.Fatal("lost alarm: the waking does not go on after the hold")
+	}
+}
