@@ -3,7 +3,13 @@ package actor
 import (
 	"encoding/json"
 	"math/big"
+	"net"
+	"net/netip"
+	"net/url"
 	"testing"
+	"time"
+
+	"berth.dev/berth/internal/knownbug"
 )
 
 // shop has its own encoding, as a state does that is given a version. It leaves out nothing but a cache.
@@ -63,4 +69,94 @@ func TestOmitemptyMayLeaveOutAnEmptyValueThatHasItsOwnEncoding(t *testing.T) {
 		Raw json.RawMessage `json:",omitempty"`
 	}
 	saves(t, `{"Raw":1}`, func(s *state) { s.Raw = s.Raw[:0] }, `{}`)
+}
+
+// firstTwo encodes no more than two elements.
+type firstTwo []string
+
+func (f firstTwo) MarshalJSON() ([]byte, error) { return json.Marshal([]string(f[:min(2, len(f))])) }
+
+func TestAnEncodingThatDropsElementsIsRefused(t *testing.T) {
+	refuses(t, `["a","b"]`, func(f *firstTwo) { *f = append(*f, "c") }, "state")
+	refuses(t, `{}`, func(m *map[string]firstTwo) { (*m)["k"] = firstTwo{"a", "b", "c"} }, "state[…]")
+	saves(t, `["a"]`, func(f *firstTwo) { *f = append(*f, "b") }, `["a","b"]`)
+}
+
+// reading encodes whole degrees and whole seconds.
+type reading struct {
+	degrees float64
+	at      time.Time
+}
+
+func (r reading) MarshalJSON() ([]byte, error) {
+	return json.Marshal([2]int64{int64(r.degrees), r.at.Unix()})
+}
+
+func (r *reading) UnmarshalJSON(data []byte) error {
+	var saved [2]int64
+	err := json.Unmarshal(data, &saved)
+	*r = reading{float64(saved[0]), time.Unix(saved[1], 0)}
+	return err
+}
+
+func TestAnEncodingThatGivesBackAnotherValueIsRefused(t *testing.T) {
+	refuses(t, `[1,1]`, func(r *reading) { r.degrees = 1.5 }, "state.degrees")
+	refuses(t, `[1,1]`, func(r *reading) { r.degrees = 2.5 }, "state.degrees")
+	refuses(t, `{}`, func(m *map[int]reading) { (*m)[1] = reading{1, time.Unix(2, 5)} }, "state[…].at")
+	refuses(t, `[1]`, func(s *set) { (*s)[1] = false }, "state[…]")
+	saves(t, `[1,1]`, func(r *reading) { *r = reading{2, time.Unix(2, 0).UTC()} }, `[2,2]`)
+}
+
+// profile stamps its version as it is encoded, and counts its tags as it is decoded.
+type profile struct {
+	Version int
+	Tags    []string
+	At      time.Time
+	Big     *big.Int
+	Raw     json.RawMessage
+	Addr    netip.Addr
+	IP      net.IP
+	link    *url.URL
+	count   int
+}
+
+type plainProfile profile
+
+type savedProfile struct {
+	*plainProfile
+	Link string
+}
+
+func (p profile) MarshalJSON() ([]byte, error) {
+	p.Version = 2
+	return json.Marshal(savedProfile{(*plainProfile)(&p), p.link.String()})
+}
+
+func (p *profile) UnmarshalJSON(data []byte) error {
+	saved := savedProfile{plainProfile: (*plainProfile)(p)}
+	err := json.Unmarshal(data, &saved)
+	if err == nil {
+		p.count = len(p.Tags)
+		p.link, err = url.Parse(saved.Link)
+	}
+	return err
+}
+
+func TestAnEncodingMayChangeTheFormOfAValue(t *testing.T) {
+	if got, err := change(t, `{"Version":1,"Tags":["a"],"Link":"https://example.com"}`, func(p *profile) {
+		p.Tags, p.At, p.Big, p.Raw = append(p.Tags, "b"), time.Now(), big.NewInt(7), []byte(`{ "a": "<" }`)
+		p.Addr, p.IP, p.link = netip.IPv6Loopback(), net.IP{10, 0, 0, 1}, p.link.JoinPath("a b")
+	}); got == "" || err != nil {
+		t.Errorf("saved %q, %v", got, err)
+	}
+}
+
+// level encodes no less than 1.
+type level struct{ N int }
+
+func (l level) MarshalJSON() ([]byte, error) { return json.Marshal(struct{ N int }{max(l.N, 1)}) }
+
+func TestAnEncodingThatFillsAClearedFieldIsRefused(t *testing.T) {
+	knownbug.Expect(t, "own-encoding-trusted")
+	refuses(t, `{"N":5}`, func(l *level) { l.N = 0 }, "state.N")
 }

@@ -77,6 +77,9 @@ func (c *Context) handle() {
 	case err != nil:
 		problem = failure(wire.CodeActorError, err.Error())
 	}
+	if hidden, ok := errors.AsType[decodeError](err); ok {
+		s.log.Error("an actor's state does not decode", "key", request.Key, "method", request.Method, "error", hidden.cause)
+	}
 	if err != nil && c.call.Hook {
 		s.log.Warn("hook failed", "key", request.Key, "hook", request.Method, "error", err)
 	}

@@ -21,7 +21,7 @@ import (
 func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
 	found := new(S)
 	if err := json.Unmarshal(saved, found); err != nil {
-		return nil, err
+		return nil, decodeError{err}
 	}
 	if reflect.DeepEqual(state, found) {
 		return nil, nil // its encoding may differ all the same, as that of a set does which ranges over a map
@@ -37,7 +37,7 @@ func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	changed := !bytes.Equal(before, after)
+	old, changed := found, !bytes.Equal(before, after)
 	if changed {
 		after = keepUnknown(reflect.TypeFor[S](), saved, before, after)
 		if err := checkUnknown(reflect.TypeFor[S](), saved, before, after); err != nil {
@@ -45,17 +45,28 @@ func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
 		}
 		found = new(S)
 		if err := json.Unmarshal(after, found); err != nil {
-			return nil, fmt.Errorf("no later call could decode it: %w", err)
+			return nil, fmt.Errorf("no later call could decode it: %w", decodeError{err})
 		}
 	}
 	if path, differs := difference(reflect.ValueOf(state).Elem(), reflect.ValueOf(found).Elem()); differs {
 		return nil, fmt.Errorf("state%s", path)
+	}
+	if !reflect.DeepEqual(state, found) {
+		if path, differs := (comparison{}).altered(reflect.ValueOf(old), reflect.ValueOf(state), reflect.ValueOf(found)); differs {
+			return nil, fmt.Errorf("state%s would read back as another value, since a type's own encoding does not keep it: "+
+				"give it the form that is saved, or tag it `json:\"-\"` if it need not be saved", path)
+		}
 	}
 	if !changed {
 		return nil, nil
 	}
 	return after, nil
 }
+
+// decodeError keeps a decoder's text from the caller, since that may quote a value of the state.
+type decodeError struct{ cause error }
+
+func (decodeError) Error() string { return "it does not fit its type: see the host's log" }
 
 // checkStateType refuses a type with a field that JSON cannot keep. The path names the type's place in the state.
 func checkStateType(t reflect.Type, path string, seen map[reflect.Type]bool) error {
@@ -221,7 +232,7 @@ type reference struct {
 // omittedField returns the path of a field, at any depth, that has a value in left and none in found.
 // It asks no more than that, since a type's own encoding may put a value into another form.
 func omittedField(left, found reflect.Value, seen map[reference]bool) (path string) {
-	if !left.IsValid() || !found.IsValid() || left.Type() != found.Type() {
+	if !left.IsValid() || !found.IsValid() || left.Type() != found.Type() || isBinaryLibraryType(left.Type()) {
 		return ""
 	}
 	if kind := left.Kind(); kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
@@ -277,8 +288,12 @@ var mainModule = sync.OnceValue(func() string {
 // belongsToLibrary reports whether a field is unexported, and of another module than the program's. The program can neither read
 // nor tag it, and it may be no part of its type's value, as a time.Time's monotonic reading is not.
 func belongsToLibrary(field reflect.StructField) bool {
-	path := strings.TrimSuffix(field.PkgPath, "_test")
-	return !field.IsExported() && path != "main" && !strings.HasPrefix(path+"/", mainModule()+"/")
+	return !field.IsExported() && !isOwnPackage(field.PkgPath)
+}
+
+func isOwnPackage(path string) bool {
+	path = strings.TrimSuffix(path, "_test")
+	return path == "main" || strings.HasPrefix(path+"/", mainModule()+"/")
 }
 
 // isEmpty reports whether a value holds nothing to save. It need not be zero: a big.Int that has come down to 0 keeps an empty slice.

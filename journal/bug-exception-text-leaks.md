@@ -16,3 +16,6 @@ An error that a Go handler returns still reaches its caller. So does any other `
 and a `DOMException`, such as the one in which `structuredClone` quotes a function's source. They are now `actor_panic` too, and `exceptions.test.ts` failed before that.
 
 The changes to `late.test.ts` were checked independently. Each case requires the same pattern as before, in the log, and the code `actor_panic`.
+
+In Go, the error for a state that does not decode had the decoder's text, which may quote a saved value, such as a number that is too large or a string that is not a time.
+That text now goes only to the log. `TestAStateThatDoesNotDecodeIsNotQuotedToTheCaller` shows it, with a mutant.

@@ -29,6 +29,6 @@ A write walks the state up to three more times if the saved bytes are not this p
 **What a review found.** Inside a type with its own encoding, a struct that held nothing but was not zero passed for one that had been left out. So a call was refused for emptying a slice with `omitempty`,
 for bringing a `big.Int` down to 0, or for filling a cache that was tagged `json:"-"`. `isEmpty` now looks inside structs. And an encoding that dropped a map's values still lost them silently; that is now refused.
 A call was also refused for emptying a map or slice type with its own encoding, such as `json.RawMessage`, in a field with `omitempty`.
-The tests are in `actor/own_encoding_test.go`, with a mutant. What stays silent is an encoding that gives back another value that is not empty, or fewer elements: that cannot be told from one that normalises on purpose.
+The tests are in `actor/own_encoding_test.go`, with a mutant. An encoding that gives back fewer elements or another value is [own-encoding-trusted](bug-own-encoding-trusted.md).
 
 The five replaced cases were checked independently. Each now demands a refusal that names the field, and what they showed of kept fields is still required by new cases.

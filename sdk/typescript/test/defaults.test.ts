@@ -47,3 +47,22 @@ test("a late assignment to the initial state throws", async () => {
   await savedBy((c) => (kept = c.state));
   throws(() => (kept.limit = 11), TypeError);
 });
+
+test("a sealed state takes an assignment until its handler returns, and a frozen one takes none", async () => {
+  for (const saved of [undefined, '{"name":""}']) {
+    let kept = initial;
+    const assign = (c: Context<Settings>) => {
+      kept = Object.seal(c.state);
+      c.state.limit = 11;
+      Object.seal(c.state.alerts).email = false;
+    };
+    deepEqual(await savedBy(assign, saved), { name: "", limit: 11, alerts: { email: false } });
+    throws(() => (kept.limit = 12), TypeError);
+    deepEqual(await savedBy((c) => (Object.seal(c.state).limit = 10), saved), initial);
+    const freeze = (c: Context<Settings>) => {
+      Object.freeze(c.state);
+      throws(() => (c.state.limit = 11), TypeError);
+    };
+    equal(await savedBy(freeze, saved), undefined);
+  }
+});

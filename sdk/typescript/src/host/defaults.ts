@@ -7,16 +7,18 @@ import { inspect } from "node:util";
 export function trapAssignments(object: object, keys: readonly string[], onAssign: () => void): void {
   const traps = keys.length > 0 && !Array.isArray(object);
   // A log would otherwise show accessors in place of the values.
-  if (traps) Object.defineProperty(object, inspect.custom, { value: () => ({ ...object }) });
+  // It is writable because an object with nothing but accessors would count as frozen once it was sealed.
+  if (traps) Object.defineProperty(object, inspect.custom, { value: () => ({ ...object }), writable: true });
   for (const key of keys) {
-    const initial = (object as Record<string, unknown>)[key];
-    if (typeof initial === "object" && initial !== null) trapAssignments(initial, Object.keys(initial), onAssign);
+    let current = (object as Record<string, unknown>)[key];
+    if (typeof current === "object" && current !== null) trapAssignments(current, Object.keys(current), onAssign);
     if (!traps) continue;
     Object.defineProperty(object, key, {
-      get: () => initial,
+      get: () => current,
       set(value) {
-        // This throws once the object is frozen, as any late change does.
-        Object.defineProperty(this, key, { value, writable: true, enumerable: true, configurable: true });
+        // A sealed object's property can be assigned, but not redefined. A frozen one throws, as at any late change.
+        if (Object.isSealed(this) && !Object.isFrozen(this)) current = value;
+        else Object.defineProperty(this, key, { value, writable: true, enumerable: true, configurable: true });
         onAssign();
       },
     });
