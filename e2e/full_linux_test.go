@@ -50,7 +50,12 @@ func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	w.must(node.Process.Signal(syscall.SIGCONT))
 	d.untilItLogs("a write found the disk full")
 	w.until("/readyz says why", func() bool { return strings.Contains(fetch("GET", d.node.URL+"/readyz", "").Body, "full") })
-	if a := fetch("PUT", d.node.URL+"/v1/namespaces/default/actors/counter/new", ""); !a.refused() || !strings.Contains(a.Body, "full") {
+	var a answer
+	w.until("it lets tenants in", func() bool { // after a long freeze it must first hear of revocations
+		a = fetch("PUT", d.node.URL+"/v1/namespaces/default/actors/counter/new", "")
+		return !a.refused() || !strings.Contains(a.Body, "has yet to hear whom operators have stopped")
+	})
+	if !a.refused() || !strings.Contains(a.Body, "full") {
 		t.Errorf("a create on a full disk: %d %s", a.Status, a.Body)
 	}
 	w.do(http.StatusCreated, usEast, "PUT", "elsewhere", "")

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 )
@@ -27,7 +28,12 @@ func TestANodeThatServesSomeShardsStaysInTheService(t *testing.T) {
 		path := fmt.Sprintf("/v1/namespaces/default/actors/counter/k%d/call/add", n)
 		return fetch("POST", nodes[0].URL+path, "", "Berth-Timeout-Ms", "2000").Status == http.StatusOK
 	})
-	if a := fetch("GET", nodes[0].URL+probe, ""); a.Status != http.StatusOK {
+	var a answer
+	w.until("it is not slow", func() bool { // a slow node is meant to leave the Service, and a busy machine can make it so
+		a = fetch("GET", nodes[0].URL+probe, "")
+		return !strings.Contains(a.Body, "much slower than the others")
+	})
+	if a.Status != http.StatusOK {
 		t.Errorf("%s serves calls, and %s takes it out of the Service: %s", nodes[0].Name, probe, a.Body)
 	}
 	w.until("/readyz holds back restarts", func() bool {

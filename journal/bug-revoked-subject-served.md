@@ -18,12 +18,14 @@ It is not closed at once, since a proxy may be sending another user's request on
 **Found by review, and fixed.**
 - A thawed node wrote to WebSockets and HTTP streams what had arrived during its freeze, before it had heard of the revocation. Both now wait until it is current, and a socket whose token has lapsed gets only its close.
   `TestAThawedNodeHoldsASocketsMessagesUntilItKnowsWhoIsRevoked` and `TestAThawedNodeHoldsAStreamsPartsUntilItKnowsWhoIsRevoked` show it.
+- It did the same with a stream's parts on a native connection. It now holds them, in order, until it is current (`node/heldparts.go`). By then it has closed a revoked subject's connection.
+  `TestAThawedNodeHoldsAClientsPartsUntilItKnowsWhoIsRevoked` shows it, and has a mutant. A node holds at most 32 MiB, and closes the connection of a client whose part does not fit.
 - The expiry was on the runtime's clock, which stops while a machine sleeps, so a node woke up current. It is now on `clock.Now`, as leases are. No test suspends a machine.
 - A node asked each neighbour once. In a cut, one that heard "not current" waited its whole 3 s, however soon that changed. It now asks again (`TestANodeNoticesThatItsNeighbourHasBecomeCurrent`).
 - The only node of a cluster waited 3 s for nobody (`TestTheOnlyNodeOfAClusterWaitsForNobody`).
 
 A node that is not current can let a host's session end during a trial. That quarantine ends with the first heartbeat that it passes on, as after any pause.
-A thawed node still passes on answers to calls that it had admitted, and, on a native connection, a stream's parts until its canvass ends.
+A thawed node still passes on answers to calls that it had admitted.
 
 **Options that lost.** Waiting for shard 0 would stop every shard with that one, and be wrong after a whole datacenter's absence. Waiting for a majority would stop a datacenter that is cut off.
 
@@ -33,4 +35,4 @@ In `e2e`, `TestARevokedSubjectIsRefusedByANodeThatWasDown`; and in its soak `Tes
 
 **Cost.** A node that starts refuses tenants until it has a link to a neighbour that runs, or for 3 s if its whole datacenter has restarted without a majority in reach.
 One that hears no other node and leads no shard refuses them after 5 s; it could serve nothing anyway. Each request reads the clock once more. The protocol has a new message, `Canvass`.
-A message to a socket or an HTTP stream reads the clock too.
+A message to a socket or a stream reads the clock too.

@@ -22,6 +22,10 @@ the socket was interrupted at 11,734 ms, the assertion came at 11,940 ms, and th
 | `TestConformance`: resend and flush | That the shard of the actor that a handler calls has heard of the kind. Until then the inner call fails for good. | They first wait until it serves, as the story of relays does | Only a wait is added, before the story begins. |
 | `TestABackupBringsADatacenterBack`, `TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry` | That all of a wiped node's shards have rejoined once one has. The restore and the release were tried once. | They wait until the node is ready | Only a wait is added. The actors must still be held before it. |
 | `TestClosedSocketsKeepToTheMemoryBudget` | That a node with the race detector fits its budget. It held 1,036 MiB of 512 with the bug fixed, so the test could only fail in CI. | Its nodes are built without the detector | The same budget is checked, in CI too. |
+| `TestANodeThatServesSomeShardsStaysInTheService` | That the node is not judged slow at the instant of its one probe. `/servingz` is documented to fail then. | It probes again only while the answer says that the node is slow | The first other answer must be 200. A node that stays slow fails the test. |
+| `TestAFullDiskRefusesWritesAndRecovers` | That filling the disk takes under about 4 s. After a longer freeze a node rightly refuses tenants until it has heard of revocations. | It repeats the create only while it gets that refusal | The first other answer must be a retryable refusal that says "full". |
+
+The last two were found by reading, and had not been seen to fail.
 
 ## Running side by side
 
@@ -29,7 +33,7 @@ Under the race detector `internal/shard` and `internal/store` took ten minutes e
 and so do the 400 seeds of `TestCountsHoldWhileHostsLoseSingleNodes` and the 150 of `TestOneEmptyDiskAtATimeLosesNothing`. Tests that go by real time still run one at a time, before the others.
 `make test` gives each package a third of the cores, so that these do not starve `TestAudit`, which runs real processes beside them.
 
-All of the changes above were checked independently, against the tests as they were. No assertion, limit, seed or number of seeds was lost.
+All of the changes above but those two were checked independently, against the tests as they were. No assertion, limit, seed or number of seeds was lost.
 
 ## Runs on a busy machine
 
@@ -47,6 +51,15 @@ Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
 The checker replays such a disk's commits, and compared the old restore with the latest binding. It now makes that one comparison only the first time that it sees a commit. Its other checks of a restore apply to the replay as before.
 That was checked independently too: only a commit that has been current before, and was compared then, is exempt.
+
+## Other changes to tests
+
+These were checked independently, against the tests as they were.
+
+- `storeBalance`, and the simulator's balancer, now pass on `NoRoom`. Both stand in for `node/balance.go`, which gained the same input, and both take it from the store's own function. No assertion, limit or seed changed, so they are as strict.
+  They see it at once, and a real node only with the next `Status`. So they do not test that delay, or the field's way through `Status`.
+- `TestASurgeWithAlarmsKeepsItsThroughput` had seeds 14 to 113 as an expected failure, which ended at the first that failed. That was seed 14, so CI ran one seed, and required nothing of the rest.
+  Now 14 and 15 must pass in CI, and all 100 in the soak, with the same floor and workload. Other surges now have alarms too. It is as strict.
 
 ## What was left
 

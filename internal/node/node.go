@@ -82,6 +82,7 @@ type node struct {
 	hosts     sync.Map               // wire.Addr → *transport.Conn
 	hostLeft  atomic.Bool            // since the last tick
 	clients   clients
+	heldParts atomic.Int64 // see maxHeldParts
 	web       *webListener
 
 	namespaces *namespace.Set

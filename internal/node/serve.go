@@ -83,6 +83,9 @@ func (n *node) serveClient(g *guest) {
 	var hungUp atomic.Bool
 	defer hungUp.Store(true)
 	gone := hungUp.Load
+	connected, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	held := &heldParts{gate: n.gate, conn: conn, total: &n.heldParts}
 	_ = conn.Run(func(f wire.Frame) { // clients come and go
 		shard := f.Shard
 		request, _ := f.Body.(*wire.Request)
@@ -103,7 +106,7 @@ func (n *node) serveClient(g *guest) {
 			n.list(g.pass, request, func(reply *wire.Reply) { tell(conn, shard, reply) })
 		case !n.allows(g, shard, request):
 		case request.Stream:
-			parts := gateway.Caller{ID: caller, Send: func(part *wire.Part) { tell(conn, shard, part) }}
+			parts := gateway.Caller{ID: caller, Send: func(part *wire.Part) { held.send(connected, shard, part) }}
 			n.lanes[shard].stream(request, parts, func(reply *wire.Reply) { tell(conn, shard, reply) })
 		default:
 			n.lanes[shard].submitFor(request, gone, func(reply *wire.Reply) { tell(conn, shard, reply) })
@@ -114,7 +117,7 @@ func (n *node) serveClient(g *guest) {
 	}
 }
 
-func tell(client *transport.Conn, shard wire.Shard, m wire.Message) {
+func tell(client frameSender, shard wire.Shard, m wire.Message) {
 	if !client.Send(wire.Frame{Shard: shard, Body: m}) {
 		client.Close() // so that the client knows that something is lost
 	}

@@ -188,21 +188,66 @@ func TestRepeatedReadsWorkOnAFullDiskHoweverMany(t *testing.T) {
 	space.GrowRoom, space.WriteRoom = 0, 0
 	began := s.now
 	for s.now-began < 30*time.Second {
-		for _, route := range routes {
-			s.seq++
-			s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Request{
-				Seq: s.seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation,
-				Method: "get", IdempotencyKey: wire.NewID(s.leaders[0].t.Random), Repeat: true,
-			}})
-		}
-		s.run(20 * tick)
-		for _, reply := range s.replies {
-			if reply.Error != nil {
-				t.Fatalf("after %d repeated reads in %v, one fails: %v", s.seq, s.now-began, reply.Error)
-			}
-		}
-		clear(s.replies)
+		s.wantRepeatedReads(routes, began)
 	}
+}
+
+// Each actor that is read saves a fence and a notice every 10 s. So many of them exceed the least rate that a home allows.
+func TestRepeatedReadsOfManyActorsWorkOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "many-readers-need-room")
+	readManyOnAFullDisk(t, 8000)
+}
+
+func TestRepeatedReadsOfAThousandActorsWorkOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	readManyOnAFullDisk(t, 1000)
+}
+
+// readManyOnAFullDisk repeats a read of each actor every 10 s. Writes that were under way when the disk
+// filled have used most of the tolerance, which the reads alone would take minutes to do.
+func readManyOnAFullDisk(t *testing.T, actors int) {
+	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Hour})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	s.handle = func(c *hosting.Call) []byte {
+		if c.Request.Method == "add" {
+			c.Put("picture", make([]byte, 15<<10))
+		}
+		return nil
+	}
+	var routes []*wire.Answer
+	for i := range actors {
+		routes = append(routes, s.route(fmt.Sprint(i)))
+	}
+	space.GrowRoom, space.WriteRoom = 0, 0
+	for _, route := range routes[:510] {
+		s.begin(route, "add")
+	}
+	s.run(time.Second)
+	for began := s.now; s.now-began < time.Minute; s.run(10 * time.Second) {
+		for batch := range slices.Chunk(routes, 400) {
+			s.wantRepeatedReads(batch, began)
+		}
+	}
+}
+
+// wantRepeatedReads sends a repeated read along each route, and ends the test if any has been refused.
+func (s *homeStage) wantRepeatedReads(routes []*wire.Answer, began time.Duration) {
+	s.Helper()
+	for _, route := range routes {
+		s.seq++
+		s.core.Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Request{
+			Seq: s.seq, Op: wire.Op_CALL, Key: route.Binding.Key, Id: route.Binding.Id, Generation: route.Generation,
+			Method: "get", IdempotencyKey: wire.NewID(s.leaders[0].t.Random), Repeat: true,
+		}})
+	}
+	s.run(20 * tick)
+	for _, reply := range s.replies {
+		if reply.Error != nil {
+			s.Fatalf("after %d repeated reads in %v, one fails: %v", s.seq, s.now-began, reply.Error)
+		}
+	}
+	clear(s.replies)
 }
 
 // The hook replaces one entry, so the actor does not grow. Hosts do not limit hooks by their rate, and the home does.
