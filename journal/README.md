@@ -99,7 +99,10 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
+- [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep their actor's state in memory
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
+- [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors make some fail
+- [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
@@ -111,6 +114,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
+- [blocking-handler-never-overruns](bug-blocking-handler-never-overruns.md): A TypeScript handler that kept blocking never overran
 - [busy-replacement-unnoticed](bug-busy-replacement-unnoticed.md): A replaced machine opened its store if its replacement was slow to answer
 - [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
 - [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
@@ -144,15 +148,17 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [host-fills-log](bug-host-fills-log.md): A host filled a node's log
 - [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor
 - [ignored-writes-spin](bug-ignored-writes-spin.md): A loop that empties a queue can hang its host
+- [inherited-fence-never-passed](bug-inherited-fence-never-passed.md): After a full disk, an actor that sleeps quickly refused every call
+- [inner-call-has-no-inquest](bug-inner-call-has-no-inquest.md): A call by a TypeScript actor got no inquest
 - [inner-call-wrong-receipt](bug-inner-call-wrong-receipt.md): A call by an actor succeeded on the receipt of another body
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
 - [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
+- [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that was tried again could wait behind another namespace's backlog
 - [late-attempt-creates](bug-late-attempt-creates.md): An attempt that came late brought a destroyed key back
 - [late-loss-skips-close-hook](bug-late-loss-skips-close-hook.md): A late loss left a connection that was never closed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
-- [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that was tried again could wait behind another namespace's backlog
 - [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
@@ -187,11 +193,13 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
+- [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
 - [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
+- [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
