@@ -9,4 +9,7 @@ and a relayed answer is no sign that an election can succeed.
 
 **Tests.** `TestAPowerCutHealsWithOneLinkDown` and `TestTwoVotersThatLoseTheirLinkGoOnWithTheThird` in `internal/store`. It has not been run on real processes.
 
-**Cost.** One more kind of item in the store's packets. While a shard waits, each question to a silent node is sent twice.
+**Found later.** If the link between the only two voters died when the third had just caught up, and the third's log counted as the newest, the shard stayed down until the link was mended.
+The voters left the takeover to the third, which heard both and saw no need for one. A node that does not vote now takes a voter's word that it is stuck (`store/takeover.go: viable`, `TestANodeThatReturnsBridgesADeadLinkBetweenTwoVoters`).
+
+**Cost.** One more kind of item in the store's packets, and one more field in its answers. While a shard waits, each question to a silent node is sent twice.

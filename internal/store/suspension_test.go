@@ -136,3 +136,22 @@ func TestTwoVotersThatLoseTheirLinkGoOnWithTheThird(t *testing.T) {
 		t.Fatal("a loss was reported")
 	}
 }
+
+// The link between the only two voters dies as the third returns. That one hears both, and sees that both have joined.
+// Its log is as new as theirs and it is the preferred leader, so they leave the takeover to it.
+func TestANodeThatReturnsBridgesADeadLinkBetweenTwoVoters(t *testing.T) {
+	s, l := settled(t)
+	s.reach = always
+	s.crash(a)
+	s.run(100)
+	l.write(5)
+	s.start(a)
+	learner, leader := s.machines[a].node.replicas[0], s.machines[l.leader()].node.replicas[0]
+	s.until("a has caught up", func() bool { return learner.joined && learner.leader != 0 && learner.log.End() == leader.log.End() })
+	s.cut[[2]int{b, c}], s.cut[[2]int{c, b}] = true, true
+	s.run(30)
+	s.wantWrite(l, 100)
+	if s.converge(); l.losses > 0 {
+		t.Fatal("a loss was reported")
+	}
+}
