@@ -52,6 +52,14 @@ Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong
 The checker replays such a disk's commits, and compared the old restore with the latest binding. It now makes that one comparison only the first time that it sees a commit. Its other checks of a restore apply to the replay as before.
 That was checked independently too: only a commit that has been current before, and was compared then, is exempt.
 
+## The new machine that never started again
+
+`TestANameThatLeadsToTwoMachinesLinksOnlyOne` failed 12 runs of 103 with "neighbour 1 makes no link with process 2". `TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode` has the same step.
+They assumed that the second neighbour hears of the old process before it finds the new one. If the news comes just after, the new process is displaced before it has a link.
+That is by design, and a real process then starts again. The tests' stand-in did not. It now does, at most three times.
+
+No assertion or limit changed. Each test then passed 72 runs of 72, and a trace showed that order in 11 runs. The first still fails if nobody is displaced, and if a displaced process may link again.
+
 ## Other changes to tests
 
 These were checked independently, against the tests as they were.

@@ -27,6 +27,7 @@ type thirdNode struct {
 	answers [2]atomic.Uint64 // the process that each neighbour finds at the address, or 0
 	links   sync.Map         // those that are open, by linkEnds
 	opened  [2]atomic.Int64  // how many each neighbour has made
+	made    sync.Map         // the same as an *atomic.Int64, by linkEnds
 	dialled [2]atomic.Int64  // and how often it has tried
 	dialler [2]atomic.Uint64 // its own process, as of then
 
@@ -71,6 +72,7 @@ func newThirdNode(t *testing.T) *thirdNode {
 				_ = conn.Run(func(f wire.Frame) {
 					if _, origins := f.Body.(*wire.Origins); origins {
 						if was, _ := n.links.Swap(ends, conn); was != conn {
+							n.linksMade(ends.(linkEnds)).Add(1)
 							n.opened[ends.(linkEnds).neighbour].Add(1)
 						}
 					}
@@ -98,6 +100,33 @@ func (n *thirdNode) link(neighbour int, process uint64) {
 	}
 }
 
+func (n *thirdNode) linksMade(ends linkEnds) *atomic.Int64 {
+	count, _ := n.made.LoadOrStore(ends, new(atomic.Int64))
+	return count.(*atomic.Int64)
+}
+
+// linkNew is link for the new machine. The neighbour's news of the old process may arrive just after it has found the new
+// one, which is then displaced before it has a link. So the new machine starts again if it is turned down, as a real one does.
+func (n *thirdNode) linkNew(neighbour int) linkEnds {
+	n.t.Helper()
+	const lateNews = 3 // one for the old process's link, and one for each connection between the neighbours
+	for process := uint64(newProcess); process <= newProcess+lateNews; process++ {
+		ends := linkEnds{neighbour, process}
+		if conn, ok := n.links.Load(linkEnds{neighbour, n.answers[neighbour].Swap(process)}); ok {
+			conn.(*transport.Conn).Close()
+		}
+		dials, made := n.dialled[neighbour].Load(), n.linksMade(ends)
+		if !soon(func() bool { return made.Load() > 0 || n.dialled[neighbour].Load() >= dials+2 }) {
+			break
+		}
+		if made.Load() > 0 {
+			return ends
+		}
+	}
+	n.t.Fatalf("neighbour %d makes no link with the new machine", neighbour)
+	return linkEnds{}
+}
+
 func soon(done func() bool) bool {
 	for began := time.Now(); !done() && time.Since(began) < 20*time.Second; {
 		time.Sleep(10 * time.Millisecond)
@@ -115,7 +144,7 @@ func TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode(t *testing.T) {
 				n.link(1, oldProcess)
 			}
 			n.answers[0].Store(0)
-			n.link(1, newProcess)
+			n.linkNew(1)
 			if !soon(func() bool { return !n.linked(0, oldProcess) }) {
 				t.Fatal("the old process keeps its link beside the replacement's")
 			}
@@ -127,7 +156,7 @@ func TestNeighboursAreNotLinkedWithDifferentProcessesOfOneNode(t *testing.T) {
 func TestANameThatLeadsToTwoMachinesLinksOnlyOne(t *testing.T) {
 	n := newThirdNode(t)
 	n.link(0, oldProcess)
-	n.link(1, newProcess)
+	second := n.linkNew(1)
 	// The second dial shows that the first, which found the old process again, has been acted on.
 	dials := n.dialled[0].Load()
 	if !soon(func() bool {
@@ -135,7 +164,7 @@ func TestANameThatLeadsToTwoMachinesLinksOnlyOne(t *testing.T) {
 	}) {
 		t.Fatal("the old process keeps its link")
 	}
-	if n.opened[0].Load() > 1 || n.opened[1].Load() > 1 {
+	if n.opened[0].Load() > 1 || n.linksMade(second).Load() > 1 {
 		t.Fatal("the two processes take turns, and neither is shut out")
 	}
 }
