@@ -54,3 +54,29 @@ func TestTheFirstReleaseCoversALossThatOnlyItsDatacenterKnowsOf(t *testing.T) {
 		t.Fatalf("the release gets %v, and releases %v", err, decided)
 	}
 }
+
+// A survivor that was rejoining has waited for the lost datacenter, and serves only a moment after the declaration.
+func TestAReleaseWaitsForASurvivorThatIsAboutToServe(t *testing.T) {
+	var (
+		a        *Admin
+		decided  *wire.Binding
+		refusals = 3
+	)
+	leaders := func(f wire.Frame) bool {
+		m := f.Body.(*wire.Hold)
+		if refusals--; refusals >= 0 {
+			a.Receive(wire.Frame{Body: &wire.Held{Seq: m.Seq, Error: wire.Errorf(wire.CodeNoMajority, "a reaches 1 of 2 datacenters")}})
+			return true
+		}
+		a.Receive(wire.Frame{Body: &wire.Held{Seq: m.Seq, Decided: decided, Lives: []uint32{0, 1}}})
+		if !m.MetBy(decided) {
+			decided = &wire.Binding{Version: m.Version + 1, ReleasedLives: m.Lives}
+		}
+		return true
+	}
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}, {Name: "b", Nodes: make([]cluster.Node, 1)}}}
+	a = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: leaders, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
+	if err := a.Hold(t.Context(), false, false, "b"); err != nil || !decided.Releases([]uint32{0, 1}) {
+		t.Fatalf("the release gets %v, and releases %v", err, decided)
+	}
+}
