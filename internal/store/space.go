@@ -119,7 +119,14 @@ func (n *node) snapshotFits(bytes int64) bool { return n.space.writeRoom() > byt
 // shardSpace returns the space of the fullest voter that a commit needs. Voters that are silent cannot help it to commit.
 func (r *replica) shardSpace() *wire.Space {
 	voters := r.hard.Members.Voting()
-	answers, _ := r.recentAnswers(voters)
+	answers, late := r.recentAnswers(voters)
+	// Silence is counted in this node's ticks since an answer arrived. Under heavy writes, or after a stall here, every answer
+	// is to an old question, and one small disk would refuse writes for which the other two have room.
+	for _, voter := range late {
+		if a, ok := r.answers[voter]; ok && r.peer(voter) != nil && r.peer(voter).silent < int(answerLife/tickInterval) {
+			answers = append(answers, a)
+		}
+	}
 	if len(answers) == 0 {
 		return nil
 	}

@@ -47,6 +47,23 @@ func TestAShardHasTheSpaceOfTheFullestReplicaThatItNeeds(t *testing.T) {
 	l.write(3) // the store itself refuses nothing
 }
 
+// An answer is old if it waited behind entries, or if its reader was held up. Its sender is not silent for that.
+func TestAVoterWhoseAnswersAreSlowStillLendsItsSpace(t *testing.T) {
+	s, _ := settled(t)
+	s.setFree(a, baseReserve-1000)
+	s.setFree(b, baseReserve+2000)
+	s.setFree(c, baseReserve+3000)
+	s.run(30)
+	r := s.machines[a].node.replicas[0]
+	for from, answer := range r.answers {
+		answer.askedAt -= 2 * answerLife
+		r.answers[from] = answer
+	}
+	if got := r.shardSpace(); got.GrowRoom != 2000 {
+		t.Fatalf("wrong space: %+v", got)
+	}
+}
+
 func TestSpaceIsFreedWithNoFurtherWrites(t *testing.T) {
 	s, l := settled(t)
 	for range 200 {
