@@ -26,6 +26,7 @@ func (s *opsSite) opsFailMachine(name string) (old string) {
 	old = "old-" + name
 	folder, n := filepath.Join(s.dir, "cluster"), s.place(old)
 	s.must(os.CopyFS(filepath.Join(folder, old), os.DirFS(filepath.Join(folder, name))))
+	s.must(os.Chmod(filepath.Join(folder, old, "key.pem"), 0o600)) // CopyFS keeps no modes, and a node refuses an open key
 	s.wipe(name)
 	var config cluster.Config
 	text, err := os.ReadFile(provision.ConfigPath(folder, old))
@@ -128,6 +129,9 @@ func TestAReplacedMachineThatBootsAgainDoesNoHarm(t *testing.T) {
 		t.Errorf("only the old machine should have stopped, and these were started again: %v", restarts)
 	}
 	s.kill(old)
+	if !strings.Contains(s.log(old), "another process answers at this node's address") {
+		t.Errorf("the old machine stopped for another reason:\n%s", s.log(old))
+	}
 	if after := s.contents(s.disk(old)); !maps.Equal(before, after) {
 		t.Errorf("the old machine's folder held\n%v\nand now holds\n%v", before, after)
 	}

@@ -147,6 +147,7 @@ func (p *securityPlant) command(args ...string) (string, int) {
 type securityHost struct {
 	*transport.Conn
 	shards int
+	open   context.Context // ends with the connection
 
 	mu     sync.Mutex
 	states map[string]*wire.State          // the first page of each actor that it has been given
@@ -166,6 +167,7 @@ func (p *securityPlant) rawHost(token string, methods ...string) (*securityHost,
 	h := &securityHost{Conn: conn, shards: int(welcome.Shards), saved: map[string]uint64{}}
 	h.states, h.pages = map[string]*wire.State{}, map[string]*wire.State{}
 	open, closed := context.WithCancel(p.ctx)
+	h.open = open
 	go func() {
 		defer closed()
 		_ = conn.Run(h.receive)

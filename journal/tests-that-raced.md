@@ -46,6 +46,13 @@ greetings time out after 1.5 s, nodes dial again at once, and the starved proxy 
 
 Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 
+## Two faults of the tests' own tools
+
+- The tests of a replaced machine copied its folder without its modes. Since a node refuses a key that anyone can read, the old machine never started. The copy's key is now private.
+  `TestAReplacedMachineThatBootsAgainDoesNoHarm` passed all the same, so it now also demands the reason for which the old machine stops.
+- `TestAHostsDeathCannotPanicANode` wakes 8,192 actors on a hand-made host that does not dial twice. A stall of 4 s cost that host its connection, and the test then waited two minutes for each actor.
+  It now does the whole preparation again with a new host, at most twice, and stops at the first actor that is not answered. The death that it tests, and what it requires afterwards, are unchanged.
+
 ## A fault of the simulator's checker
 
 Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
