@@ -76,6 +76,8 @@ These were checked independently, against the tests as they were.
 - `TestASurgeWithAlarmsKeepsItsThroughput` had seeds 14 to 113 as an expected failure, which ended at the first that failed. That was seed 14, so CI ran one seed, and required nothing of the rest.
   Now 14 and 15 must pass in CI, and all 100 in the soak, with the same floor and workload. Other surges now have alarms too. It is as strict.
 
+The later changes were checked independently too, by reading, and no assertion, limit or seed was lost: the waits in `readiness_test.go` and `full_linux_test.go` each pass over one documented answer, and fail if it lasts; the replaced machine's test and the control of `TestOneNamespaceCannotHoldUpAnothersLateAlarms` are stricter; `wantSetAside` now checks the other shards' copies that it had skipped; `TestARunningHostGetsItsMethodsListedOnceThereIsRoom` demands one exact error, as before; and `hostOfAll` and `linkNew` repeat only a preparation, so they no longer notice a host that is dropped, or a new process that is turned down, two or three times.
+
 ## What was left
 
 - `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.
