@@ -56,7 +56,8 @@ func (c comparison) altered(old, left, found reflect.Value) (path string, differ
 			return "", false
 		}
 		if left.Kind() == reflect.Map {
-			return c.alteredEntry(old, left, found)
+			path, differs = c.alteredEntry(old, left, found)
+			return path, differs && changed()
 		}
 		return c.alteredElement(old, left, found)
 	case reflect.Struct:

@@ -160,3 +160,26 @@ func TestAnEncodingThatFillsAClearedFieldIsRefused(t *testing.T) {
 	knownbug.Expect(t, "own-encoding-trusted")
 	refuses(t, `{"N":5}`, func(l *level) { l.N = 0 }, "state.N")
 }
+
+// roster builds an index of its names as it is decoded.
+type roster struct {
+	Names []string
+	index map[string]int
+}
+
+func (r roster) MarshalJSON() ([]byte, error) { return json.Marshal(r.Names) }
+
+func (r *roster) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, &r.Names)
+	r.index = map[string]int{}
+	for i, name := range r.Names {
+		r.index[name] = i
+	}
+	return err
+}
+
+func TestADecoderMayRebuildAMapThatTheHandlerHasNotChanged(t *testing.T) {
+	saves(t, `["a"]`, func(r *roster) { r.Names = append(r.Names, "b") }, `["a","b"]`)
+	saves(t, `["a"]`, func(r *roster) { r.Names[0] = "b" }, `["b"]`)
+	refuses(t, `["a"]`, func(r *roster) { r.index = map[string]int{"b": 0} }, "state.index")
+}

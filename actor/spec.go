@@ -25,6 +25,7 @@ type Kind interface {
 // The state is saved as JSON. A type with an unexported field, or an interface with methods, is refused unless that field is
 // tagged `json:"-"`. A call fails if its state would read back as another, as an int in an any or a string that is not UTF-8 would.
 // So would a value that one of the program's own MarshalJSON methods rounds, sorts or cuts short: the handler must do that itself.
+// An UnmarshalJSON must give the same value each time, so one that fills a slice from a map must sort it, or even reads may fail.
 //
 // Fields of a saved state that S lacks are kept, as after a deploy is rolled back. A struct inside S that has such fields, at any
 // depth, can be read and removed. A call fails if it changes, moves or replaces one, or removes one and adds or changes another of

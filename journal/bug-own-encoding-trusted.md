@@ -17,5 +17,8 @@ Times are compared as instants. A type of another module that has an encoding, s
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused`, with a mutant, `TestAnEncodingThatGivesBackAnotherValueIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
 `TestAnEncodingThatFillsAClearedFieldIsRefused` is expected to fail.
 
+**Found in review.** A map that the handler had not changed was refused if the decoder rebuilt it with as many keys, but other ones, as it does an index after a rename.
+It is now passed over, as any other unchanged value is. `TestADecoderMayRebuildAMapThatTheHandlerHasNotChanged` failed before.
+
 **The cost.** A write compares the state once more, and walks it again unless it reads back exactly. An encoding that sorts a slice, or keeps whole seconds of a time, now fails a call whose handler has not done that itself.
 A decoder that gives another value each time, as one does that fills a slice from a map or reads the clock, fails reads too, until it is made to repeat itself or the field is tagged `json:"-"`.
