@@ -46,6 +46,13 @@ greetings time out after 1.5 s, nodes dial again at once, and the starved proxy 
 
 Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 
+## Two faults of the tests' own tools
+
+- The tests of a replaced machine copied its folder without its modes. Since a node refuses a key that anyone can read, the old machine never started. The copy's key is now private.
+  `TestAReplacedMachineThatBootsAgainDoesNoHarm` passed all the same, so it now also demands the reason for which the old machine stops.
+- `TestAHostsDeathCannotPanicANode` wakes 8,192 actors on a hand-made host that does not dial twice. A stall of 4 s cost that host its connection, and the test then waited two minutes for each actor.
+  It now does the whole preparation again with a new host, at most twice, and stops at the first actor that is not answered. The death that it tests, and what it requires afterwards, are unchanged.
+
 ## A fault of the simulator's checker
 
 Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
@@ -68,6 +75,8 @@ These were checked independently, against the tests as they were.
   They see it at once, and a real node only with the next `Status`. So they do not test that delay, or the field's way through `Status`.
 - `TestASurgeWithAlarmsKeepsItsThroughput` had seeds 14 to 113 as an expected failure, which ended at the first that failed. That was seed 14, so CI ran one seed, and required nothing of the rest.
   Now 14 and 15 must pass in CI, and all 100 in the soak, with the same floor and workload. Other surges now have alarms too. It is as strict.
+
+The later changes were checked independently too, by reading, and no assertion, limit or seed was lost: the waits in `readiness_test.go` and `full_linux_test.go` each pass over one documented answer, and fail if it lasts; the replaced machine's test and the control of `TestOneNamespaceCannotHoldUpAnothersLateAlarms` are stricter; `wantSetAside` now checks the other shards' copies that it had skipped; `TestARunningHostGetsItsMethodsListedOnceThereIsRoom` demands one exact error, as before; and `hostOfAll` and `linkNew` repeat only a preparation, so they no longer notice a host that is dropped, or a new process that is turned down, two or three times.
 
 ## What was left
 
