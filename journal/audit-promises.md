@@ -78,6 +78,46 @@ One repeat of that seed passed, at a load average of up to 241. That suggests a 
 
 **"Held" means in these runs.** The README's known issues break D12, T1, S3, S5, S8 and others, in ways that no scenario here tries. The bounds on time still need a run on a quiet machine.
 
+## At `7ce45c89`, with the later fixes
+
+Someone who wrote none of the fixes ran the whole plan with `SEED=165815`, seven clusters at once, at `3d439297`, which differs from `7ce45c89` only in the audit. It took 25 minutes.
+76 of the 105 runs passed, with 3,627,579 requests, 2,502,763 runs of handlers and 2,146 faults. There are [each run, with its seed](results/promises-7ce45c89.txt), and [the verdict for each promise](results/promises-7ce45c89-verdicts.txt).
+
+**The machine was starved again.** Little else ran on its 32 cores, but its hypervisor took 7 to 58% of their time, and 36% on average. Each run met a load average of 150 to 332. So a bound on time that held did so under strain, and one that failed has no fair verdict.
+
+| Verdict | Promises |
+|---|---|
+| Held, 64 | K2, K3, K5 to K7, A2, A4, X2, X8, X9, D1 to D3, D5, D7 to D9, D11, E1, E2, E4 to E9, E11, E13, C3, C4, R1, R5 to R7, R10, L1, L4, B1 to B9, T1, T3, T4, W4 to W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 9 | K1, K4, K8, A1, A3, X4 to X7 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 6 | D6, C1, C2, L2, H1, H4 |
+| Broken, 23 | The next table has them. D4, R2, R3 and R4 are also given up in part. |
+
+| Broken | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). No other run lost a write untold. |
+| H5 | `hostkills` | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md) |
+| R11 | `fulldisk`, `fulllocks` | Eight refusals as `disk_full` said `"maybe"`, during or just after a fault. Berth does that when an earlier attempt is in doubt, as E2 requires, and its documents now say so. That is less than R11 promises. |
+| E12 | `overload` | 1,350 calls were refused as `overloaded`, but 383 timed out in doubt, and 58 of a burst were refused. The actor's rate had fallen from 85 to about 45 calls a second, which suggests the machine. **So this run does not confirm [the fix](bug-overload-not-refused.md).** |
+| X3, and so X1 | `pauses 0` | One handler started 26 ms after its host thawed, and 83 ms after its successor. It saved nothing. It probably [had its turn before the pause](#what-cannot-hold-in-full), but the audit dates a turn by its deadline, which a pause now moves. Not proven. |
+| W1, W3 | `unheld 2` and `pauses`, with TypeScript | Eight sockets waited 45 s for an echo, and eleven were closed with 1012. No message was skipped or doubled. In `pauses` one message waited 29 s to be repeated, amid faults, though other sockets of its actor were served for part of that time. The cause is not proven. |
+| R2, R3, R4, R8, R9, L3, T2 | `second`, `latedisk 1` and `5`, `rewind 0`, `unheld 1` and `2`, `backup 3` and `4`, `zombie 1`, `hangs` | Refusals as `overloaded`, and two alarms that were 3.3 s late, at a load average of 266 to 331. |
+| E3, E10, K9, C5, C6, D12, W2, and more of R8 and R9 | Twelve runs with TypeScript | Slow calls through the audit's bridge. K9 failed by seven keys whose requests left the bridge after the last sweep had begun. D12 and W2 failed only by slow probes. |
+
+**The slow TypeScript calls are mostly the audit's own.** The bridge now logs when its event loop lags, and when the client had each slow call. The loop stood still for up to 6 s at a time, and requests waited up to 38 s before the client was given them.
+In `mayhem` the 3,095 slow calls waited a median of 20 s for the bridge, and 1.7 s in the client. The client itself took up to 16.3 s, but in no run did its longest call pass 10 s by a second more than the longest lag. Earlier runs with TypeScript, at load averages of 44 to 92, had no call over 10 s in the client.
+
+**The two writes that `losses 1` lost at `bf51e61c`** did not recur in the four runs of `losses`, so their cause stays unproven.
+
+**`restore from` gave up on one actor after 30 s,** in `unheld 2` and in an earlier run of `afresh 3`, while the load went on changing actors. It said so, and a repeat succeeded.
+
+### What was added
+
+`fulllocks`, `revoked` and `afresh` are new, with the item B9. `hangs` has 4,000 hung handlers and pauses of hosts, and `latewrites` has late sends.
+
+- With a host that ignores an earlier generation's notice of fences, `fulllocks` broke E13 95 times. With the real hosts it never did.
+- At `5dac0c51`, `revoked` broke S5: a datacenter that thawed sent a revoked subject's socket a broadcast from 6 s after the revocation. At `7ce45c89` it passes.
+- The other audit keeps `hostLag`. It excuses an untold loss of the last 200 ms only when several disks fail, which is the open part of `unwitnessed-rollback`, and it must go when that does. No excuse for a fixed bug was found.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
