@@ -98,6 +98,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
+- [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk can leave its call in doubt
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
 - [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep their actor's state in memory
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently

@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -66,4 +67,15 @@ func TestOnlyWhoeverWaitsTakesACallPastAFence(t *testing.T) {
 			t.Errorf("replied %v and sent %v", s.replies, s.sent)
 		}
 	})
+}
+
+// The first attempt is still on its way, and could save if room came back. Only a fence behind the refusal could rule that out.
+func TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
+	knownbug.Expect(t, "full-disk-leaves-doubt")
+	s := newStage(t)
+	_, second := s.repeats(call())
+	s.hears(second, &wire.Reply{Error: wire.Errorf(wire.CodeDiskFull, "the disk is full")})
+	if len(s.replies) == 1 && s.replies[0].Error.GetMaybe() {
+		t.Fatalf("the caller got %v", s.replies[0].Error)
+	}
 }
