@@ -165,11 +165,6 @@ func (c *Client) sweep(trouble bool) {
 
 // report runs the caller's code, so no lock may be held.
 func (r *request) report() {
-	if err := r.result.Error; err.Retryable() && !r.client.anyHealthy() {
-		if refusal := r.client.refusal.Load(); refusal != nil && refusal.Code != "" { // which is why there was no node to ask
-			err.Code, err.Detail = refusal.Code, refusal.Detail
-		}
-	}
 	r.done(outcome(r.result, r.cause))
 }
 
@@ -283,7 +278,13 @@ func (r *request) abandon(code, detail string, cause error) {
 	r.finish(r.plan.Abandon(code, detail))
 }
 
+// finish leaves the result final, since a caller whose context has ended reads it without waiting for report.
 func (r *request) finish(result *wire.Reply) {
+	if err := result.Error; err.Retryable() && !r.client.anyHealthy() {
+		if refusal := r.client.refusal.Load(); refusal != nil && refusal.Code != "" { // which is why there was no node to ask
+			err.Code, err.Detail = refusal.Code, refusal.Detail
+		}
+	}
 	s := r.client.stripe(r.number)
 	r.result = result
 	delete(s.pending, r.number)

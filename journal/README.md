@@ -121,6 +121,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
 - [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
 - [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
+- [client-error-races](bug-client-error-races.md): The Go client changed an error while its caller read it
 - [client-loses-its-nodes](bug-client-loses-its-nodes.md): The TypeScript client lost its nodes
 - [client-reuses-buffer](bug-client-reuses-buffer.md): The TypeScript client sent other bytes than it was given
 - [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets kept memory that was not counted
