@@ -228,7 +228,7 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 
 	// Writes are refused now and then while garbage is being freed, so wait until they have been for a while.
 	lastRoom := time.Now()
-	f.writeUntil("the disks are full", func() bool {
+	full := func() bool {
 		if gauge("berth_disk_full", f.nodes...) > 0 {
 			f.Error("a node ran out of its reserve")
 		}
@@ -236,6 +236,19 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 			lastRoom = time.Now()
 		}
 		return f.Failed() || time.Since(lastRoom) > 3*time.Second
+	}
+	f.writeDuring("the disks are full", func() {
+		// One limit on all of this would be a demand for speed, which a busy machine cannot meet. The bytes are bounded instead.
+		for done := false; !done; {
+			written := f.written.Load()
+			if written > int64(2*size)<<20 {
+				f.Fatalf("the disks are not full after %d MiB", written>>20)
+			}
+			f.until("the disks are full, or another 16 MiB have been written", func() bool {
+				done = full()
+				return done || f.written.Load() > written+16<<20
+			})
+		}
 	})
 	f.writeUntil("creates are refused, and the status says why", func() bool {
 		status, _ := f.berth("", "status")

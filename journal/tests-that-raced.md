@@ -53,6 +53,11 @@ Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 - `TestAHostsDeathCannotPanicANode` wakes 8,192 actors on a hand-made host that does not dial twice. A stall of 4 s cost that host its connection, and the test then waited two minutes for each actor.
   It now does the whole preparation again with a new host, at most twice, and stops at the first actor that is not answered. The death that it tests, and what it requires afterwards, are unchanged.
 
+## Another hidden demand for speed
+
+`TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` gave all of its filling one wait. On a starved machine it wrote 128 MiB in that time, with no write refused or failed, and gave up before the disks were full.
+As in `TestOneDiskThatFills…`, each 16 MiB now has that wait. The disks must be full before twice their size has been written. What counts as full, and all that follows, is unchanged.
+
 ## A fault of the simulator's checker
 
 Seed 50720471389427757 of `TestMixedFeatures` failed with "restored in the wrong place". An actor was restored and later destroyed. Then its old home's only disk was replaced by an empty one, and that by an old copy.
