@@ -29,6 +29,7 @@ type filling struct {
 
 	written, refused, reads atomic.Int64
 	doubtful                atomic.Int64 // refusals that said "maybe"
+	grown                   atomic.Int64 // what was written, less overwrites
 }
 
 // filled is one actor, which one goroutine at a time writes to.
@@ -104,6 +105,9 @@ func (f *filling) write(a *filled) answer {
 	case got.Status == http.StatusOK:
 		a.entries[name] = length
 		f.written.Add(int64(length))
+		if name != "over" {
+			f.grown.Add(int64(length))
+		}
 	case got.Code == wire.CodeDiskFull:
 		f.refused.Add(1)
 		time.Sleep(100 * time.Millisecond)
@@ -240,13 +244,13 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 	f.writeDuring("the disks are full", func() {
 		// One limit on all of this would be a demand for speed, which a busy machine cannot meet. The bytes are bounded instead.
 		for done := false; !done; {
-			written := f.written.Load()
-			if written > int64(2*size)<<20 {
-				f.Fatalf("the disks are not full after %d MiB", written>>20)
+			grown := f.grown.Load()
+			if grown > int64(size)<<20 {
+				f.Fatalf("the disks are not full with %d MiB of state", grown>>20)
 			}
-			f.until("the disks are full, or another 16 MiB have been written", func() bool {
+			f.until("the disks are full, or the state has grown by 8 MiB", func() bool {
 				done = full()
-				return done || f.written.Load() > written+16<<20
+				return done || f.grown.Load() > grown+8<<20
 			})
 		}
 	})

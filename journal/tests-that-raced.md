@@ -56,7 +56,8 @@ Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
 ## Another hidden demand for speed
 
 `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` gave all of its filling one wait. On a starved machine it wrote 128 MiB in that time, with no write refused or failed, and gave up before the disks were full.
-As in `TestOneDiskThatFills…`, each 16 MiB now has that wait. The disks must be full before twice their size has been written. What counts as full, and all that follows, is unchanged.
+As in `TestOneDiskThatFills…`, each step now has that wait: 8 MiB of new state. The disks must be full before the state is as large as they are. What counts as full, and all that follows, is unchanged.
+An independent check found it as strict but for speed, and had overwrites left out of the count, since those go on when the disks are full.
 
 ## A fault of the simulator's checker
 
