@@ -11,8 +11,8 @@ import (
 // Anything else raises Protocol, and is sent only where Welcome has agreed on that. A release speaks its
 // predecessor's protocol too, so that a cluster can be upgraded one process at a time.
 const (
-	Protocol       = 6
-	OldestProtocol = 6
+	Protocol       = 7
+	OldestProtocol = 7
 )
 
 // Agree returns the newest protocol that both this node and a dialler speak, or says which of them to upgrade.

@@ -4,8 +4,8 @@ import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufb
 import * as wire from "./messages.js";
 
 /** The newest and the oldest that this SDK speaks. */
-export const PROTOCOL = 6;
-export const OLDEST_PROTOCOL = 6;
+export const PROTOCOL = 7;
+export const OLDEST_PROTOCOL = 7;
 /** Bounds what follows a frame's length. */
 export const MAX_FRAME = 16 << 20;
 /** A connection closes sooner than deliver a frame that may have been sent longer ago, in milliseconds. */
