@@ -277,7 +277,7 @@ func (c *checker) answeredAt(e *execution) moment {
 	}
 	// A handler that calls other actors may take seconds, and its write is saved when it returns.
 	// Hearing from it can only make the date earlier, or a slow delivery would excuse the loss of an older write.
-	saved := e.At + e.Lasted + hostLag
+	saved := e.At + e.Lasted
 	if heard, ok := c.firstHeard[e.Run]; ok {
 		return min(saved, heard)
 	}

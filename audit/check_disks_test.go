@@ -23,7 +23,7 @@ func (t *tale) tell(older *olderState) {
 // loseUnwitnessed loses the second write with no witness, and has the actor go on from the first.
 func (t *tale) loseUnwitnessed() *fault {
 	first, f := t.rollBack()
-	f.Unwitnessed, f.Down, t.state = t.Ops[2].End-hostLag/2, f.Start, first.Run
+	f.Unwitnessed, f.Down, t.state = t.Ops[2].End-100*time.Millisecond, f.Start, first.Run
 	t.call(add)
 	return f
 }
@@ -113,7 +113,7 @@ var diskDoctorings = []doctoring{
 	}},
 	{"a release skips the hook", noLostEdits, func(t *tale) { t.accept(hooked) }},
 	{"accepted state lacks what the disks kept", olderIsKept, func(t *tale) { f := t.accept(bare); f.Kept = f.Start }},
-	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += hostLag }},
+	{"a loss from before the unwitnessed window is untold", noLostEdits, func(t *tale) { t.loseUnwitnessed().Unwitnessed += 200 * time.Millisecond }},
 	{"a write from before the window is lost untold, and was heard late", sentIsSaved, func(t *tale) { t.loseSlowMessage(0) }},
 	{"a witness returns, and the actor is not told", toldLate, func(t *tale) {
 		t.loseUnwitnessed()

@@ -248,7 +248,7 @@ func (s *stage) badDisks(bad, missing int) {
 	stopped := s.stops(outage)
 	if bad+missing > 1 {
 		stopped.Kind, stopped.Witnessed = dataLoss, bad+missing == len(s.members)
-		stopped.Unwitnessed = stopped.Start - hostLag
+		stopped.Unwitnessed = stopped.Start
 		stopped.Kept = keptUntil(disks[:len(disks)-missing], dates, stopped.Start, len(s.members))
 	}
 	s.down(pickOf(s, "kill", "kill", "stop"), victims...)

@@ -23,9 +23,8 @@ const (
 )
 
 const (
-	replicaLag = time.Second            // how far the disk of a running replica is taken to be behind, at most
-	hostLag    = 200 * time.Millisecond // a host hears of a commit at most so long after the caller was answered
-	probes     = 64                     // residents that must take a write, enough to meet nearly every shard
+	replicaLag = time.Second // how far the disk of a running replica is taken to be behind, at most
+	probes     = 64          // residents that must take a write, enough to meet nearly every shard
 	probeEvery = 250 * time.Millisecond
 )
 

@@ -74,7 +74,6 @@ type Client struct {
 	sockets  atomic.Uint32 // and how many were dialled
 	retries  throttle.Budget
 	windows  windows
-	tickets  []tickets // by shard
 	stripes  [stripes]stripe
 	streams  streams
 
@@ -102,7 +101,6 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		datacenter: first.welcome.Datacenter,
 		shards:     int(first.welcome.Shards),
 		leaders:    make([]atomic.Int32, first.welcome.Shards),
-		tickets:    make([]tickets, first.welcome.Shards),
 		tls:        cfg.TLS,
 		tokens:     tokens,
 		trace:      cfg.Trace,

@@ -195,7 +195,6 @@ func (c *Client) watch() {
 			n.callRoll()
 		}
 		c.sweep(silent)
-		c.acknowledge()
 	}
 }
 

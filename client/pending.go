@@ -130,9 +130,6 @@ func (c *Client) receive(from *link, shard wire.Shard, reply *wire.Reply) {
 	if !over {
 		return
 	}
-	if reply.Ticket != 0 {
-		c.tickets[r.shard].add(reply.Ticket)
-	}
 	r.report()
 }
 

@@ -96,7 +96,6 @@ var (
 	whoMaySend = map[wire.Hello_Role]map[protoreflect.Name]string{
 		wire.Hello_CLIENT: {
 			"Request": anyone, "Flow": anyone, "Refresh": anyone, "Ping": anyone,
-			"Acknowledge": anyone, // names no key, and a ticket cannot be guessed
 		},
 		wire.Hello_HOST: {
 			"Heartbeat": "host", "Load": "host", "Save": "host", "Recall": "host", "Stopped": "host", "Trial": "host",

@@ -39,8 +39,6 @@ const (
 
 	// A leader repeats its report of a backlog sooner than this.
 	backlogLife = 150 * time.Millisecond
-	// The time that commits take is forgotten if no reply has shown it for that time and this much more.
-	commitLife = 300 * time.Millisecond
 	// With no reply from a host for this long, the limit goes by the other queues alone.
 	transitLife = 100 * time.Millisecond
 )
@@ -54,7 +52,6 @@ type valves struct {
 
 	readWait           valve.Gauge   // from when requests were sent until this node read them
 	backlog, backlogAt time.Duration // the leader's last report
-	commit, commitAt   time.Duration // how long Saves have lately waited at the leader, on average
 	transitAt          time.Duration // when a host last replied
 }
 
@@ -100,19 +97,12 @@ func (g *Gateway) behind() *wire.Error {
 	return g.full(nodeBehind, "this node or its hosts are behind")
 }
 
-func (g *Gateway) leaderBacklog() time.Duration {
+// leaderWait is how long work now waits at the shard's leader, by its own report. A host's word of that might be a lie.
+func (g *Gateway) leaderWait() time.Duration {
 	if g.now-g.backlogAt >= backlogLife {
 		return 0
 	}
 	return g.backlog
-}
-
-// leaderWait is how long work now waits at the shard's leader. A stalled leader sends no replies, but still reports.
-func (g *Gateway) leaderWait() time.Duration {
-	if g.now-g.commitAt >= commitLife+g.commit {
-		return g.leaderBacklog()
-	}
-	return max(g.commit, g.leaderBacklog())
 }
 
 // sharedWait is the queueing that a request can expect, apart from that on the way to and from its host.
@@ -125,14 +115,6 @@ func (g *Gateway) runWait() time.Duration {
 		return 0
 	}
 	return g.RunWait(g.now)
-}
-
-// timeCommit takes the wait of a reply that the leader has sent for a host. A host's own word might be a lie.
-func (g *Gateway) timeCommit(wait time.Duration) {
-	if g.now-g.commitAt >= commitLife {
-		g.commit = wait
-	}
-	g.commit, g.commitAt = g.commit+(wait-g.commit)/8, g.now
 }
 
 func (g *Gateway) waitToBeRead(m *wire.Request) time.Duration {
@@ -258,7 +240,7 @@ func (g *Gateway) leaveWay(r *request) {
 }
 
 // timeCall tells the valves what an attempt at a call waited for. The longest queues show only in one that was given up on.
-func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
+func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	a := &r.attempt
 	if !r.awaits(m.Seq) {
 		a = r.overdue
@@ -274,14 +256,11 @@ func (g *Gateway) timeCall(r *request, from wire.Addr, m *wire.Reply) {
 	}
 	// What all hosts share is kept from this one's valve, or that would refuse one namespace for another's flood.
 	a.way.Observe(g.now, a.sent, transit-g.limit.Standing(), a.way.load)
-	saving := time.Duration(m.SavingUs) * time.Microsecond
-	if saving != 0 && !from.IsHost() {
-		g.timeCommit(saving)
-	}
 	// A host can exaggerate only its own transit, and the least counts.
 	g.transitAt, r.tenant.transit = g.now, transit
 	g.limit.Observe(g.now, a.sent, transit+g.sharedWait(), g.load)
 	if r.standing >= placed {
+		saving := time.Duration(m.SavingUs) * time.Microsecond
 		g.timeLine(r, transit-a.way.Base(), m.Held()-saving, m.Error.Retryable())
 	}
 }

@@ -43,11 +43,10 @@ func (s *stage) answer(calls []wire.Frame, like *wire.Reply) {
 	for _, f := range calls {
 		reply := like.CloneVT()
 		reply.Seq = f.Body.(*wire.Request).Seq
-		from := f.To
-		if reply.Id != "" { // the leader sends it for the host
-			from = self
+		if reply.Id != "" { // the leader bears out what the host says of the commit
+			s.g.Receive(s.now, wire.Frame{From: self, Body: &wire.Answer{BacklogUs: reply.SavingUs}})
 		}
-		s.g.Receive(s.now, wire.Frame{From: from, Body: reply})
+		s.g.Receive(s.now, wire.Frame{From: f.To, Body: reply})
 	}
 }
 

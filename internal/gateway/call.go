@@ -64,23 +64,17 @@ func (g *Gateway) callMessage(r *request, seq uint64, id string) *wire.Request {
 	}
 }
 
-// mayAnswer keeps a host, which can guess the numbers of others' calls, from answering any but its own.
-// It answers by itself, or with a rider that this datacenter's leader sends under the ID of one of its actors.
-func (g *Gateway) mayAnswer(r *request, from wire.Addr, m *wire.Reply) bool {
-	if from.IsHost() {
-		return from == r.host
-	}
-	return from.DC() != g.Self.DC() || m.Id == r.id || m.Id == r.pin
-}
+// mayBeAnsweredBy keeps a host, which can guess the numbers of others' calls, from answering any but its own.
+func (r *request) mayBeAnsweredBy(from wire.Addr) bool { return !from.IsHost() || from == r.host }
 
 // correct replaces all in a host's reply that is not the host's to say. Sockets follow the actor and the home that a reply
 // names, and clients pin their retries to that actor.
 func (r *request) correct(m *wire.Reply) {
 	m.Id, m.Home = r.hostsActor, "" // onReply names this datacenter
-	m.Binding, m.Created, m.SettledMs, m.Ticket = nil, false, 0, 0
+	m.Binding, m.Created, m.SettledMs = nil, false, 0
 }
 
-// onReply takes the answer to an attempt at a call: from a host, from the home on its behalf, or from a gateway abroad.
+// onReply takes the answer to an attempt at a call: from a host, or from a gateway abroad.
 func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
 	// The reply to an early copy counts only once its candidate has won. A loser's refusal says nothing of the winner's copy.
 	if c := r.early.numbered(m.Seq); c != nil {
@@ -89,7 +83,7 @@ func (g *Gateway) onReply(r *request, from wire.Addr, m *wire.Reply) {
 		}
 		return
 	}
-	g.timeCall(r, from, m)
+	g.timeCall(r, m)
 	switch {
 	case r.Op != wire.Op_CALL, m.Seq <= r.void:
 	case m.Unsaved && r.maybe && !r.awaits(m.Seq):

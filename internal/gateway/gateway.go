@@ -80,7 +80,6 @@ type Gateway struct {
 	lines      map[string]*line // by key, for those with a call at a host
 	spareLines []*line
 	burst      burstBucket // of extra places, which the lines share
-	tickets    []uint64    // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
 	valves
@@ -192,7 +191,6 @@ func (g *Gateway) submit(now time.Duration, m *wire.Request, caller *Caller, don
 	}
 	if m.IdempotencyKey == "" && m.Op != wire.Op_GET_OR_CREATE {
 		m.IdempotencyKey = wire.NewID(g.Random)
-		done = g.acknowledging(done)
 	}
 	g.start(now, m, caller, done)
 }
@@ -248,7 +246,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.Transmit(wire.Frame{From: g.Self, To: from, Via: via, Shard: g.Shard, Body: reply})
 		})
 	case *wire.Reply:
-		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
+		if r := g.pending.get(m.Seq >> attemptBits); r != nil && r.mayBeAnsweredBy(f.From) {
 			if f.From.IsHost() {
 				r.correct(m)
 			}
@@ -284,7 +282,6 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.routes.age(now)
 	g.review(now)
 	g.admitQueued()
-	g.sendTickets()
 	g.sockets.Tick()
 }
 

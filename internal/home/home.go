@@ -12,7 +12,6 @@
 //   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
-//     receipt.go drops the replies that callers have received.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
@@ -36,9 +35,8 @@ import (
 
 // Home places one shard's actors on this datacenter's hosts, and keeps their state.
 type Home struct {
-	t     *lead.Term
-	dir   *directory.Directory
-	alone bool // the shard has one replica
+	t   *lead.Term
+	dir *directory.Directory
 
 	sessions   map[uint64]*session
 	byHost     map[wire.Addr]*session
@@ -52,7 +50,6 @@ type Home struct {
 	saving   valve.Shares // see maxSaving
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
-	tickets  tickets
 	copier   copier
 	loader   loader
 	ringer   ringer
@@ -65,6 +62,8 @@ type Home struct {
 	horizon           horizon
 	heartbeatWait     time.Duration // of the last, in the leader's inbox
 	silentHosts       int
+
+	commitWait, commitAt time.Duration // see CommitWait
 
 	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host
 	// that should get the actor instead, or nil. To forget one costs only time.
@@ -123,12 +122,11 @@ type Route struct {
 // Open takes up the work of the shard's last leader. The caller makes OnBinding, OnRejoined and Newest the directory's hooks.
 func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h := &Home{
-		t: t, dir: dir, alone: len(t.Cluster.Replicas(t.DC(), t.Shard)) == 1,
+		t: t, dir: dir,
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
-		tickets: tickets{byTicket: map[uint64]*ticketedSlot{}, bySlot: map[slotID]*ticketedSlot{}},
 	}
 	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
@@ -156,8 +154,6 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onSave(from, m)
 	case *wire.Recall:
 		h.onRecall(from, m)
-	case *wire.Acknowledge:
-		h.onAcknowledge(m)
 	case *wire.Stopped:
 		h.onStopped(from, m)
 	case *wire.Trial:

@@ -3,6 +3,7 @@ package home
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
@@ -14,12 +15,8 @@ import (
 // makes a leader congested, or a host that writes faster than the disk would have every namespace's frames dropped.
 const maxSaving, saveOverhead = 8 << 20, 512
 
-const (
-	// Any number of first pages may be on their way at once, so they are smaller than the rest.
-	firstPageBytes = 64 << 10
-	// Four times the calls that a host takes for one actor.
-	maxRiders = 32 << 10
-)
+// Any number of first pages may be on their way at once, so they are smaller than the rest.
+const firstPageBytes = 64 << 10
 
 // statePrefix names one copy of an actor's state. A binding names the copy that its
 // home runs from, so a copy made for a move that was given up can never be mistaken for it.
@@ -44,9 +41,9 @@ func (h *Home) onRecall(host wire.Addr, m *wire.Recall) {
 }
 
 // onSave writes what an actor's handlers have written, if its generation is still current. Once that has committed, it tells
-// the host, and sends the replies that came with it, which are its riders.
+// the host, which only then answers their callers.
 func (h *Home) onSave(host wire.Addr, m *wire.Save) {
-	if m.Term != h.t.Number() || !h.wellFormed(m) {
+	if m.Term != h.t.Number() || !wellFormed(m) {
 		return
 	}
 	namespace, weight := wire.NamespaceOf(m.Key), 0
@@ -76,7 +73,6 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	}
 	// The first Save of a term may repeat the last of the term before, which changes nothing.
 	before := a.size
-	var tickets []uint64
 	if m.Seq > a.saved && (last.generation != m.Generation || m.Seq >= last.seq) {
 		if h.outboxes.GoesBack(m.Key, m.Outbox) {
 			h.refuseSaves(a)
@@ -102,17 +98,15 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		h.putLastSave(m.Id, this)
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
-		tickets = h.issueTickets(a, m)
 		h.resize(a, size)
 		if m.Outbox != nil {
 			h.outboxes.Save(a.binding, m.Outbox)
 		}
 		h.countSave()
 	}
-	// With one replica no reply rides. The host releases it, and so has heard the beat before any caller hears of the write.
 	saved := &wire.Saved{
 		Term: h.t.Number(), Id: m.Id, Generation: m.Generation, Seq: m.Seq,
-		Beat: h.t.Progress.Seats[h.t.DC()].Beat, Replied: !h.alone,
+		Beat: h.t.Progress.Seats[h.t.DC()].Beat,
 	}
 	saved.Seal, saved.LastSave = h.t.Seal(saved.Beat), h.nameSave(m.Id, m.Generation, this)
 	if a.size != before || a.tenant != nil && h.limitsDisk(&a.tenant.space) {
@@ -121,13 +115,29 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	arrived := h.t.Now
 	a.committing++
 	h.t.Then(func() {
-		h.t.SendNow(host, saved) // first, so that the host is a witness of the write by the time that its callers hear of it
-		if saved.Replied {
-			h.sendRiders(m, tickets, a.session, wire.Microseconds(h.t.Now-arrived))
-		}
+		h.t.SendNow(host, saved)
+		h.timeCommit(h.t.Now - arrived)
 		a.committing--
 		h.saving.Add(namespace, -weight)
 	})
+}
+
+// commitLife is how long the time that commits take is remembered, beyond that time itself, if no Save shows it again.
+const commitLife = 300 * time.Millisecond
+
+func (h *Home) timeCommit(wait time.Duration) {
+	if h.t.Now-h.commitAt >= commitLife {
+		h.commitWait = wait
+	}
+	h.commitWait, h.commitAt = h.commitWait+(wait-h.commitWait)/8, h.t.Now
+}
+
+// CommitWait returns how long Saves have lately waited for their commits, on average.
+func (h *Home) CommitWait() time.Duration {
+	if h.t.Now-h.commitAt >= commitLife+h.commitWait {
+		return 0
+	}
+	return h.commitWait
 }
 
 // countSave raises the beat once in each batch that has a Save. The host hears that beat when its Save has committed, and
@@ -140,10 +150,10 @@ func (h *Home) countSave() {
 }
 
 // wellFormed bounds a Save, since a host is a tenant's program, and may send anything.
-func (h *Home) wellFormed(m *wire.Save) bool {
+func wellFormed(m *wire.Save) bool {
 	return saveBytes(m) <= wire.MaxSave &&
 		!slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return homesOwn(e) || len(e.Key) > wire.MaxEntryKey }) &&
-		len(m.Riders) <= maxRiders && outbox.WellFormed(m.Outbox) && h.ridersFit(m)
+		outbox.WellFormed(m.Outbox)
 }
 
 // saveBytes is about how much a Save writes.
@@ -152,37 +162,6 @@ func saveBytes(m *wire.Save) int { return m.SizeVT() + len(m.Entries)*len(stateP
 // homesOwn reports whether an entry is one that the home writes, and so trusts.
 func homesOwn(e *wire.Entry) bool {
 	return len(e.Key) == 0 || e.Key[0] <= wire.RestorationKey[0] || e.Key[0] == wire.OutboxKey
-}
-
-// ridersFit keeps a Save from having the leader send more than it brought, or to nodes that its host cannot reach.
-func (h *Home) ridersFit(m *wire.Save) bool {
-	room := 0
-	for _, e := range m.Entries {
-		room += len(e.Value)
-	}
-	for _, r := range m.Riders {
-		node := wire.Addr(r.Node)
-		if room -= int(r.Length); room < 0 || r.Length > wire.MaxBody || !h.t.Roster.Has(node) || node.DC() != h.t.DC() ||
-			int(r.Entry) >= len(m.Entries) || int(r.Offset)+int(r.Length) > len(m.Entries[r.Entry].Value) {
-			return false
-		}
-	}
-	return true
-}
-
-// sendRiders answers the calls whose writes have committed. They need no lease: the commit
-// shows that their generation was still current after they had run.
-func (h *Home) sendRiders(m *wire.Save, tickets []uint64, from *session, savingUs uint32) {
-	for i, r := range m.Riders {
-		reply := &wire.Reply{
-			Seq: r.Seq, Id: m.Id, Generation: m.Generation, Host: from.name, HeldUs: r.HeldUs + savingUs, SavingUs: savingUs,
-			Body: m.Entries[r.Entry].Value[r.Offset:][:r.Length],
-		}
-		if tickets != nil {
-			reply.Ticket = tickets[i]
-		}
-		h.t.SendNow(wire.Addr(r.Node), reply)
-	}
 }
 
 // readPage reads a page of an actor's entries. The first starts at the byte lowest, and so never has the history, whose key

@@ -21,7 +21,6 @@ type Call struct {
 	runaway  bool // its handler was given up on, and has not returned
 	detached bool // it is the View of another call
 	effect   bool // it wrote, now or in an earlier attempt
-	riding   bool // the reply to its first attempt is in the Save in flight
 	saves    bool // its result waits for a Save
 	repeat   bool // one of its attempts says that others may be on their way
 	fenced   bool // it has a fence, or will have before its result leaves

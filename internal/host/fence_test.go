@@ -34,7 +34,7 @@ func TestNoAttemptWritesAfterARepeatHasOnlyRead(t *testing.T) {
 	s.again("a", 0)
 	s.finish("busy")
 	s.want("run a", "save 1 in term 1: slot0")
-	s.carry()
+	s.ack()
 	s.want("#1 busy")
 	s.call("a")
 	s.want("#2 unavailable")

@@ -77,7 +77,7 @@ func (s *fuzzed) move() {
 	case 4:
 		if s.save != nil {
 			s.apply()
-			s.tell(&wire.Saved{Term: s.term, Id: testID, Generation: s.save.Generation, Seq: s.save.Seq, Replied: true})
+			s.tell(&wire.Saved{Term: s.term, Id: testID, Generation: s.save.Generation, Seq: s.save.Seq})
 		}
 	case 5:
 		s.generation++

@@ -5,7 +5,6 @@
 //
 //   - A handler starts, and a result is released, only under a lease and only for a
 //     generation whose state the home handed over and which has not stopped (P3, P4).
-//     The reply to a write may instead ride with its Save, for the home to release.
 //   - No result is released before every earlier write of its actor is saved (P6).
 //   - A running handler's parts and calls leave under the same two rules.
 //   - A call's writes are saved once, however often the call arrives while its receipt lasts.

@@ -201,8 +201,6 @@ func misbehave(s *story, random *rand.Rand, call func()) {
 		log, _ := s.running.Get("log")
 		names := append(strings.Fields(string(log)), s.running.Request.IdempotencyKey)
 		s.finish(fmt.Sprint("count ", len(names)), "log="+strings.Join(names, " "))
-	case n < 58 && current:
-		s.carry()
 	case n < 65 && current:
 		s.ack()
 	case n < 70 && current:

@@ -312,7 +312,7 @@ func (s *Shard) fail(c *Call, err *wire.Error) {
 	for _, at := range c.attempts {
 		s.reply(at, c.Request, nil, err)
 	}
-	c.attempts, c.riding = c.attempts[:0], false
+	c.attempts = c.attempts[:0]
 }
 
 func (s *Shard) forget(c *Call) {

@@ -80,7 +80,7 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 		if len(writers) == 0 {
 			continue
 		}
-		value := s.fillSlot(m, byte(class), age, writers)
+		value := fillSlot(byte(class), age, writers)
 		sl := slot{a.takeSlot(), class, time.Duration(age), value[slotHeader:]}
 		a.size.Receipts += sl.size()
 		s.addSlot(r, sl)
@@ -96,11 +96,8 @@ func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
 	}
 }
 
-// fillSlot returns the value of a Save's next entry, and has the replies in it ride with that Save.
-//
-// Only a write's reply rides. If its generation ends first, its attempt gets an error from
-// the host and perhaps the reply from the home, which is right only because that error says "maybe".
-func (s *Shard) fillSlot(m *wire.Save, class byte, age uint64, writers []*Call) []byte {
+// fillSlot returns the value of a slot with these calls' receipts.
+func fillSlot(class byte, age uint64, writers []*Call) []byte {
 	size := slotHeader
 	for _, c := range writers {
 		size += receiptSize(c.remembered())
@@ -109,12 +106,6 @@ func (s *Shard) fillSlot(m *wire.Save, class byte, age uint64, writers []*Call) 
 	for _, c := range writers {
 		key, reply := c.remembered()
 		value.Add(kv.Put, []byte(key), reply)
-		if c.riding = len(c.attempts) > 0 && c.stream == nil && !c.fenced; c.riding {
-			m.Riders = append(m.Riders, &wire.Rider{
-				Node: uint32(c.attempts[0].node), Seq: c.attempts[0].seq, HeldUs: wire.Microseconds(s.now - c.attempts[0].arrived),
-				Entry: uint32(len(m.Entries)), Offset: uint32(len(value) - len(c.reply)), Length: uint32(len(c.reply)),
-			})
-		}
 	}
 	return value
 }

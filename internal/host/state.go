@@ -187,11 +187,5 @@ func (s *Shard) onSaved(m *wire.Saved) {
 	w := a.work
 	s.progress = progress{sentAt: w.firstSentAt, until: s.now + resendEvery}
 	a.saved, a.lastSave, w.saving = m.Seq, m.LastSave, nil
-	for c := w.held.head; c != nil && c.release <= a.saved; c = c.next {
-		if c.riding && m.Replied {
-			c.attempts = c.attempts[1:]
-		}
-		c.riding = false
-	}
 	s.advance(a)
 }

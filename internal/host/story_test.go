@@ -246,15 +246,6 @@ func (s *story) ack() {
 	s.hear(s.leader, &wire.Saved{Term: s.term, Id: testID, Generation: s.save.Generation, Seq: s.save.Seq})
 }
 
-// carry is ack by a leader that sends the riders itself.
-func (s *story) carry() {
-	for _, r := range s.save.Riders {
-		s.note("home: #%d %s", r.Seq, s.save.Entries[r.Entry].Value[r.Offset:][:r.Length])
-	}
-	s.apply()
-	s.hear(s.leader, &wire.Saved{Term: s.term, Id: testID, Generation: s.save.Generation, Seq: s.save.Seq, Replied: true})
-}
-
 // edit takes one call that writes all the way through.
 func (s *story) edit(m *wire.Request, reply string, writes ...string) {
 	s.hear(nodeA, m)

@@ -47,7 +47,7 @@ func TestAStreamEndsWithItsSavedResult(t *testing.T) {
 	s.read(30)
 	s.finish("done", "k=v")
 	s.want("save 1 in term 1: k=v slot0")
-	s.carry()
+	s.ack()
 	s.want("#1 END 1 done")
 	s.stream("a")
 	s.want("#2 done") // which its gateway turns into parts_lost

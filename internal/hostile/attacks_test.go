@@ -2,11 +2,9 @@ package hostile
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
-	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -16,11 +14,6 @@ func TestAttacks(t *testing.T) {
 	posting := func(w *tenants, outbox *wire.Outbox) {
 		m := w.evil.save()
 		m.Outbox = outbox
-		w.evil.say(m)
-	}
-	riding := func(w *tenants, riders int) {
-		m := w.evil.save(&wire.Entry{Key: []byte("r")})
-		m.Riders = slices.Repeat([]*wire.Rider{{Node: uint32(w.home.self)}}, riders)
 		w.evil.say(m)
 	}
 	for name, attack := range map[string]func(*tenants){
@@ -45,38 +38,19 @@ func TestAttacks(t *testing.T) {
 			}
 			w.settle()
 		},
-		"riders that bring nothing": func(w *tenants) { riding(w, 1<<20) },
-		"acknowledgements that rewrite many large slots at once": func(w *tenants) {
-			w.evil.mute = true
-			for i := range uint64(14) {
-				w.ask(w.home, &wire.Request{Op: wire.Op_CALL, Key: evilKey, Method: "m"})
-				w.settle()
-				slot := make(kv.Batch, wire.ReceiptHeader)
-				slot.Add(kv.Put, []byte("kept"), make([]byte, wire.MaxBody-100))
-				slot.Add(kv.Put, []byte("dropped"), make([]byte, wire.MaxBody))
-				m := w.evil.save(&wire.Entry{Key: []byte("r" + lead.Number(i)), Value: slot})
-				m.Riders = []*wire.Rider{{
-					Node: uint32(w.home.self), Seq: w.evil.call.Seq, Offset: uint32(len(slot) - wire.MaxBody), Length: wire.MaxBody,
-				}}
-				w.evil.say(m)
-				w.settle()
-			}
-		},
-		"many slots, and many riders that are in none of them": func(w *tenants) {
+		"many slots in one Save": func(w *tenants) {
 			m := w.evil.save(&wire.Entry{Key: []byte("u")})
 			for i := range uint64(12_000) {
 				m.Entries = append(m.Entries, &wire.Entry{Key: []byte("r" + lead.Number(i)), Value: make([]byte, 512)})
 			}
-			m.Riders = slices.Repeat([]*wire.Rider{{Node: uint32(w.home.self)}}, 32<<10)
 			w.evil.say(m)
 		},
-		"a name that each rider repeats": func(w *tenants) {
+		"a host's name as long as a value": func(w *tenants) {
 			w.evil.say(&wire.Heartbeat{Gone: true})
 			w.evil.heartbeat.Name = strings.Repeat("x", 200<<10)
 			w.evil.say(w.evil.heartbeat)
 			w.ask(w.home, &wire.Request{Op: wire.Op_RESCHEDULE, Key: evilKey})
 			w.pass(step)
-			riding(w, 4<<10)
 		},
 		"a method as long as a value": func(w *tenants) {
 			w.evil.say(&wire.Heartbeat{Gone: true})

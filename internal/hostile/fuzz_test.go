@@ -91,7 +91,6 @@ func (a *attack) asHost(h *host, move int, bulk []byte) {
 		m.Entries = []*wire.Entry{
 			{Key: []byte{wire.ReceiptPrefix}, Value: slot}, {Key: []byte(wire.DueKey), Value: []byte(lead.Number(6000))}, {Key: []byte("e"), Value: bulk},
 		}
-		m.Riders = []*wire.Rider{{Node: uint32(h.site.self), Seq: wiretest.Pick(a.Dice, h.call, a.good.call).GetSeq(), Length: 1}}
 		h.say(wiretest.Spoil(a.Dice, m))
 	case post:
 		a.posted++

@@ -224,9 +224,6 @@ func (x *mix) write(h *host, state *wire.State) {
 			m.Entries = append(m.Entries, e)
 		}
 	}
-	if len(m.Entries) > 0 && len(h.calls) > 0 && len(m.Entries[0].Value) > 600 {
-		m.Riders = []*wire.Rider{{Node: uint32(h.site.self), Seq: h.calls[x.IntN(len(h.calls))].Seq, Offset: uint32(len(m.Entries[0].Value) - 601), Length: 601}}
-	}
 	size := wire.SizeOf(m.Entries)
 	m.StateBytes, m.ReceiptBytes = size.State, size.Receipts
 	h.say(wiretest.Spoil(x.dice(), m))

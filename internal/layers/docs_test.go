@@ -28,7 +28,7 @@ func TestTheMapHasEveryPackage(t *testing.T) {
 	}
 }
 
-// A page points into the code as `home/state.go`, or as `home/state.go: onSave, sendRiders`.
+// A page points into the code as `home/state.go`, or as `home/state.go: onSave, countSave`.
 func TestPagesPointAtCodeThatExists(t *testing.T) {
 	pointer := regexp.MustCompile("`([\\w/]+\\.go)(?:: ([\\w, ]+))?`")
 	for _, page := range []string{"docs/architecture.md", "CONTRIBUTING.md"} {

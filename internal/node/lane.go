@@ -52,12 +52,6 @@ func (l *lane) receive(f wire.Frame) {
 	l.gateway.Receive(now, f)
 }
 
-func (l *lane) acknowledge(m *wire.Acknowledge) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.gateway.Acknowledge(m.Tickets...)
-}
-
 func (l *lane) tick(b *budget, lanes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

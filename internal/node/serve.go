@@ -90,14 +90,11 @@ func (n *node) serveClient(g *guest) {
 		shard := f.Shard
 		request, _ := f.Body.(*wire.Request)
 		refresh, _ := f.Body.(*wire.Refresh)
-		acknowledge, _ := f.Body.(*wire.Acknowledge)
 		switch flow, _ := f.Body.(*wire.Flow); {
 		case refresh != nil:
 			g.refresh(refresh)
-		case int(shard) >= len(n.lanes), request == nil && flow == nil && acknowledge == nil:
+		case int(shard) >= len(n.lanes), request == nil && flow == nil:
 			g.refuse(f)
-		case acknowledge != nil:
-			n.lanes[shard].acknowledge(acknowledge)
 		case flow != nil:
 			if !n.lanes[shard].flow(caller, flow) {
 				conn.Charge(limit.RefusalPrice)

@@ -36,7 +36,7 @@ func (l *Leader) Waited(now time.Duration, m wire.Message, wait time.Duration) {
 // reportBacklog returns when it must be called again at the latest. A gateway forgets a report that is not repeated.
 func (l *Leader) reportBacklog(now time.Duration) time.Duration {
 	b := &l.backlog
-	wait := max(b.asks.Read(now), b.saves.Read(now), l.t.Backlog())
+	wait := max(b.asks.Read(now), b.saves.Read(now), l.t.Backlog(), l.home.CommitWait())
 	if wait < minBacklog {
 		return math.MaxInt64
 	}

@@ -46,12 +46,9 @@ func newHomeRivals(t *testing.T) *homeRivals {
 func (s *homeRivals) connect(l *Leader) {
 	s.leaders[l.t.Self] = l
 	l.t.Transmit = func(f wire.Frame) {
-		reply, rider := f.Body.(*wire.Reply)
 		switch h := s.hosts[f.To]; {
 		case h != nil && h.cutOff != l.t.Self:
 			s.after(tick, func() { h.core.Receive(s.now, f) })
-		case rider:
-			s.replies[reply.Seq] = reply
 		case h == nil && l == s.stage.leaders[0]:
 			s.send(f)
 		}

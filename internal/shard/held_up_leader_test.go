@@ -55,12 +55,9 @@ func (s *blindStage) blindHostAt(addr wire.Addr) *blindHost {
 func (s *blindStage) blindConnect(l *Leader) {
 	s.listening = l
 	l.t.Transmit = func(f wire.Frame) {
-		reply, rider := f.Body.(*wire.Reply)
 		switch h := s.blindHostAt(f.To); {
 		case h != nil && h.cutOff != l.t.Self:
 			s.after(tick, func() { h.core.Receive(s.now, f) })
-		case rider:
-			s.replies[reply.Seq] = reply
 		case h == nil:
 			s.send(f)
 		}

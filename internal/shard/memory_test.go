@@ -23,15 +23,39 @@ func (s *stage) stall() (resume func()) {
 	}
 }
 
+// Gateways cannot take a host's word that commits are slow, since it would have other namespaces' calls refused.
+func TestALeaderReportsHowLongSavesTakeToCommit(t *testing.T) {
+	s := newStage(t, 3)
+	h := s.wake("k")
+	var reported time.Duration
+	s.onAnswer = func(m wire.Message) {
+		if answer, ok := m.(*wire.Answer); ok {
+			reported = max(reported, time.Duration(answer.BacklogUs)*time.Microsecond)
+		}
+	}
+	resume := s.stall()
+	s.save(h, "hello", "")
+	s.run(300 * time.Millisecond)
+	resume()
+	if s.run(time.Second); reported < 290*time.Millisecond {
+		t.Errorf("unreported: a Save waited for 300 ms, and the gateways heard of %v", reported)
+	}
+	reported = 0
+	if s.run(time.Second); reported != 0 {
+		t.Errorf("the leader still reports %v", reported)
+	}
+}
+
 // Each answer shows a copy of the Save that the leader kept until the commit.
 func TestRepeatsOfASaveAreNotKeptWhileItWaitsToCommit(t *testing.T) {
 	s := newStage(t, 3)
 	h := s.wake("k")
 	answers := 0
-	s.onAnswer = func(m wire.Message) {
-		if _, ok := m.(*wire.Reply); ok {
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if _, ok := f.Body.(*wire.Saved); ok {
 			answers++
 		}
+		s.send(f)
 	}
 	repeat := func() {
 		h.saves = 0

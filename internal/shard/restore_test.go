@@ -37,8 +37,7 @@ func newBackupStage(t *testing.T) *backupStage {
 func (s *backupStage) ask(dc wire.DC, question wire.Message) (answer wire.Message) {
 	s.Helper()
 	s.onAnswer = func(m wire.Message) {
-		_, rider := m.(*wire.Reply)
-		if news, ok := m.(*wire.Answer); !rider && (!ok || news.Seq != 0) {
+		if news, ok := m.(*wire.Answer); !ok || news.Seq != 0 {
 			answer = m
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -158,7 +157,7 @@ func TestASaveThatDoesNotFollowEndsOnlyItsGeneration(t *testing.T) {
 	}
 }
 
-func TestAHostHearsOfACommitNoLaterThanTheCaller(t *testing.T) {
+func TestALeaderTellsOnlyTheHostOfACommitAndAtOnce(t *testing.T) {
 	s := newStage(t, 3)
 	h := s.wake("k")
 	var sent []string
@@ -172,7 +171,7 @@ func TestAHostHearsOfACommitNoLaterThanTheCaller(t *testing.T) {
 	}
 	s.save(h, "hello", "")
 	s.run(100 * time.Millisecond)
-	if got := strings.Join(sent, "; "); got != "Saved, lazy: false; Reply" {
+	if got := strings.Join(sent, "; "); got != "Saved, lazy: false" {
 		t.Errorf("unwitnessed: the leader sent %s", got)
 	}
 }
@@ -200,10 +199,7 @@ func loseAnsweredWrite(t *testing.T, savedArrives bool) {
 
 func TestAHostWitnessesTheLastWrite(t *testing.T) { loseAnsweredWrite(t, true) }
 
-func TestAHostWitnessesTheLastWriteThoughOneFrameIsLost(t *testing.T) {
-	knownbug.Expect(t, "unwitnessed-rollback")
-	loseAnsweredWrite(t, false)
-}
+func TestAHostWitnessesTheLastWriteThoughOneFrameIsLost(t *testing.T) { loseAnsweredWrite(t, false) }
 
 // A tenant's host may keep every name that it is given. None may show a loss that has not happened, or one a second time.
 func TestAnOldNameOfASaveReportsNoLoss(t *testing.T) {

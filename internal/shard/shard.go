@@ -71,7 +71,7 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 			l.home.Announce(heartbeat)             // or it would deny, on serving again, the names that it has yet to hear
 			l.t.SendNow(f.From, new(wire.Witness)) // asks the host for the highest beat that it has heard
 		}
-	case *wire.Follow, *wire.Acknowledge:
+	case *wire.Follow:
 		if l.dir.ServingAsHome() {
 			l.home.Receive(f.From, m)
 		}

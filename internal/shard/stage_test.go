@@ -233,6 +233,18 @@ func (s *stage) obey(h *host, body wire.Message) {
 	}
 }
 
+// wake creates the stage's only actor, and returns its host.
+func (s *stage) wake(key string) *host {
+	s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Op: wire.Op_CALL, Key: kind + key, Create: true}})
+	s.run(200 * time.Millisecond)
+	for _, h := range s.hosts {
+		if h.woken != nil {
+			return h
+		}
+	}
+	return nil
+}
+
 func (s *stage) save(h *host, value, call string) {
 	h.saves++
 	entries := []*wire.Entry{{Key: []byte("state"), Value: []byte(value)}}
@@ -244,7 +256,6 @@ func (s *stage) save(h *host, value, call string) {
 	s.say(h, &wire.Save{
 		Term: h.term, Key: h.woken.Key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
 		Entries: entries,
-		Riders:  []*wire.Rider{{Node: uint32(wire.NodeAddr(h.dc, gatewayNode)), Length: uint32(len(value))}},
 	})
 }
 

@@ -196,8 +196,6 @@ func (t *transcript) describe(f wire.Frame) string {
 		return fmt.Sprintf("wake %s %s", t.generation(m.Id, m.Generation), state(m.Entries))
 	case *wire.Save:
 		return fmt.Sprintf("save %s %s", t.generation(m.Id, m.Generation), state(m.Entries))
-	case *wire.Reply:
-		return fmt.Sprintf("REPLY %s", m.Body)
 	case *wire.Saved:
 		return "saved"
 	case *wire.Stopped:

@@ -475,8 +475,6 @@ type Reply struct {
 	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
-	// If not 0, the home keeps a copy of this reply for retries. A caller that will not retry may return it in an Acknowledge.
-	Ticket uint64 `protobuf:"fixed64,16,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The call succeeded with no receipt or fence, so another attempt at it could still write.
 	// Such a reply does not count once its attempt has been repeated.
 	Unsaved       bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
@@ -619,64 +617,11 @@ func (x *Reply) GetOpened() bool {
 	return false
 }
 
-func (x *Reply) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
 func (x *Reply) GetUnsaved() bool {
 	if x != nil {
 		return x.Unsaved
 	}
 	return false
-}
-
-// Acknowledge goes from a client to a gateway, and from there to the homes that issued the tickets. It has no answer.
-// A repeat of an acknowledged call still does not run, but may get an empty reply.
-type Acknowledge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tickets       []uint64               `protobuf:"fixed64,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Acknowledge) Reset() {
-	*x = Acknowledge{}
-	mi := &file_berth_v1_call_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Acknowledge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Acknowledge) ProtoMessage() {}
-
-func (x *Acknowledge) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Acknowledge.ProtoReflect.Descriptor instead.
-func (*Acknowledge) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Acknowledge) GetTickets() []uint64 {
-	if x != nil {
-		return x.Tickets
-	}
-	return nil
 }
 
 type Error struct {
@@ -701,7 +646,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +658,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +671,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Error) GetCode() string {
@@ -815,7 +760,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +772,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +785,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -992,7 +937,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +949,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +962,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1155,7 +1100,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"first_life\x18n \x01(\rR\tfirstLife\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xd0\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xbe\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1176,11 +1121,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tcongested\x187 \x01(\bR\tcongested\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12\x16\n" +
-	"\x06opened\x18( \x01(\bR\x06opened\x12\x16\n" +
-	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\x12\x19\n" +
-	"\aunsaved\x18\x93\x01 \x01(\bR\aunsaved\"'\n" +
-	"\vAcknowledge\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x06R\atickets\"\xb2\x01\n" +
+	"\x06opened\x18( \x01(\bR\x06opened\x12\x19\n" +
+	"\aunsaved\x18\x93\x01 \x01(\bR\aunsavedJ\x04\b\x10\x10\x11\"\xb2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1257,29 +1199,28 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_berth_v1_call_proto_goTypes = []any{
-	(Op)(0),             // 0: berth.v1.Op
-	(*Request)(nil),     // 1: berth.v1.Request
-	(*Trace)(nil),       // 2: berth.v1.Trace
-	(*Reply)(nil),       // 3: berth.v1.Reply
-	(*Acknowledge)(nil), // 4: berth.v1.Acknowledge
-	(*Error)(nil),       // 5: berth.v1.Error
-	(*Ask)(nil),         // 6: berth.v1.Ask
-	(*Answer)(nil),      // 7: berth.v1.Answer
-	(*Binding)(nil),     // 8: berth.v1.Binding
+	(Op)(0),         // 0: berth.v1.Op
+	(*Request)(nil), // 1: berth.v1.Request
+	(*Trace)(nil),   // 2: berth.v1.Trace
+	(*Reply)(nil),   // 3: berth.v1.Reply
+	(*Error)(nil),   // 4: berth.v1.Error
+	(*Ask)(nil),     // 5: berth.v1.Ask
+	(*Answer)(nil),  // 6: berth.v1.Answer
+	(*Binding)(nil), // 7: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
 	2,  // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	5,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
-	8,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	4,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
+	7,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
 	0,  // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
-	8,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	5,  // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
-	8,  // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	7,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	4,  // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
+	7,  // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
 	3,  // 8: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	8,  // 9: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	7,  // 9: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1299,7 +1240,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

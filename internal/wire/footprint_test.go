@@ -72,7 +72,7 @@ func BenchmarkMeasure(b *testing.B) {
 		"request": &Request{Seq: 1 << 20, Op: Op_CALL, Key: key, Method: "add", Body: body, IdempotencyKey: id, TimeoutMs: 9500, TimeoutFrom: 1 << 40},
 		"reply":   &Reply{Seq: 1 << 20, Id: id, Home: "us-east", Generation: 1, Host: "host-1", Body: body, HeldUs: 50},
 		"save": &Save{
-			Term: 1, Key: key, Id: id, Generation: 1, Seq: 1000, Riders: []*Rider{{Node: 257, Seq: 1 << 20, Entry: 1, Length: 200}},
+			Term: 1, Key: key, Id: id, Generation: 1, Seq: 1000,
 			Entries: []*Entry{{Key: []byte("s"), Value: body}, {Key: []byte(id), Value: body}},
 		},
 	} {

@@ -19,7 +19,7 @@ const (
 	// maxHeartbeat bounds the methods that one host can have a shard store.
 	maxHeartbeat = 256 << 10
 	maxMethod    = 3*MaxName + 2
-	// A leader repeats the name in every rider.
+	// A leader stores the name with the session, and repeats it to operators.
 	maxHostName = 256
 	// maxAnswer bounds a reply or a part, which goes on over links that all namespaces share. An honest one is half as large.
 	maxAnswer = 2 * MaxBody

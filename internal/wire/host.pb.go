@@ -695,7 +695,10 @@ type State struct {
 	// If it is not 0, the actor is a suspect: so many hosts in a row have died while they owed it an answer. See Trial.
 	Crashes uint32 `protobuf:"varint,130,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	// Names the last Save that the state includes. A host only keeps the name, and gives it back.
-	LastSave      []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	LastSave []byte `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
+	// See Witness. No Save that the state includes has a higher beat.
+	Beat          uint64 `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
+	Seal          uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +829,20 @@ func (x *State) GetLastSave() []byte {
 		return x.LastSave
 	}
 	return nil
+}
+
+func (x *State) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *State) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
 }
 
 // Trial tells a leader that a suspect is about to run a handler, and that its host runs no other suspect's meanwhile.
@@ -1006,8 +1023,6 @@ type Save struct {
 	// From 1 in each generation.
 	Seq     uint64   `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The same in every repeat.
-	Riders []*Rider `protobuf:"bytes,7,rep,name=riders,proto3" json:"riders,omitempty"`
 	// Names the Save before this one, as the last Saved did, or else State. The home writes this one on top of no other.
 	LastSave []byte  `protobuf:"bytes,76,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	Outbox   *Outbox `protobuf:"bytes,30,opt,name=outbox,proto3" json:"outbox,omitempty"`
@@ -1090,13 +1105,6 @@ func (x *Save) GetEntries() []*Entry {
 	return nil
 }
 
-func (x *Save) GetRiders() []*Rider {
-	if x != nil {
-		return x.Riders
-	}
-	return nil
-}
-
 func (x *Save) GetLastSave() []byte {
 	if x != nil {
 		return x.LastSave
@@ -1125,94 +1133,6 @@ func (x *Save) GetReceiptBytes() int64 {
 	return 0
 }
 
-// Rider is the reply to a call whose writes are in a Save, for the leader to send once they have committed.
-type Rider struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Who sent the Request, and under which number.
-	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Seq  uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	// The body is in the call's receipt: this part of the value of this entry, counted from 0.
-	Entry  uint32 `protobuf:"varint,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	Offset uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length uint32 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
-	// As in Reply, until the Save was made.
-	HeldUs        uint32 `protobuf:"varint,6,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Rider) Reset() {
-	*x = Rider{}
-	mi := &file_berth_v1_host_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Rider) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Rider) ProtoMessage() {}
-
-func (x *Rider) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Rider.ProtoReflect.Descriptor instead.
-func (*Rider) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Rider) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *Rider) GetSeq() uint64 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
-func (x *Rider) GetEntry() uint32 {
-	if x != nil {
-		return x.Entry
-	}
-	return 0
-}
-
-func (x *Rider) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Rider) GetLength() uint32 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-func (x *Rider) GetHeldUs() uint32 {
-	if x != nil {
-		return x.HeldUs
-	}
-	return 0
-}
-
 type Saved struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1221,8 +1141,6 @@ type Saved struct {
 	Seq        uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	// See Witness.
 	Beat uint64 `protobuf:"varint,5,opt,name=beat,proto3" json:"beat,omitempty"`
-	// The leader has sent the riders. Otherwise they are the host's to send.
-	Replied bool `protobuf:"varint,6,opt,name=replied,proto3" json:"replied,omitempty"`
 	// Only if the Save changed the actor's size.
 	Quota *Quota `protobuf:"bytes,60,opt,name=quota,proto3" json:"quota,omitempty"`
 	Seal  uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
@@ -1234,7 +1152,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1164,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[11]
+	mi := &file_berth_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1177,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Saved) GetTerm() uint64 {
@@ -1297,13 +1215,6 @@ func (x *Saved) GetBeat() uint64 {
 	return 0
 }
 
-func (x *Saved) GetReplied() bool {
-	if x != nil {
-		return x.Replied
-	}
-	return false
-}
-
 func (x *Saved) GetQuota() *Quota {
 	if x != nil {
 		return x.Quota
@@ -1338,7 +1249,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1261,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[12]
+	mi := &file_berth_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1274,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recall) GetKey() string {
@@ -1406,7 +1317,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1329,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[13]
+	mi := &file_berth_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1342,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recalled) GetId() string {
@@ -1456,19 +1367,24 @@ func (x *Recalled) GetEntry() *Entry {
 }
 
 // Witness comes empty from a shard that may have lost data, whatever its term. The host sends it back with
-// the highest beat of any Saved that it has had from the shard, which shows whether those writes survived.
+// the highest beat that it has had from the shard, which shows whether the writes up to that beat survived.
+//
+// It comes with a beat from a leader that waits to show a write to somebody else. The host takes that beat
+// as it does the one in a Saved or a State, and answers with only `kept`.
 type Witness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Beat  uint64                 `protobuf:"varint,1,opt,name=beat,proto3" json:"beat,omitempty"`
 	// As it came with that beat. Without it the host is not believed.
-	Seal          uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The beat that the host was sent.
+	Kept          uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1396,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[14]
+	mi := &file_berth_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1409,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetBeat() uint64 {
@@ -1506,6 +1422,13 @@ func (x *Witness) GetBeat() uint64 {
 func (x *Witness) GetSeal() uint64 {
 	if x != nil {
 		return x.Seal
+	}
+	return 0
+}
+
+func (x *Witness) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -1529,7 +1452,7 @@ type Stopped struct {
 
 func (x *Stopped) Reset() {
 	*x = Stopped{}
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1464,7 @@ func (x *Stopped) String() string {
 func (*Stopped) ProtoMessage() {}
 
 func (x *Stopped) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_host_proto_msgTypes[15]
+	mi := &file_berth_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1477,7 @@ func (x *Stopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stopped.ProtoReflect.Descriptor instead.
 func (*Stopped) Descriptor() ([]byte, []int) {
-	return file_berth_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stopped) GetKey() string {
@@ -1665,7 +1588,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\xf5\x02\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\"\x9d\x03\n" +
 	"\x05State\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1682,7 +1605,10 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\baccepted\x18n \x01(\bR\baccepted\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x19\n" +
 	"\acrashes\x18\x82\x01 \x01(\rR\acrashes\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"\xc5\x01\n" +
+	"\tlast_save\x18L \x01(\fR\blastSave\x12\x12\n" +
+	"\x04beat\x18\n" +
+	" \x01(\x04R\x04beat\x12\x12\n" +
+	"\x04seal\x18F \x01(\x06R\x04seal\"\xc5\x01\n" +
 	"\x05Trial\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1697,7 +1623,7 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xd5\x02\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"\xb2\x02\n" +
 	"\x04Save\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -1706,20 +1632,12 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12)\n" +
-	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12'\n" +
-	"\x06riders\x18\a \x03(\v2\x0f.berth.v1.RiderR\x06riders\x12\x1b\n" +
+	"\aentries\x18\x06 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12\x1b\n" +
 	"\tlast_save\x18L \x01(\fR\blastSave\x12(\n" +
 	"\x06outbox\x18\x1e \x01(\v2\x10.berth.v1.OutboxR\x06outbox\x12\x1f\n" +
 	"\vstate_bytes\x18< \x01(\x03R\n" +
 	"stateBytes\x12#\n" +
-	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytesJ\x04\b\b\x10\t\"\x8c\x01\n" +
-	"\x05Rider\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\rR\x05entry\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x05 \x01(\rR\x06length\x12\x17\n" +
-	"\aheld_us\x18\x06 \x01(\rR\x06heldUs\"\xe3\x01\n" +
+	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xcf\x01\n" +
 	"\x05Saved\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1727,11 +1645,10 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12\x18\n" +
-	"\areplied\x18\x06 \x01(\bR\areplied\x12%\n" +
+	"\x04beat\x18\x05 \x01(\x04R\x04beat\x12%\n" +
 	"\x05quota\x18< \x01(\v2\x0f.berth.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12\x1b\n" +
-	"\tlast_save\x18L \x01(\fR\blastSave\"g\n" +
+	"\tlast_save\x18L \x01(\fR\blastSaveJ\x04\b\x06\x10\a\"g\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1744,10 +1661,11 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"1\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"E\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
-	"\x04seal\x18F \x01(\x06R\x04seal\"\xac\x01\n" +
+	"\x04seal\x18F \x01(\x06R\x04seal\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xac\x01\n" +
 	"\aStopped\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1771,7 +1689,7 @@ func file_berth_v1_host_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_berth_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_host_proto_goTypes = []any{
 	(Order_Kind)(0),   // 0: berth.v1.Order.Kind
 	(*Heartbeat)(nil), // 1: berth.v1.Heartbeat
@@ -1784,13 +1702,12 @@ var file_berth_v1_host_proto_goTypes = []any{
 	(*Trial)(nil),     // 8: berth.v1.Trial
 	(*Entry)(nil),     // 9: berth.v1.Entry
 	(*Save)(nil),      // 10: berth.v1.Save
-	(*Rider)(nil),     // 11: berth.v1.Rider
-	(*Saved)(nil),     // 12: berth.v1.Saved
-	(*Recall)(nil),    // 13: berth.v1.Recall
-	(*Recalled)(nil),  // 14: berth.v1.Recalled
-	(*Witness)(nil),   // 15: berth.v1.Witness
-	(*Stopped)(nil),   // 16: berth.v1.Stopped
-	(*Outbox)(nil),    // 17: berth.v1.Outbox
+	(*Saved)(nil),     // 11: berth.v1.Saved
+	(*Recall)(nil),    // 12: berth.v1.Recall
+	(*Recalled)(nil),  // 13: berth.v1.Recalled
+	(*Witness)(nil),   // 14: berth.v1.Witness
+	(*Stopped)(nil),   // 15: berth.v1.Stopped
+	(*Outbox)(nil),    // 16: berth.v1.Outbox
 }
 var file_berth_v1_host_proto_depIdxs = []int32{
 	3,  // 0: berth.v1.Lease.quotas:type_name -> berth.v1.Quota
@@ -1799,15 +1716,14 @@ var file_berth_v1_host_proto_depIdxs = []int32{
 	9,  // 3: berth.v1.State.entries:type_name -> berth.v1.Entry
 	3,  // 4: berth.v1.State.quota:type_name -> berth.v1.Quota
 	9,  // 5: berth.v1.Save.entries:type_name -> berth.v1.Entry
-	11, // 6: berth.v1.Save.riders:type_name -> berth.v1.Rider
-	17, // 7: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
-	3,  // 8: berth.v1.Saved.quota:type_name -> berth.v1.Quota
-	9,  // 9: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 6: berth.v1.Save.outbox:type_name -> berth.v1.Outbox
+	3,  // 7: berth.v1.Saved.quota:type_name -> berth.v1.Quota
+	9,  // 8: berth.v1.Recalled.entry:type_name -> berth.v1.Entry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_host_proto_init() }
@@ -1822,7 +1738,7 @@ func file_berth_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_host_proto_rawDesc), len(file_berth_v1_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

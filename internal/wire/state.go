@@ -33,15 +33,6 @@ const (
 	BriefReceipts = 0
 )
 
-// MaxTickets bounds the tickets that a client or a gateway holds for one shard, and so those in one Acknowledge.
-const MaxTickets = 8 << 10
-
-// NewTicket makes a Reply's ticket, which is never 0. It must be random, so that no caller can acknowledge another's reply.
-func NewTicket(home DC, random uint64) uint64 { return random<<9 | 1<<8 | uint64(home) }
-
-// TicketHome returns the datacenter that issued a ticket.
-func TicketHome(ticket uint64) DC { return DC(ticket & 0xff) }
-
 // EachReceipt visits the receipts in a slot. The slices point into it.
 func EachReceipt(slot []byte, visit func(idempotencyKey, reply []byte)) error {
 	if len(slot) < ReceiptHeader {

@@ -21,7 +21,7 @@ test("a plain reply is decoded as the library would", () => {
     settledMs: 4e9,
     heldUs: 128,
   };
-  for (const each of [{}, reply, { savingUs: 1, ticket: (1n << 64n) - 2n }]) {
+  for (const each of [{}, reply, { savingUs: 1 }]) {
     deepEqual(decodePlainReply(encoded(each)), create(ReplySchema, each));
   }
 });

@@ -63,7 +63,7 @@ test("no result leaves before the writes ahead of it are saved", async () => {
   deepEqual(await s.call("get"), []);
   deepEqual(await s.saved(1), ["reply 1: 1", "save 2"]);
   deepEqual(await s.saved(1), []);
-  deepEqual(await s.saved(2, true), ["reply 3: 2"], "the home has answered the rider");
+  deepEqual(await s.saved(2), ["reply 2: 2", "reply 3: 2"]);
 });
 
 test("a handler that blocks past the lease is not answered until that is renewed", async () => {
@@ -96,7 +96,7 @@ test("parts, and calls to other actors, wait for earlier writes", async () => {
   deepEqual(await s.call("speak", { stream: true }), []);
   deepEqual(await s.call("relay"), []);
   deepEqual(await s.flow({ seq: 2n }), []);
-  deepEqual(await s.saved(1, true), ["reply 2: opened"]);
+  deepEqual(await s.saved(1), ["reply 1: 1", "reply 2: opened"]);
   deepEqual(await s.flow({ seq: 2n }), ["data: 1", "end: ", "request"]);
 });
 

@@ -23,7 +23,7 @@ test("a repeat that only reads saves a fence, which outlasts its host and lets o
   deepEqual(await first.call("take", { idempotencyKey: "a" }), ['reply 1: "busy"']);
   ok(first.replies[0]?.unsaved);
   deepEqual(await first.call("take", { idempotencyKey: "a", repeat: true }), ["save 1"]);
-  deepEqual(await first.saved(1, true), ['reply 2: "busy"']);
+  deepEqual(await first.saved(1), ['reply 2: "busy"']);
   equal(first.replies[1]?.unsaved, false);
 
   const next = new Story(lock);

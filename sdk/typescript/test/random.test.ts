@@ -55,7 +55,7 @@ test("damaged state costs only its own actor", async () => {
   const definition = actor({ name: "probe", state: 0, methods: { read: (c) => c.state } });
   const receipts = [{ idempotencyKey: "an earlier call" as Bytes, reply: Buffer.from("its reply") }];
   const good: [Uint8Array, Uint8Array][] = [
-    [slotKey(0), encodeSlot({ number: 0, receiptClass: 0, savedAt: 5n, receipts }).value],
+    [slotKey(0), encodeSlot({ number: 0, receiptClass: 0, savedAt: 5n, receipts })],
     [Buffer.from("a"), Buffer.alloc(8)],
     [Buffer.from("b"), Buffer.alloc(8)],
     [Buffer.from("cx"), toBinary(wire.ConnectionSchema, create(wire.ConnectionSchema, { received: 300n }))],

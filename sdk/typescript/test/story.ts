@@ -115,8 +115,8 @@ export class Story {
     return this.hear(create(wire.RingSchema, { ...this.#named, now: BigInt(this.time) }));
   }
 
-  saved(seq: number, replied = false) {
-    return this.hear(create(wire.SavedSchema, { ...this.#named, seq: BigInt(seq), replied }));
+  saved(seq: number) {
+    return this.hear(create(wire.SavedSchema, { ...this.#named, seq: BigInt(seq) }));
   }
 
   order(kind: wire.Order_Kind) {

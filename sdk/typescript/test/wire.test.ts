@@ -29,8 +29,8 @@ test("a slot is laid out as the protocol says", () => {
     savedAt: 5n,
     receipts: [{ idempotencyKey: "k" as Bytes, reply }],
   } as const;
-  const { value, offsets } = encodeSlot(slot);
-  equal(value.subarray(0, offsets[0]).toString("hex"), "01 0000000000000005 01 01 6b c801".replaceAll(" ", ""));
+  const value = encodeSlot(slot);
+  equal(value.subarray(0, -reply.length).toString("hex"), "01 0000000000000005 01 01 6b c801".replaceAll(" ", ""));
   deepEqual(decodeSlot(create(EntrySchema, { key: slotKey(3), value })), slot);
 });
 

@@ -103,10 +103,9 @@ export class Actor implements Generation {
     this.advance();
   }
 
-  onSaved({ seq, replied, lastSave }: wire.Saved): void {
+  onSaved({ seq, lastSave }: wire.Saved): void {
     if (this.phase === "over" || !this.storage.acknowledge(seq, lastSave)) return;
     this.#question.saved();
-    this.calls.saved(replied);
     this.advance();
   }
 

@@ -36,8 +36,6 @@ export class Call {
   fenced = false;
   /** The host is done with it. */
   answered = false;
-  /** The reply to its first attempt is in the Save in flight. */
-  riding = false;
   /** The Save that must be acknowledged before its outcome leaves. */
   awaits = 0;
   /** Since when it has waited for that, if it had to. */

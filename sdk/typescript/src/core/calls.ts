@@ -115,15 +115,6 @@ export class Calls {
     this.#held.push(call);
   }
 
-  /** Notes that the Save in flight was acknowledged, and whether the home has answered its riders. */
-  saved(replied: boolean): void {
-    for (const call of this.#held) {
-      if (call.awaits > this.#actor.storage.saved) break;
-      if (call.riding && replied) call.attempts.shift();
-      call.riding = false;
-    }
-  }
-
   /** The only way out for an outcome. */
   release(): void {
     const { shard, storage } = this.#actor;
@@ -224,7 +215,6 @@ export class Calls {
       for (const attempt of call.attempts) this.#answer(attempt, failure, call.wrote);
     }
     call.attempts = [];
-    call.riding = false;
   }
 
   #forget(call: Call): void {

@@ -57,8 +57,8 @@ export const slotSize = (receipts: readonly Receipt[]): number =>
     8 + SLOT_HEADER + ENTRY_CHARGE,
   );
 
-/** Returns a slot's value, and where in it each reply starts. */
-export function encodeSlot({ receiptClass, savedAt, receipts }: SavedSlot): { value: Buffer; offsets: number[] } {
+/** Returns a slot's value. */
+export function encodeSlot({ receiptClass, savedAt, receipts }: SavedSlot): Buffer {
   const value = Buffer.allocUnsafe(receipts.reduce((size, receipt) => size + receiptSize(receipt), SLOT_HEADER));
   value[0] = receiptClass;
   let at = value.writeBigUInt64BE(savedAt, 1);
@@ -67,16 +67,15 @@ export function encodeSlot({ receiptClass, savedAt, receipts }: SavedSlot): { va
     for (; rest >= 0x80; rest >>>= 7) value[at++] = (rest & 0x7f) | 0x80;
     value[at++] = rest;
   };
-  const offsets = receipts.map(({ idempotencyKey, reply }) => {
+  for (const { idempotencyKey, reply } of receipts) {
     value[at++] = PUT;
     writeLength(idempotencyKey.length);
     at += value.write(idempotencyKey, at, "latin1");
     writeLength(reply.length);
     value.set(reply, at);
     at += reply.length;
-    return at - reply.length;
-  });
-  return { value: value.subarray(0, at), offsets };
+  }
+  return value.subarray(0, at);
 }
 
 export function decodeSlot(entry: Entry): SavedSlot | undefined {

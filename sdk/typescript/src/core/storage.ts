@@ -4,7 +4,6 @@ import {
   EntrySchema,
   type Post,
   RequestSchema,
-  RiderSchema,
   type Save,
   SaveSchema,
   type State,
@@ -14,7 +13,7 @@ import { ALARM, earliestEntry } from "./alarms.js";
 import { type Bytes, fromArray, NO_BYTES, toArray, view } from "./bytes.js";
 import { Call } from "./call.js";
 import { garbled } from "./garbled.js";
-import { type Host, microseconds } from "./host.js";
+import type { Host } from "./host.js";
 import { MemoryFences, NOTICE_EVERY } from "./memory-fences.js";
 import { growthOf } from "./quota.js";
 import { Receipts } from "./receipts.js";
@@ -313,31 +312,14 @@ function hashText(text: string): number {
   return hash >>> 0;
 }
 
-/**
- * Adds the calls' receipts to a Save, and has their replies ride with it. If a generation ends first, an attempt
- * gets a failure from the host and perhaps the reply from the home, which is right only because that failure says "maybe".
- */
+/** Adds the calls' receipts to a Save. */
 function addSlot(save: Save, receipts: Receipts, receiptClass: ReceiptClass, calls: Call[], now: number): void {
   const slot = receipts.add(
     receiptClass,
     calls.map((call) => call.remembered),
     receipts.ageToSave(calls, now),
   );
-  const { value, offsets } = encodeSlot(slot);
-  calls.forEach((call, i) => {
-    const [first] = call.attempts;
-    if (!first || call.stream || call.fenced) return;
-    call.riding = true;
-    const rider = create(RiderSchema);
-    rider.node = first.node;
-    rider.seq = first.seq;
-    rider.heldUs = microseconds(now - first.arrived);
-    rider.entry = save.entries.length;
-    rider.offset = offsets[i] as number;
-    rider.length = call.reply.length;
-    save.riders.push(rider);
-  });
-  save.entries.push(entry(slotKey(slot.number), value));
+  save.entries.push(entry(slotKey(slot.number), encodeSlot(slot)));
 }
 
 const entry = (key: Uint8Array, value: Uint8Array | null): Entry =>

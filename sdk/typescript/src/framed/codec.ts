@@ -4,7 +4,7 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import { type Reply, ReplySchema, type Request, RequestSchema } from "../wire/messages.js";
 
-const [VARINT, FIXED64, BYTES] = [0, 1, 2];
+const [VARINT, BYTES] = [0, 2];
 const tag = (field: number, type: number) => field * 8 + type;
 /** More than all the tags, lengths and numbers of a request. */
 const OVERHEAD = 128;
@@ -67,9 +67,6 @@ export function decodePlainReply(bytes: Buffer): Reply | undefined {
         break;
       case tag(15, VARINT):
         reply.savingUs = from.varint();
-        break;
-      case tag(16, FIXED64):
-        reply.ticket = from.fixed64();
         break;
       case tag(147, VARINT):
         reply.unsaved = from.varint() !== 0;
@@ -154,10 +151,5 @@ class Reader {
     const length = this.varint();
     this.at += length;
     return this.#buffer.subarray(this.at - length, this.at);
-  }
-
-  fixed64(): bigint {
-    this.at += 8;
-    return this.#buffer.readBigUInt64LE(this.at - 8);
   }
 }

@@ -1,6 +1,5 @@
 // Carries a client's requests over its pool of connections, each by its own Plan. The Go client's counterpart is client/pending.go.
 
-import { create } from "@bufbuild/protobuf";
 import xxhash from "xxhash-wasm";
 import type { NodeList } from "../client/node-list.js";
 import type { Operation, Outcome, Transport } from "../client/transport.js";
@@ -9,7 +8,7 @@ import { now } from "../host/clock.js";
 import { Budget } from "../retry/budget.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
-import { AcknowledgeSchema, Op, type Reply } from "../wire/messages.js";
+import { Op, type Reply } from "../wire/messages.js";
 import type { Link } from "./link.js";
 import { failure, type Intent, Plan, replyWith, type Step } from "./plan.js";
 import { Pool } from "./pool.js";
@@ -19,8 +18,6 @@ import { Window } from "./window.js";
 const SWEEP_EVERY = 50;
 /** Connections close after this long without a request. */
 const MAX_IDLE = 30_000;
-/** Bounds the tickets held for one shard, as a node does. */
-const MAX_TICKETS = 8 << 10;
 const MAX_BODY = 1 << 20;
 /** Bounds a request's other fields together. The node checks each, but would close the connection on an oversized frame. */
 const MAX_TEXT = 8 << 10;
@@ -70,7 +67,6 @@ export class Multiplexer implements Transport {
   readonly #inFlight = new Map<number, Pending>();
   /** Those that wait for the first connection. */
   readonly #waiting = new Set<Pending>();
-  readonly #tickets = new Map<number, bigint[]>();
   /** By namespace and shard. */
   readonly #windows = new Map<string, Window[]>();
   #count = 0;
@@ -199,8 +195,6 @@ export class Multiplexer implements Transport {
       const affordable = this.#budget.spend();
       if (!affordable) step = plan.abandon(error.code, error.detail);
     }
-    // Returning a ticket lets the home drop the reply, so it must wait until no retry can follow.
-    if (typeof step !== "number" && reply.ticket !== 0n) this.#holdTicket(pending.shard, reply.ticket);
     this.#follow(pending, step, time);
   }
 
@@ -248,10 +242,6 @@ export class Multiplexer implements Transport {
     const time = now();
     this.#pool.tick(time);
     this.#reconsider(time);
-    for (const [shard, tickets] of this.#tickets) {
-      this.#pool.send(shard, create(AcknowledgeSchema, { tickets }), 0, time); // losing them costs only space
-    }
-    this.#tickets.clear();
     if (this.#count > 0 || time - this.#lastUsed < MAX_IDLE) return;
     clearInterval(this.#sweeper);
     this.#sweeper = undefined;
@@ -273,12 +263,6 @@ export class Multiplexer implements Transport {
     const waiting = [...this.#waiting];
     this.#waiting.clear();
     for (const pending of waiting) this.#attempt(pending, time);
-  }
-
-  #holdTicket(shard: number, ticket: bigint): void {
-    const held = this.#tickets.get(shard);
-    if (!held) this.#tickets.set(shard, [ticket]);
-    else if (held.length < MAX_TICKETS) held.push(ticket);
   }
 }
 

@@ -22,7 +22,6 @@ const kinds = {
   4: wire.StatusSchema,
   10: wire.RequestSchema,
   11: wire.ReplySchema,
-  14: wire.AcknowledgeSchema,
   20: wire.HeartbeatSchema,
   21: wire.LeaseSchema,
   22: wire.OrderSchema,

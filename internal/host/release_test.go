@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyAWritesFirstAttemptRides(t *testing.T) {
+func TestEveryAttemptIsAnsweredOnceItsSaveIsAcknowledged(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")
 	s.finish("A", "x=1")
@@ -19,19 +19,19 @@ func TestOnlyAWritesFirstAttemptRides(t *testing.T) {
 	s.hear(nodeA, m)
 	s.finish("K", "x=3")
 	s.skip()
-	s.carry()
-	s.want("home: #1 A", "save 2 in term 1: x=3 slot1 slot2")
-	s.carry()
-	s.want("home: #2 B", "home: #5 K", "#3 B to B", "#4 R")
+	s.ack()
+	s.want("#1 A", "save 2 in term 1: x=3 slot1 slot2")
+	s.ack()
+	s.want("#2 B", "#3 B to B", "#4 R", "#5 K")
 }
 
-func TestAnAttemptThatFollowsATimedOutRiderIsAnswered(t *testing.T) {
+func TestAnAttemptThatFollowsATimedOutOneIsAnswered(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")
 	s.finish("A", "x=1")
 	s.pass(8 * time.Second)
 	s.call("a")
 	s.skip()
-	s.carry()
-	s.want("home: #1 A", "#2 A")
+	s.ack()
+	s.want("#2 A")
 }
