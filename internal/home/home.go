@@ -12,6 +12,7 @@
 //   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
+//     witness.go shows no write before its host has heard of the commit.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
@@ -63,6 +64,7 @@ type Home struct {
 	heartbeatWait     time.Duration // of the last, in the leader's inbox
 	silentHosts       int
 
+	savedBeat            uint64        // a durable beat that is at least that of every Save which has committed
 	commitWait, commitAt time.Duration // see CommitWait
 
 	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host
@@ -122,13 +124,13 @@ type Route struct {
 // Open takes up the work of the shard's last leader. The caller makes OnBinding, OnRejoined and Newest the directory's hooks.
 func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h := &Home{
-		t: t, dir: dir,
+		t: t, dir: dir, savedBeat: t.StoredBeat(),
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
-	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
+	h.outboxes = outbox.Open(t, dir, h.awaitsMark, h.OnceWitnessed)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
@@ -154,6 +156,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onSave(from, m)
 	case *wire.Recall:
 		h.onRecall(from, m)
+	case *wire.Witness:
+		h.onKept(from, m.Kept)
 	case *wire.Stopped:
 		h.onStopped(from, m)
 	case *wire.Trial:

@@ -7,7 +7,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Inspect describes a live actor of this home, with a page of its durable state. It writes nothing, and tells no host.
+// Inspect describes a live actor of this home, with a page of its durable state. It writes nothing, and wakes nothing.
+// The answer must leave through OnceWitnessed.
 func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspected {
 	p, _ := h.readPlacement(b.Key)
 	if h.sessions[p.Session] == nil { // after a loss of data, callers may have seen generations that these disks have forgotten

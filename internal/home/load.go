@@ -151,6 +151,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 		Term: h.t.Number(), Session: a.session.number, Key: a.binding.Key, Id: a.binding.Id, Generation: a.generation,
 		From: from, Lost: h.stateLost(a.binding), Quota: h.quota(wire.NamespaceOf(a.binding.Key)), Crashes: h.crashesBefore(a),
 	}
+	m.Beat, m.Seal = h.savedBeat, h.t.Seal(h.savedBeat) // this host may show writes whose own host never heard of their commit
 	if m.Lost {
 		note := h.restoration(a.binding)
 		m.Restored, m.Accepted = note.Token != 0, note.Accepted || a.afresh

@@ -41,6 +41,7 @@ type session struct {
 	used      bool     // an actor may have been placed on it, in this term or an earlier one
 	trial     trial
 	unasked   loadLine
+	witness   witness
 
 	listed   []string      // those of its methods that the catalog has
 	relistAt time.Duration // when the others are tried again, or 0 if there are none
@@ -162,6 +163,9 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		}
 		return
 	}
+	if s != nil && h.remindWitness(s) {
+		return // so its session ends
+	}
 	if s == nil {
 		announced := h.announce(&h.budgetsOfHost(m).sessions, m)
 		if !announced {
@@ -219,4 +223,5 @@ func (h *Home) endSession(s *session) {
 		delete(h.awake, a.binding.Key)
 	}
 	s.actors = nil
+	s.witness.showUpTo(s.witness.sent)
 }

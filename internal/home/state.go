@@ -11,7 +11,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// maxSaving bounds the bytes of the Saves that wait to commit, each with saveOverhead. Namespaces share it. It is half of what
+// maxSaving bounds the bytes of the Saves that wait to commit or to have their posts pushed, each with saveOverhead. Namespaces share it. It is half of what
 // makes a leader congested, or a host that writes faster than the disk would have every namespace's frames dropped.
 const maxSaving, saveOverhead = 8 << 20, 512
 
@@ -99,10 +99,10 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		h.saveAlarm(a.binding, m.Entries)
 		h.writeEntries(m.Id, a.binding.Generation, m.Entries)
 		h.resize(a, size)
+		h.countSave() // first, so that the posts wait for this Save's beat
 		if m.Outbox != nil {
 			h.outboxes.Save(a.binding, m.Outbox)
 		}
-		h.countSave()
 	}
 	saved := &wire.Saved{
 		Term: h.t.Number(), Id: m.Id, Generation: m.Generation, Seq: m.Seq,
@@ -118,7 +118,11 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		h.t.SendNow(host, saved)
 		h.timeCommit(h.t.Now - arrived)
 		a.committing--
-		h.saving.Add(namespace, -weight)
+		if len(m.Outbox.GetPosts()) > 0 { // they are in memory until then
+			h.OnceWitnessed(m.Key, func() { h.saving.Add(namespace, -weight) })
+		} else {
+			h.saving.Add(namespace, -weight)
+		}
 	})
 }
 
@@ -146,6 +150,8 @@ func (h *Home) countSave() {
 	if h.t.FirstSaveInBatch() {
 		h.stampProgress()
 		h.t.Beat()
+		beat := h.t.Progress.Seats[h.t.DC()].Beat
+		h.t.Then(func() { h.savedBeat = beat })
 	}
 }
 

@@ -24,7 +24,7 @@ type Shard struct {
 	leader      wire.Addr
 	session     uint64
 	leasedUntil time.Duration
-	beat, seal  uint64 // the highest in any Saved
+	beat, seal  uint64 // the highest that it has been sent
 	drain       *drain // nil unless it is draining
 	closed      bool
 
@@ -105,6 +105,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		}
 	case *wire.State:
 		if s.heed(f.From, m.Term) {
+			s.witness(m.Beat, m.Seal)
 			s.learnQuotas(m.Quota)
 			s.onState(m)
 		}
@@ -121,7 +122,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Trial:
 		s.onTrial(m)
 	case *wire.Witness:
-		s.send(f.From, &wire.Witness{Beat: s.beat, Seal: s.seal})
+		s.onWitness(f.From, m)
 	}
 	if s.term > term {
 		s.driver.Heartbeat()
@@ -196,6 +197,16 @@ func (s *Shard) witness(beat, seal uint64) {
 	if beat > s.beat {
 		s.beat, s.seal = beat, seal
 	}
+}
+
+// onWitness tells a shard the highest beat, or takes one from a leader that waits to show a write.
+func (s *Shard) onWitness(from wire.Addr, m *wire.Witness) {
+	if m.Beat == 0 {
+		s.send(from, &wire.Witness{Beat: s.beat, Seal: s.seal})
+		return
+	}
+	s.witness(m.Beat, m.Seal)
+	s.send(from, &wire.Witness{Kept: m.Beat})
 }
 
 func (s *Shard) onLease(m *wire.Lease) {

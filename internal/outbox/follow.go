@@ -115,6 +115,10 @@ func (o *Outboxes) follow(c *channel, m *wire.Follow) {
 		return
 	}
 	x := o.box(b)
+	if !x.vetting && !x.vetted {
+		x.vetting = true
+		o.onceWitnessed(x.key, func() { o.vet(x) })
+	}
 	i, followed := x.find(m.Party)
 	if followed && x.followers[i].channel.number > c.number {
 		return // from a channel that its gateway has left
@@ -154,20 +158,20 @@ func (o *Outboxes) catchUp(f *follower) *wire.Push {
 	if answer.Gone = head.Epoch != f.epoch || f.next > head.Next; answer.Gone {
 		return answer
 	}
-	room := wire.PageBytes
+	room, end := wire.PageBytes, min(head.Next, f.box.firstWithheld())
 	if f.channel.full() {
 		room = 0
-	} else if f.next < head.Next {
+	} else if f.next < end {
 		o.t.Scan(lead.States, f.box.prefix+string(rune(wire.PostsPrefix)), []byte(lead.Number(f.next+1)), func(_, value []byte) bool {
 			var saved wire.Outbox
 			if lead.Decode(value, &saved); saved.Posts[0].Number > f.next {
 				return false
 			}
 			answer.Posts, room = f.take(answer.Posts, saved.Posts), room-len(value)
-			return room > 0
+			return room > 0 && f.next < end
 		})
 	}
-	f.live = f.next >= head.Next
+	f.live = f.next >= end
 	if answer.Gone = !f.live && room > 0; !f.live && !answer.Gone {
 		f.channel.behind = append(f.channel.behind, f)
 	}
@@ -186,7 +190,46 @@ func (f *follower) take(taken, posts []*wire.Post) []*wire.Post {
 	return taken
 }
 
-// publish pushes posts that have just committed. A live follower is of their epoch, since Clear and Erase end all the others.
+// firstWithheld returns the number of the first post that may not leave yet.
+func (x *box) firstWithheld() uint64 {
+	switch {
+	case !x.vetted:
+		return 0
+	case len(x.withheld) > 0:
+		return x.withheld[0].Posts[0].Number
+	}
+	return maxNumber
+}
+
+// vet lets the posts of earlier leaders leave, now that the actor's host has heard of their commits.
+func (o *Outboxes) vet(x *box) {
+	if x.vetted {
+		return
+	}
+	if x.vetted = true; len(x.followers) == 0 {
+		return
+	}
+	end := min(o.head(x.prefix).Next, x.firstWithheld())
+	for _, f := range slices.Clone(x.followers) {
+		if f.live && f.next < end {
+			f.live, f.channel.behind = false, append(f.channel.behind, f)
+			o.refill(f.channel)
+		}
+	}
+}
+
+// release publishes a Save's posts, and any before them. Those may be waiting for a host that has since lost the actor.
+func (o *Outboxes) release(x *box, last *wire.Outbox) {
+	o.vet(x)
+	for range slices.Index(x.withheld, last) + 1 {
+		m := x.withheld[0]
+		x.withheld[0], x.withheld = nil, x.withheld[1:]
+		o.publish(x, m)
+	}
+	o.review(x)
+}
+
+// publish pushes posts that have just been released. A live follower is of their epoch, since Clear and Erase end all the others.
 func (o *Outboxes) publish(x *box, m *wire.Outbox) {
 	for _, f := range x.followers {
 		if f.live && f.channel.full() {

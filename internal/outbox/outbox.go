@@ -4,8 +4,8 @@
 // with it. A post is one message to one connection or to all. One gateway's connections to one actor are a party.
 // A party follows the outbox from a number, and each post is pushed once to each party that it concerns (follow.go).
 //
-// It guarantees that only committed posts leave, that a follower is told when what it lacks has been trimmed
-// or lost, and that the connections of a party for which nobody follows are closed, even if the actor sleeps.
+// It guarantees that a post leaves only once its host has heard that it has committed, that a follower is told when what it lacks
+// has been trimmed or lost, and that the connections of a party for which nobody follows are closed, even if the actor sleeps.
 // It holds nothing for an actor that has no connections and an empty outbox.
 package outbox
 
@@ -56,6 +56,8 @@ type Outboxes struct {
 	posted map[string]int
 	// outdated reports that the store still shows an actor's outbox from before a loss of data, which Erase is yet to remove.
 	outdated func(*wire.Binding) bool
+	// onceWitnessed calls a function once an actor's host has heard of every commit so far, or is gone.
+	onceWitnessed func(key string, fn func())
 }
 
 // box is one actor's outbox.
@@ -65,8 +67,11 @@ type box struct {
 	listed    bool        // the table Audiences has it, so that a later leader sweeps its parties and trims its posts
 	prefix    string      // of the actor's state
 	followers []*follower // in the order of their parties
-	// committing counts the posts that are yet to be published. Whoever follows meanwhile must find this box, or would miss them.
-	committing int
+
+	// withheld has the posts that are yet to be published, by Save. Whoever follows meanwhile must find this box, or would miss them.
+	withheld []*wire.Outbox
+	// The store may have posts from an earlier leader, whose host never heard of their commit. None leaves until vetted is set.
+	vetting, vetted bool
 
 	absent      map[string]time.Duration // the parties that have connections and no follower, and since when
 	sweeping    timer.Timer
@@ -86,9 +91,10 @@ type box struct {
 }
 
 // Open takes up the work of the shard's last leader.
-func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) bool) *Outboxes {
+func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) bool, onceWitnessed func(key string, fn func())) *Outboxes {
 	o := &Outboxes{
-		t: t, dir: dir, outdated: outdated, boxes: map[string]*box{}, channels: map[channelID]*channel{},
+		t: t, dir: dir, outdated: outdated, onceWitnessed: onceWitnessed,
+		boxes: map[string]*box{}, channels: map[channelID]*channel{},
 		abandoned: map[string]int{}, posted: map[string]int{},
 	}
 	t.Scan(lead.Audiences, "", nil, func(key, value []byte) bool {
@@ -220,7 +226,7 @@ func (o *Outboxes) charge(x *box, absent int) {
 	x.charged, x.absentCount = bytes, absent
 }
 
-// Save writes the outbox's share of a Save that the home has taken, and pushes its posts once they have committed.
+// Save writes the outbox's share of a Save that the home has taken, and pushes its posts once their host has heard of the commit.
 func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	x := o.box(b)
 	if !x.knowsNext {
@@ -234,7 +240,9 @@ func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	x.next = m.Next
 	head := &wire.Outbox{Epoch: m.Epoch, Next: m.Next, Parties: m.Parties}
 	o.t.Write(kv.Put, lead.States, x.prefix, []byte{wire.OutboxKey}, wire.Marshal(head))
-	x.committing += len(m.Posts)
+	if len(m.Posts) > 0 {
+		x.withheld = append(x.withheld, m)
+	}
 	if o.setParties(x, m.Parties); len(m.Posts) == 0 {
 		return
 	}
@@ -248,11 +256,11 @@ func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 		o.list(x)
 	}
 	o.t.Then(func() {
-		x.committing, x.saving = x.committing-len(m.Posts), x.saving-stored
-		if o.publish(x, m); o.boxes[x.key] != x {
-			return
+		if x.saving -= stored; o.boxes[x.key] != x {
+			return // end sees to its posts
 		}
 		o.fill(x)
+		o.onceWitnessed(x.key, func() { o.release(x, m) })
 		if o.countPosts(x, x.older, x.bytes+stored); x.bytes >= burstBytes || x.bytes >= keepBytes && !x.outran {
 			o.trim(x)
 		}
@@ -348,7 +356,7 @@ func (o *Outboxes) review(x *box) {
 	}
 	o.charge(x, absent)
 	switch {
-	case len(x.stored.Parties)+len(x.followers)+x.committing == 0 && !x.filled:
+	case len(x.stored.Parties)+len(x.followers)+len(x.withheld) == 0 && !x.filled:
 		o.remove(x)
 	case x.absent == nil:
 		o.t.Timers.Stop(&x.sweeping)
@@ -440,6 +448,10 @@ func (o *Outboxes) Clear() {
 func (o *Outboxes) end(x *box, next *wire.Binding) {
 	o.remove(x)
 	o.t.Then(func() {
+		// Other datacenters have voted on a move or a destroy, and are witnesses of all before it.
+		if last := len(x.withheld) - 1; next != nil && last >= 0 {
+			o.release(x, x.withheld[last])
+		}
 		for _, f := range slices.Clone(x.followers) {
 			o.push(f, &wire.Push{Binding: next, Gone: next == nil})
 			o.unfollow(f)

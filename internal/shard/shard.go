@@ -57,7 +57,8 @@ func (l *Leader) recallRoutes(b *wire.Binding) {
 func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	l.t.Now = now
 	_, heartbeat := f.Body.(*wire.Heartbeat)
-	if l.dir.Outdated() || l.t.Congested() && !heartbeat {
+	witness, _ := f.Body.(*wire.Witness) // an answer to a beat only frees memory
+	if l.dir.Outdated() || l.t.Congested() && !heartbeat && witness.GetKept() == 0 {
 		l.t.Note("shed a message") // every sender repeats what goes unanswered
 		return
 	}
@@ -88,7 +89,9 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Amend:
 		l.onAmend(f.From, m)
 	case *wire.Witness:
-		if m.Seal == l.t.Seal(m.Beat) {
+		if m.Kept != 0 {
+			l.home.Receive(f.From, m)
+		} else if m.Seal == l.t.Seal(m.Beat) {
 			l.dir.Witness(m.Beat)
 		}
 	case *wire.Define:

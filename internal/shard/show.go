@@ -19,7 +19,12 @@ func (l *Leader) onList(from wire.Addr, m *wire.List) {
 func (l *Leader) onInspect(from wire.Addr, m *wire.Inspect) {
 	answer := l.inspect(m)
 	answer.Seq = m.Seq
-	l.t.Confirm(func() { l.t.SendNow(from, answer) })
+	send := func() { l.t.SendNow(from, answer) }
+	if answer.Error != nil {
+		l.t.Confirm(send)
+		return
+	}
+	l.t.Confirm(func() { l.home.OnceWitnessed(m.Key, send) })
 }
 
 func (l *Leader) inspect(m *wire.Inspect) *wire.Inspected {

@@ -222,7 +222,12 @@ func (s *stage) obey(h *host, body wire.Message) {
 	case *wire.Saved:
 		h.beat, h.seal = m.Beat, m.Seal
 	case *wire.Witness:
-		s.say(h, &wire.Witness{Beat: h.beat, Seal: h.seal})
+		if m.Beat == 0 {
+			s.say(h, &wire.Witness{Beat: h.beat, Seal: h.seal})
+		} else {
+			h.beat, h.seal = m.Beat, m.Seal
+			s.say(h, &wire.Witness{Kept: m.Beat})
+		}
 	case *wire.Ring:
 		s.onRing(h, m)
 	case *wire.Order:

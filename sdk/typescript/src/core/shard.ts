@@ -51,7 +51,7 @@ export class Shard {
   readonly #actors = new Map<string, Actor>(); // by ID
   #awake = 0;
   #leasedUntil = 0;
-  #witnessed = { beat: 0n, seal: 0n }; // the highest in any Saved or Lease
+  #witnessed = { beat: 0n, seal: 0n }; // the highest that it has been sent
   #stage: "serving" | "draining" | "closed" = "serving";
   #drain: Drain | undefined;
 
@@ -154,11 +154,12 @@ export class Shard {
         this.#onOrder(m);
         break;
       case "berth.v1.State":
+        this.#witness(m);
         this.quotas.learn(m.quota, this.host.now());
         this.#meet(m)?.onState(m);
         break;
       case "berth.v1.Saved":
-        if (m.beat > this.#witnessed.beat) this.#witnessed = m;
+        this.#witness(m);
         this.quotas.learn(m.quota, this.host.now());
         this.#find(m)?.onSaved(m);
         break;
@@ -179,9 +180,15 @@ export class Shard {
         this.host.trials?.onEcho(m);
         break;
       case "berth.v1.Witness":
-        this.send(from, create(WitnessSchema, { beat: this.#witnessed.beat, seal: this.#witnessed.seal }));
+        this.#witness(m);
+        this.send(from, create(WitnessSchema, m.beat === 0n ? this.#witnessed : { kept: m.beat }));
         break;
     }
+  }
+
+  /** Keeps the highest beat, by which the shard can find out that its disks have gone back in time. */
+  #witness({ beat, seal }: { beat: bigint; seal: bigint }): void {
+    if (beat > this.#witnessed.beat) this.#witnessed = { beat, seal };
   }
 
   #onRequest(attempt: Attempt, m: Request): void {
