@@ -174,8 +174,7 @@ func TestAMovedActorHasOneCopyThoughTwoDisksGoBack(t *testing.T) {
 	}
 }
 
-// P6's first witness is a host whose save was lost. The caller has its answer at once, but the host's Saved waits up to 200 ms
-// to share a packet. So a host that runs throughout is no witness if the nodes stop in that time.
+// P6's first witness is a host whose save was lost. It must be one even if the nodes stop just after the caller has its answer.
 func TestARunningHostWitnessesEveryWriteThatWasAnswered(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

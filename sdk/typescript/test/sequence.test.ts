@@ -2,7 +2,7 @@ import { deepEqual } from "node:assert/strict";
 import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { actor } from "../src/index.js";
-import { SavedSchema, StateSchema } from "../src/wire/messages.js";
+import { SavedSchema, StateSchema, WitnessSchema } from "../src/wire/messages.js";
 import { Story } from "./story.js";
 
 const counter = actor({ name: "counter", state: 0, methods: { add: (c) => ++c.state } });
@@ -35,4 +35,21 @@ test("pages of two states are not joined", async () => {
   await story.hear(page("newer", "", "um"));
   await story.call("add");
   deepEqual(await story.hear(page("older", "um")), ["reply 1: stale_route", "stopped"]);
+});
+
+test("a host keeps the highest beat of any State, Saved or Witness", async () => {
+  const story = new Story(counter);
+  const ask = async (beat = 0n, seal = 0n) => {
+    await story.hear(create(WitnessSchema, { beat, seal }));
+    const answer = story.witnesses.pop();
+    return [answer?.beat, answer?.seal, answer?.kept];
+  };
+  await story.lease();
+  await story.hear({ ...page("loaded"), beat: 5n, seal: 50n });
+  deepEqual(await ask(), [5n, 50n, 0n]);
+  await story.hear(create(SavedSchema, { ...named, seq: 1n, beat: 6n, seal: 60n }));
+  deepEqual(await ask(), [6n, 60n, 0n]);
+  deepEqual(await ask(8n, 80n), [0n, 0n, 8n]);
+  deepEqual(await ask(7n, 70n), [0n, 0n, 7n]);
+  deepEqual(await ask(), [8n, 80n, 0n]);
 });

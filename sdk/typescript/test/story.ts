@@ -25,9 +25,10 @@ export class Story {
   readonly shard: Shard;
   /** Every Save that the host has sent. */
   readonly saves: wire.Save[] = [];
-  /** Every Reply and every Request that it has sent. */
+  /** Every Reply, Request and Witness that it has sent. */
   readonly replies: wire.Reply[] = [];
   readonly requests: wire.Request[] = [];
+  readonly witnesses: wire.Witness[] = [];
   readonly #pauses = new Pauses(
     () => this.time,
     () => this.cpuTime,
@@ -52,6 +53,7 @@ export class Story {
         this.#sent.push(message);
         if (message.$typeName === "berth.v1.Save") this.saves.push(message);
         if (message.$typeName === "berth.v1.Reply") this.replies.push(message);
+        if (message.$typeName === "berth.v1.Witness") this.witnesses.push(message);
         if (message.$typeName === "berth.v1.Request") this.requests.push({ ...message });
       },
     };

@@ -1,0 +1,234 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	hosting "berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/wire"
+)
+
+// unheardAudience is an audience with one follower, whose host may be kept from hearing of commits.
+type unheardAudience struct {
+	*audience
+	*testing.T
+	unheard bool
+	ping    uint64
+}
+
+func newUnheardAudience(t *testing.T) *unheardAudience {
+	a := &unheardAudience{audience: newAudience(t), T: t}
+	a.parties = []string{party}
+	a.listen()
+	a.post("", 1)
+	a.followFrom(1)
+	a.homeEvery(500*time.Millisecond, func() {
+		a.ping++
+		a.leaders[0].Receive(a.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Follow{Channel: a.channels, Seq: a.ping}})
+	})
+	a.unheard = true
+	return a
+}
+
+func (a *unheardAudience) listen() {
+	a.leaders[0].t.Transmit = func(f wire.Frame) {
+		switch m := f.Body.(type) {
+		case *wire.Push:
+			a.pushes = append(a.pushes, m)
+		case *wire.Saved, *wire.Witness:
+			if !a.unheard || f.To != a.host.addr {
+				a.send(f)
+			}
+		default:
+			a.send(f)
+		}
+	}
+}
+
+func (a *unheardAudience) followFrom(number uint64) {
+	a.ping = 1
+	if answer := a.follow(number); answer.Gone {
+		a.Fatalf("a Follow is answered with {%v}", answer)
+	}
+}
+
+func (a *unheardAudience) pushed() (numbers []uint64) {
+	for _, m := range a.pushes {
+		for _, post := range m.Posts {
+			numbers = append(numbers, post.Number)
+		}
+	}
+	return numbers
+}
+
+func (a *unheardAudience) wantWithheld() {
+	a.Helper()
+	if a.run(time.Second); len(a.pushed()) > 0 {
+		a.Fatalf("unwitnessed: the posts %v left, and their host has not heard of the commit", a.pushed())
+	}
+}
+
+func (a *unheardAudience) wantPushedWithin(limit time.Duration, want ...uint64) {
+	a.Helper()
+	if a.run(limit); !slices.Equal(a.pushed(), want) {
+		a.Fatalf("not delivered: the posts %v left, and not %v", a.pushed(), want)
+	}
+}
+
+func TestAPostWaitsUntilItsHostHasHeardOfTheCommit(t *testing.T) {
+	for name, meanwhile := range map[string]func(*unheardAudience){
+		"a follower that has caught up": func(*unheardAudience) {},
+		"one that follows again":        func(a *unheardAudience) { a.followFrom(1) },
+		"one that follows the next leader": func(a *unheardAudience) {
+			s := &backupStage{stage: a.stage, T: a.T}
+			s.electOn(0, s.diskOf(0))
+			a.listen()
+			a.followFrom(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newUnheardAudience(t)
+			a.post("", 1)
+			a.post("", 1)
+			committed := a.leaders[0].t.StoredBeat()
+			meanwhile(a)
+			a.wantWithheld()
+			a.unheard = false
+			a.wantPushedWithin(600*time.Millisecond, 1, 2)
+			if a.host.beat < committed {
+				t.Errorf("unwitnessed: the host has the beat %d, and the posts were saved at %d", a.host.beat, committed)
+			}
+			a.post("", 1)
+			a.wantPushedWithin(0, 1, 2, 3)
+		})
+	}
+}
+
+func TestAFollowerCatchesUpOnlyToAPostThatIsWithheld(t *testing.T) {
+	a := newUnheardAudience(t)
+	a.post("", 1)
+	a.followFrom(0)
+	if a.run(time.Second); !slices.Equal(a.pushed(), []uint64{0}) {
+		t.Fatalf("unwitnessed: the posts %v left", a.pushed())
+	}
+	a.unheard = false
+	a.wantPushedWithin(600*time.Millisecond, 0, 1)
+}
+
+func TestAPostLeavesThoughItsHostNeverHearsOfTheCommit(t *testing.T) {
+	change := func(op wire.Op) func(*unheardAudience) {
+		return func(a *unheardAudience) {
+			b := a.leaders[0].dir.Binding(a.host.woken.Key)
+			a.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+				Seq: 1, Op: op, Key: b.Key, Id: b.Id, Version: b.Version, Home: 1, Token: 7,
+			}})
+		}
+	}
+	for name, c := range map[string]struct {
+		then   func(*unheardAudience)
+		within time.Duration
+	}{
+		"the host dies":            {func(a *unheardAudience) { a.host.frozen = true }, 3200 * time.Millisecond},
+		"the host leaves":          {func(a *unheardAudience) { a.say(a.host, &wire.Heartbeat{Gone: true}) }, 10 * tick},
+		"it sends only heartbeats": {func(*unheardAudience) {}, 13 * time.Second},
+		"the actor moves":          {change(wire.Op_MOVE), time.Second},
+		"the actor is destroyed":   {change(wire.Op_DESTROY), time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newUnheardAudience(t)
+			a.post("", 1)
+			a.wantWithheld()
+			c.then(a)
+			a.wantPushedWithin(c.within, 1)
+		})
+	}
+}
+
+func TestTheNextHostsPostDoesNotOvertakeOneThatIsWithheld(t *testing.T) {
+	a := newUnheardAudience(t)
+	a.post("", 1)
+	first, b := a.host, a.leaders[0].dir.Binding(a.host.woken.Key)
+	a.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+		Seq: 1, Op: wire.Op_RESCHEDULE, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7,
+	}})
+	a.wantWithheld()
+	for _, h := range a.hosts {
+		if h != first && h.woken != nil {
+			a.host = h
+		}
+	}
+	a.unheard = false
+	a.post("", 1)
+	a.wantPushedWithin(0, 1, 2)
+	a.wantPushedWithin(time.Second, 1, 2)
+}
+
+func TestPostsThatAreWithheldCountAsSavesThatWait(t *testing.T) {
+	a := newUnheardAudience(t)
+	taken, send := 0, a.leaders[0].t.Transmit
+	a.leaders[0].t.Transmit = func(f wire.Frame) {
+		if _, saved := f.Body.(*wire.Saved); saved {
+			taken++
+		}
+		send(f)
+	}
+	for range 20 {
+		a.post("", 1<<20)
+	}
+	if taken > 9 {
+		t.Errorf("unbounded: the leader holds %d MiB of posts for a host that does not answer", taken)
+	}
+}
+
+// unheardWrite makes a write that commits, and whose Saved is lost. It returns the disk from before that.
+// The other datacenters hear no later beat for a while.
+func (s *journalStage) unheardWrite() memory {
+	s.run(time.Second - s.now%time.Second + 100*time.Millisecond)
+	route, before, send := s.route("k"), s.diskOf(0), s.leaders[0].t.Transmit
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		if _, saved := f.Body.(*wire.Saved); !saved {
+			send(f)
+		}
+	}
+	s.begin(route, "add")
+	s.run(10 * tick)
+	return before
+}
+
+// wantToldOfRollback puts an older disk back after a write was shown.
+func (s *journalStage) wantToldOfRollback(old memory) {
+	s.Helper()
+	s.leadOn(s.T, 0, old, true)
+	s.attach()
+	s.run(2 * prologue)
+	if s.must("get"); s.count < 2 && !s.told {
+		s.Error("not told: a write was shown and lost, and a host of its actor never stopped")
+	}
+}
+
+func TestAHostWitnessesAWriteThatAnInspectionShows(t *testing.T) {
+	s := newJournalStage(t)
+	old := s.unheardWrite()
+	b := s.leaders[0].dir.Binding(kind + "k")
+	shown := s.ask(0, &wire.Inspect{Seq: 1, Key: b.Key, Id: b.Id, Limit: 1}).(*wire.Inspected)
+	if string(shown.Entries[0].Value) != "2" {
+		t.Fatalf("the inspection shows %v", shown)
+	}
+	s.wantToldOfRollback(old)
+}
+
+func TestAHostWitnessesAWriteThatItHasOnlyLoaded(t *testing.T) {
+	s := newJournalStage(t)
+	old := s.unheardWrite()
+	homeDriver{s.homeStage}.Send(wire.Frame{From: s.config.Addr, Body: &wire.Heartbeat{Gone: true}})
+	s.run(10 * tick)
+	s.config.Addr++
+	s.core = hosting.NewShard(s.config, 0, homeDriver{s.homeStage})
+	homeDriver{s.homeStage}.Heartbeat()
+	s.run(10 * tick)
+	if s.must("get"); s.count != 2 {
+		t.Fatalf("the next host finds the count %d", s.count)
+	}
+	s.wantToldOfRollback(old)
+}
