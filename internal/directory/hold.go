@@ -79,17 +79,20 @@ func (d *Directory) livesSoFar() []uint32 {
 // UnreleasedSkips returns the beats that this shard has left out, less those of the losses that an operator has released.
 // A release alone is not enough, since it also covers lives in which no loss has shown yet.
 func (d *Directory) UnreleasedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
-	skips := d.t.SkippedBeats()
+	return unexplained(d.t.SkippedBeats(), slices.DeleteFunc(slices.Clone(losses), func(loss *wire.Loss) bool {
+		return !d.hold.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn))
+	}))
+}
+
+// unexplained returns the skips of beats that none of the losses accounts for.
+func unexplained(skips []*wire.SkippedBeats, losses []*wire.Loss) []*wire.SkippedBeats {
 	return slices.DeleteFunc(slices.Clone(skips), func(s *wire.SkippedBeats) bool {
 		// A vouch skips within a life. Its loss is that of the next life to serve, which need not be the next number.
 		before, after := lifeOf(s.From), lifeOf(s.From)+1
 		if i := slices.IndexFunc(skips, func(next *wire.SkippedBeats) bool { return lifeOf(next.To) > before }); i >= 0 {
 			after = lifeOf(skips[i].To)
 		}
-		return slices.ContainsFunc(losses, func(loss *wire.Loss) bool {
-			explains := before < loss.Life && loss.EarliestLife <= after
-			return explains && d.hold.Releases(wire.WithLife(nil, loss.Datacenter, loss.FoundIn))
-		})
+		return slices.ContainsFunc(losses, func(loss *wire.Loss) bool { return before < loss.Life && loss.EarliestLife <= after })
 	})
 }
 

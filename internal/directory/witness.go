@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -128,10 +129,39 @@ func (d *Directory) Outdated() bool {
 	return d.ServingAsHome() && (d.t.Progress.LossWitnessed || d.mustReopen || d.gone())
 }
 
+// UnreportedSkips returns the beats that this shard has left out at rejoins and vouches for which no loss has been reported.
+// A host that has one of those was away at the time, and is a witness of a loss.
+func (d *Directory) UnreportedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
+	// Both lists are kept short by merging their oldest items. That must neither make a beat seem lost, nor a loss unreported.
+	if len(losses) > 0 && losses[0].Number > 1 {
+		losses = append([]*wire.Loss{{Life: losses[0].Life}}, losses...)
+	}
+	skips := d.t.SkippedBeats()
+	if len(skips) == lead.MaxSkips {
+		skips = skips[1:]
+	}
+	// An empty disk needs no witness.
+	return slices.DeleteFunc(unexplained(skips, losses), func(s *wire.SkippedBeats) bool { return s.From == 0 })
+}
+
 // Witness takes in the highest of this shard's beats that a host has heard.
 func (d *Directory) Witness(beat uint64) {
 	if beat > d.own().Beat {
 		d.WitnessLoss()
+	}
+}
+
+// WitnessLate is Witness for a host that was away while the shard went on. The skips are those of UnreportedSkips.
+func (d *Directory) WitnessLate(beat uint64, skips []*wire.SkippedBeats) {
+	for _, s := range skips {
+		if s.From < beat && beat < s.To {
+			since, rejoins := d.dateOfUndatedLoss(), d.t.Progress.Rejoins
+			i := slices.IndexFunc(rejoins, func(r *wire.Rejoin) bool { return uint64(r.Life)<<lifeShift == s.To })
+			if i >= 0 {
+				since = rejoins[i].CompleteUntil
+			}
+			d.witnessGap(d.gapAfter(lifeOf(beat), since))
+		}
 	}
 }
 

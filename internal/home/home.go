@@ -64,8 +64,9 @@ type Home struct {
 	heartbeatWait     time.Duration // of the last, in the leader's inbox
 	silentHosts       int
 
-	savedBeat            uint64        // a durable beat that is at least that of every Save which has committed
-	commitWait, commitAt time.Duration // see CommitWait
+	savedBeat            uint64               // a durable beat that is at least that of every Save which has committed
+	skips                []*wire.SkippedBeats // see Directory.UnreportedSkips
+	commitWait, commitAt time.Duration        // see CommitWait
 
 	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host
 	// that should get the actor instead, or nil. To forget one costs only time.
@@ -138,6 +139,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		h.loadSessions()
 	}
 	h.loadLosses()
+	h.skips = dir.UnreportedSkips(h.losses.Losses)
 	h.loadArrivals()
 	h.loadRemains()
 	h.loadAlarms()
@@ -157,7 +159,7 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 	case *wire.Recall:
 		h.onRecall(from, m)
 	case *wire.Witness:
-		h.onKept(from, m.Kept)
+		h.onWitness(from, m)
 	case *wire.Stopped:
 		h.onStopped(from, m)
 	case *wire.Trial:
@@ -444,5 +446,6 @@ func (h *Home) OnRejoined(lostData bool) {
 			h.changeLosses(func(all *wire.Losses) { all.DoubtedAt = wire.Millis(h.t.Wall()) })
 		}
 	}
+	h.skips = h.dir.UnreportedSkips(h.losses.Losses)
 	h.t.SaveProgress()
 }

@@ -177,6 +177,7 @@ func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
 		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
 		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
 	}
+	h.askWitness(s)
 	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
 		h.relist(s, m)
 	}

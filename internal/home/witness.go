@@ -17,10 +17,11 @@ import (
 // could otherwise have the leader keep what waits for ever.
 const witnessPatience = wire.MaxTimeout
 
-// witness is what a session's host has been told of the beat.
+// witness is what a session's host and this leader have told each other of the beat.
 type witness struct {
 	sent, kept uint64
 	waiting    []showing // oldest first
+	answered   bool      // it has told this leader of the beats that it has
 }
 
 // showing is something that may leave once a host has kept a beat.
@@ -68,10 +69,31 @@ func (h *Home) remindWitness(s *session) (overdue bool) {
 	return h.t.Now-waiting[0].since > witnessPatience
 }
 
-// onKept takes a host's word that it has kept a beat. A lie can cost only its own actors their witness.
-func (h *Home) onKept(host wire.Addr, beat uint64) {
-	if s := h.byHost[host]; s != nil {
-		s.witness.showUpTo(min(beat, s.witness.sent))
+// askWitness asks a host for its beats until it answers, if it may have been away while the shard went on from old disks.
+func (h *Home) askWitness(s *session) {
+	if len(h.skips) > 0 && !s.witness.answered {
+		h.t.SendNow(s.host, new(wire.Witness))
+	}
+}
+
+// onWitness takes a host's word that it has kept a beat, which is only its own actors' concern, or else the beats that it has.
+func (h *Home) onWitness(host wire.Addr, m *wire.Witness) {
+	s := h.byHost[host]
+	if m.Kept != 0 {
+		if s != nil {
+			s.witness.showUpTo(min(m.Kept, s.witness.sent))
+		}
+		return
+	}
+	if s != nil {
+		s.witness.answered = true
+	}
+	if m.Seal == h.t.Seal(m.Beat) {
+		h.dir.Witness(m.Beat)
+		h.dir.WitnessLate(m.Beat, h.skips)
+	}
+	if m.EarlierBeat != 0 && m.EarlierSeal == h.t.Seal(m.EarlierBeat) {
+		h.dir.WitnessLate(m.EarlierBeat, h.skips)
 	}
 }
 

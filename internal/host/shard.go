@@ -20,13 +20,14 @@ type Shard struct {
 	driver Driver
 	now    time.Duration
 
-	term        uint64
-	leader      wire.Addr
-	session     uint64
-	leasedUntil time.Duration
-	beat, seal  uint64 // the highest that it has been sent
-	drain       *drain // nil unless it is draining
-	closed      bool
+	term                     uint64
+	leader                   wire.Addr
+	session                  uint64
+	leasedUntil              time.Duration
+	beat, seal               uint64 // the highest that it has been sent
+	earlierBeat, earlierSeal uint64 // and the highest when this session began
+	drain                    *drain // nil unless it is draining
+	closed                   bool
 
 	actors map[string]*actor // by ID
 	awake  int               // those that are not over
@@ -105,7 +106,9 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		}
 	case *wire.State:
 		if s.heed(f.From, m.Term) {
-			s.witness(m.Beat, m.Seal)
+			if m.Session == s.session { // or its beat would pass for one of the session before
+				s.witness(m.Beat, m.Seal)
+			}
 			s.learnQuotas(m.Quota)
 			s.onState(m)
 		}
@@ -202,7 +205,7 @@ func (s *Shard) witness(beat, seal uint64) {
 // onWitness tells a shard the highest beat, or takes one from a leader that waits to show a write.
 func (s *Shard) onWitness(from wire.Addr, m *wire.Witness) {
 	if m.Beat == 0 {
-		s.send(from, &wire.Witness{Beat: s.beat, Seal: s.seal})
+		s.send(from, &wire.Witness{Beat: s.beat, Seal: s.seal, EarlierBeat: s.earlierBeat, EarlierSeal: s.earlierSeal})
 		return
 	}
 	s.witness(m.Beat, m.Seal)
@@ -215,6 +218,7 @@ func (s *Shard) onLease(m *wire.Lease) {
 	}
 	if m.Session > s.session {
 		s.session, s.leasedUntil = m.Session, 0
+		s.earlierBeat, s.earlierSeal = s.beat, s.seal
 		s.eachActor(s.disown)
 	}
 	if lapsed := !s.leased(); m.Duration > 0 {

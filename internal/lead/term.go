@@ -224,19 +224,19 @@ func (t *Term) StoredBeat() (beat uint64) {
 
 const (
 	skipsKey = "skips"
-	// maxSkips is how many a shard lists. Beyond that the oldest two are merged, which only makes more beats seem lost.
-	maxSkips = 64
+	// MaxSkips is how many a shard lists. Beyond that the oldest two are merged, which only makes more beats seem lost.
+	MaxSkips = 64
 )
 
 // SkipBeats raises the beat of a shard whose disks may have gone back, and saves which beats it has left out.
-// A backup that has one of those is a witness of a loss. The caller saves Progress.
+// A backup or a host that has one of those is a witness of a loss. The caller saves Progress.
 func (t *Term) SkipBeats(to uint64) {
 	own := t.Progress.Seats[t.DC()]
 	if to <= own.Beat {
 		return
 	}
 	skipped := append(t.SkippedBeats(), &wire.SkippedBeats{From: own.Beat, To: to})
-	if len(skipped) > maxSkips {
+	if len(skipped) > MaxSkips {
 		skipped[1].From = skipped[0].From
 		skipped = skipped[1:]
 	}

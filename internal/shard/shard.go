@@ -89,11 +89,7 @@ func (l *Leader) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Amend:
 		l.onAmend(f.From, m)
 	case *wire.Witness:
-		if m.Kept != 0 {
-			l.home.Receive(f.From, m)
-		} else if m.Seal == l.t.Seal(m.Beat) {
-			l.dir.Witness(m.Beat)
-		}
+		l.home.Receive(f.From, m)
 	case *wire.Define:
 		l.onDefine(f.From, m)
 	case *wire.Census:

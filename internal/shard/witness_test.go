@@ -232,3 +232,46 @@ func TestAHostWitnessesAWriteThatItHasOnlyLoaded(t *testing.T) {
 	}
 	s.wantToldOfRollback(old)
 }
+
+func TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce(t *testing.T) {
+	for name, c := range map[string]struct{ loses, questionsLost bool }{
+		"the disks went back":               {loses: true},
+		"and its actor woke before it said": {loses: true, questionsLost: true},
+		"the power failed":                  {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newJournalStage(t)
+			s.run(time.Second - s.now%time.Second + 100*time.Millisecond) // so that no other datacenter hears a later beat
+			disk := s.diskOf(0)
+			if s.must("add"); !c.loses {
+				disk = s.diskOf(0)
+			}
+			beat := s.leaders[0].t.StoredBeat()
+			s.leadOn(t, 0, disk, true) // which cannot reach the host
+			s.run(2 * prologue)
+			s.wantRejoined(0, false)
+			s.attach()
+			if send := s.leaders[0].t.Transmit; c.questionsLost {
+				s.leaders[0].t.Transmit = func(f wire.Frame) {
+					if _, question := f.Body.(*wire.Witness); !question {
+						send(f)
+					}
+				}
+				s.must("get")
+				s.attach()
+			}
+			s.run(2 * prologue)
+			if s.must("get"); s.told != c.loses {
+				t.Fatalf("not told, or told wrongly: the count is %d, and a loss was told: %v", s.count, s.told)
+			}
+
+			// A tenant's host may keep the beat, and show it again.
+			s.electOn(0, s.diskOf(0))
+			s.attach()
+			s.leaders[0].Receive(s.now, wire.Frame{From: s.config.Addr, Body: &wire.Witness{Beat: beat, Seal: s.leaders[0].t.Seal(beat)}})
+			if s.run(time.Second); s.leaders[0].Waiting() != nil {
+				t.Errorf("believed twice: the shard %v", s.leaders[0].Waiting())
+			}
+		})
+	}
+}

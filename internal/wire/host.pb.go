@@ -1377,7 +1377,10 @@ type Witness struct {
 	// As it came with that beat. Without it the host is not believed.
 	Seal uint64 `protobuf:"fixed64,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The beat that the host was sent.
-	Kept          uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The highest beat that it had when its present session began. Later ones may be from disks that had already gone back.
+	EarlierBeat   uint64 `protobuf:"varint,3,opt,name=earlier_beat,json=earlierBeat,proto3" json:"earlier_beat,omitempty"`
+	EarlierSeal   uint64 `protobuf:"fixed64,4,opt,name=earlier_seal,json=earlierSeal,proto3" json:"earlier_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1432,20 @@ func (x *Witness) GetSeal() uint64 {
 func (x *Witness) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
+	}
+	return 0
+}
+
+func (x *Witness) GetEarlierBeat() uint64 {
+	if x != nil {
+		return x.EarlierBeat
+	}
+	return 0
+}
+
+func (x *Witness) GetEarlierSeal() uint64 {
+	if x != nil {
+		return x.EarlierSeal
 	}
 	return 0
 }
@@ -1661,11 +1678,13 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"E\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"\x8b\x01\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xac\x01\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12!\n" +
+	"\fearlier_beat\x18\x03 \x01(\x04R\vearlierBeat\x12!\n" +
+	"\fearlier_seal\x18\x04 \x01(\x06R\vearlierSeal\"\xac\x01\n" +
 	"\aStopped\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

@@ -397,6 +397,8 @@ func (m *Witness) CloneVT() *Witness {
 	r.Beat = m.Beat
 	r.Seal = m.Seal
 	r.Kept = m.Kept
+	r.EarlierBeat = m.EarlierBeat
+	r.EarlierSeal = m.EarlierSeal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1622,6 +1624,17 @@ func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.EarlierSeal != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierSeal))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.EarlierBeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierBeat))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Kept != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kept))
 		i--
@@ -2187,6 +2200,12 @@ func (m *Witness) SizeVT() (n int) {
 	}
 	if m.Kept != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kept))
+	}
+	if m.EarlierBeat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierBeat))
+	}
+	if m.EarlierSeal != 0 {
+		n += 9
 	}
 	if m.Seal != 0 {
 		n += 10
@@ -5299,6 +5318,35 @@ func (m *Witness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBeat", wireType)
+			}
+			m.EarlierBeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierBeat |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSeal", wireType)
+			}
+			m.EarlierSeal = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierSeal = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)

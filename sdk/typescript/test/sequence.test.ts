@@ -52,4 +52,11 @@ test("a host keeps the highest beat of any State, Saved or Witness", async () =>
   deepEqual(await ask(8n, 80n), [0n, 0n, 8n]);
   deepEqual(await ask(7n, 70n), [0n, 0n, 7n]);
   deepEqual(await ask(), [8n, 80n, 0n]);
+
+  story.session++;
+  await story.hear({ ...page("early"), session: story.session, beat: 9n, seal: 90n });
+  await story.lease();
+  await ask(10n, 100n);
+  await story.hear(create(WitnessSchema));
+  deepEqual(story.witnesses.pop(), create(WitnessSchema, { beat: 10n, seal: 100n, earlierBeat: 8n, earlierSeal: 80n }));
 });

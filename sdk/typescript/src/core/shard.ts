@@ -7,6 +7,7 @@ import {
   Order_Kind,
   type Request,
   StoppedSchema,
+  type Witness,
   WitnessSchema,
 } from "../wire/messages.js";
 import { Actor, type Generation } from "./actor.js";
@@ -52,6 +53,7 @@ export class Shard {
   #awake = 0;
   #leasedUntil = 0;
   #witnessed = { beat: 0n, seal: 0n }; // the highest that it has been sent
+  #earlier = this.#witnessed; // and the highest when this session began
   #stage: "serving" | "draining" | "closed" = "serving";
   #drain: Drain | undefined;
 
@@ -154,7 +156,7 @@ export class Shard {
         this.#onOrder(m);
         break;
       case "berth.v1.State":
-        this.#witness(m);
+        if (m.session === this.session) this.#witness(m); // or its beat would pass for one of the session before
         this.quotas.learn(m.quota, this.host.now());
         this.#meet(m)?.onState(m);
         break;
@@ -180,10 +182,17 @@ export class Shard {
         this.host.trials?.onEcho(m);
         break;
       case "berth.v1.Witness":
-        this.#witness(m);
-        this.send(from, create(WitnessSchema, m.beat === 0n ? this.#witnessed : { kept: m.beat }));
+        this.#onWitness(from, m);
         break;
     }
+  }
+
+  /** Tells a shard the highest beats, or takes one from a leader that waits to show a write. */
+  #onWitness(from: number, m: Witness): void {
+    this.#witness(m);
+    const { beat: earlierBeat, seal: earlierSeal } = this.#earlier;
+    const answer = m.beat === 0n ? { ...this.#witnessed, earlierBeat, earlierSeal } : { kept: m.beat };
+    this.send(from, create(WitnessSchema, answer));
   }
 
   /** Keeps the highest beat, by which the shard can find out that its disks have gone back in time. */
@@ -203,6 +212,7 @@ export class Shard {
     if (m.session > this.session) {
       // The host was declared dead. An actor that is loading may belong to either session,
       // and can stay: only State of the new one will let it run.
+      this.#earlier = this.#witnessed;
       this.session = m.session;
       this.#leasedUntil = 0;
       for (const actor of this.#actors.values()) {
