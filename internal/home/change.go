@@ -130,8 +130,14 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if err := h.dir.NeedMajority(); err != nil {
 		return err
 	}
-	if err := h.dir.MayPropose(c.Binding.Key); err != nil || c.Op == wire.Op_DESTROY || c.Target == h.t.DC() {
+	if err := h.dir.MayPropose(c.Binding.Key); err != nil {
 		return err
+	}
+	if c.Op == wire.Op_DESTROY {
+		return h.needHostForHook(c.Binding)
+	}
+	if c.Target == h.t.DC() {
+		return nil
 	}
 	if !h.dir.Hears(c.Target) {
 		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
@@ -181,7 +187,7 @@ func (h *Home) stop(c *change) {
 	h.revokeIfSilent(c.Binding)
 	a, last := h.placement(c.Binding)
 	switch {
-	case h.owesHook(c, last):
+	case c.Op == wire.Op_DESTROY && !c.ready && h.owesHook(c.Binding, last):
 		h.askForHook(c)
 	case a != nil:
 		c.ranOn = a.session
@@ -220,20 +226,34 @@ func (h *Home) stop(c *change) {
 	}
 }
 
-// owesHook reports whether a destroy must wait for its actor's hook. With no host left that has one and may run it, it need not.
+// owesHook reports whether a destroy must wait for its actor's hook. It need not if its kind has no host left, or if those that may run it have no hook.
 // Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
-func (h *Home) owesHook(c *change, last past) bool {
-	key := c.Binding.Key
-	if c.Op != wire.Op_DESTROY || c.ready || h.skipsDestroyHook(key) || h.Cold(key) && h.mayWake(c.Binding, last) != nil {
+func (h *Home) owesHook(b *wire.Binding, last past) bool {
+	key := b.Key
+	if h.skipsDestroyHook(key) || h.Cold(key) && h.mayWake(b, last) != nil {
 		return false
 	}
 	kind := wire.KindOf(key)
 	able := h.byKind[kind].from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
-	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength)) {
+	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength)) || h.onlyOlderHosts(kind, last) {
 		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
 	}
 	return slices.ContainsFunc(able, func(s *session) bool { return slices.Contains(s.hooked, kind) })
+}
+
+// onlyOlderHosts reports whether a kind has hosts, and none of them may run an actor.
+func (h *Home) onlyOlderHosts(kind string, last past) bool {
+	return len(h.byKind[kind]) > 0 && len(h.byKind[kind].from(last.hostVersion)) == 0
+}
+
+// needHostForHook refuses a destroy as a call would be refused, if only the hosts' version keeps its hook from running.
+func (h *Home) needHostForHook(b *wire.Binding) *wire.Error {
+	kind := wire.KindOf(b.Key)
+	if _, last := h.placement(b); h.onlyOlderHosts(kind, last) && h.owesHook(b, last) {
+		return wire.NoNewerHost(h.t.Cluster.Datacenters[h.t.DC()].Name, kind, last.hostVersion)
+	}
+	return nil
 }
 
 // askForHook wakes the actor if it must. If no host is fit for that now, the next nudge tries again.

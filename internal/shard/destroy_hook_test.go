@@ -72,3 +72,42 @@ func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
 		}
 	}
 }
+
+// As when a deploy's first new host dies, or a backup is restored where the deploy has yet to begin.
+func TestADestroyWaitsForAHostOfItsActorsVersion(t *testing.T) {
+	for name, c := range map[string]struct{ hookedOld, hookedNew bool }{
+		"both versions have the hook": {true, true}, "the new version added it": {false, true}, "neither has it": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &backupStage{stage: newStage(t, 3), T: t}
+			hosts := []*host{s.hosts[wire.HostAddr(0)], s.hosts[wire.HostAddr(1)]}
+			deploy := func(version uint64, hooked bool) {
+				for _, h := range hosts {
+					h.hooked = hooked
+					s.deploy(h, version)
+				}
+				s.run(6 * time.Second)
+			}
+			deploy(2, c.hookedNew)
+			b := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: kind + "k", Create: true}).(*wire.Answer).Binding
+			destroy := func() *wire.Error {
+				return s.ask(0, &wire.Ask{Seq: 2, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7}).(*wire.Answer).Error
+			}
+			deploy(1, c.hookedOld)
+			err := destroy()
+			if !c.hookedNew {
+				if err != nil {
+					t.Fatalf("a destroy that needs no host got %v", err)
+				}
+				return
+			}
+			if err.GetCode() != wire.CodeNoHost || !s.leaders[0].dir.Binding(b.Key).Live() {
+				t.Fatalf("with only older hosts, which may not run the hook, a destroy got %v", err)
+			}
+			deploy(3, true)
+			if err := destroy(); !hosts[0].askedForHook && !hosts[1].askedForHook {
+				t.Errorf("with newer hosts a destroy got %v, and did not ask for its hook", err)
+			}
+		})
+	}
+}
