@@ -146,6 +146,9 @@ func (w *world) healAll() {
 	alive := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc.loss != nil })
 	w.await(recoveryTime, "no progress", w.unanswered)
 	w.awaitAlarms(alive)
+	for _, dc := range alive { // a release covers no loss that has yet to show, and damaged disks show theirs only once the store runs
+		w.await(recoveryTime, "no progress", dc.storeProblem)
+	}
 	w.dismissOperator(alive)
 	w.require(func(e errands) {
 		for _, k := range w.keys {
