@@ -12,7 +12,7 @@ Waking on every release was the other option. A hook that writes shuts its actor
 So after a plain release a lost alarm still wakes nobody, and the command says so, and what to run.
 
 **Tests.** `TestAnActorWhoseAlarmWasLostIsWokenToBeTold` in `internal/shard`, which now releases with that flag, and also covers orphans, older state and a change of leader.
-`TestARingThatTellsOfALossRunsOnlyThatHook` in `internal/host`. The story of a loss in `TestConformance` runs both SDKs on a cluster. The simulator does not give that flag.
+`TestARingThatTellsOfALossRunsOnlyThatHook` in `internal/host`. The story of a loss in `TestConformance` runs both SDKs on a cluster. `TestStartingAfresh` and `TestMixedFeatures` give the flag in the simulator.
 
 **Cost.** Each shard reads all its bindings at least once, and wakes at most 128 actors at a time. Each orphan costs a create. `Ring`, `Hold`, `Losses` and the decision on holds have new fields.
 

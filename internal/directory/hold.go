@@ -68,8 +68,9 @@ func (d *Directory) Holding() bool {
 //
 // It goes by beats, which reach a life only once that life serves. A shard takes its new life when its rejoin begins, and
 // reports a loss when it ends. A release of that life in between would cover a loss that no operator can have seen.
+// A loss that has been released has been seen. Without it, a later release here could not start its actors afresh, and would not say so.
 func (d *Directory) livesSoFar() []uint32 {
-	lives := slices.Clone(d.firstLife)
+	lives := wire.MergeLives(slices.Clone(d.firstLife), d.hold.GetReleasedLives())
 	for dc, seat := range d.t.Progress.Seats {
 		lives[dc] = max(lives[dc], lifeOf(seat.Beat))
 	}

@@ -99,3 +99,20 @@ func TestOnlyAReleaseThatSaysSoAcceptsHavingNoState(t *testing.T) {
 		t.Fatal("not accepted, for an orphan that was adopted after a plain release")
 	}
 }
+
+// The operator has released a's loss in b, and then asks in c, which has just come back, and has heard no beat of a's new life.
+func TestALaterReleaseStartsAfreshALossOfWhichItsDatacenterHasNotHeard(t *testing.T) {
+	s, rung := newBackupStage(t), false
+	s.onRing = func(_ *host, m *wire.Ring) { rung = rung || m.TellsOfLoss }
+	s.write(s.call(dcA), 2, 1)
+	s.drops = func(f wire.Frame) bool {
+		_, renew := f.Body.(*wire.Renew)
+		return renew && f.From.DC() == dcA && f.To.DC() == dcC
+	}
+	s.wipeAndRelease()
+	s.releaseOf(dcA, true)
+	s.drops = nil
+	if s.run(5 * time.Second); !rung {
+		t.Fatal("the release succeeded, and woke nobody")
+	}
+}

@@ -41,7 +41,11 @@ type admin struct {
 	released bool          // for good
 	asked    bool          // for a release
 	accepted map[acceptance]bool
-	wentOnIn map[string]uint64 // by ID: the last generation that took up older state with no hook
+	wentOnIn map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
+
+	askedAfresh bool              // for a release that starts actors afresh
+	allAfresh   bool              // every actor of every loss has been told
+	emptiedIn   map[string]uint64 // by ID: the first generation that went on with nothing, and with no hook
 }
 
 // acceptance is a generation that was given older state, which an operator had accepted.
@@ -56,7 +60,9 @@ func (w *world) noteAccepted(m *wire.State) {
 	}
 	if w.admin.accepted == nil {
 		w.admin.accepted, w.admin.wentOnIn = map[acceptance]bool{}, map[string]uint64{}
+		w.admin.emptiedIn = map[string]uint64{}
 	}
+	w.inspectAccepted(m)
 	w.admin.accepted[acceptance{m.Id, m.Generation}] = true
 	if !w.plan.restores && slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.OlderKey }) {
 		w.admin.wentOnIn[m.Id] = max(w.admin.wentOnIn[m.Id], m.Generation)
@@ -81,7 +87,7 @@ func (w *world) operate() {
 	switch dc, files := pick(w, w.datacenters...), w.operator.files; {
 	case w.admin.busy >= 6:
 	case w.oneIn(8):
-		w.hold(dc, !w.oneIn(4), func(bool) {})
+		w.hold(dc, w.drawHold(!w.oneIn(4)), func(bool) {})
 	case len(files) == 0 || w.oneIn(2):
 		w.backUp(dc)
 	default:
@@ -210,8 +216,8 @@ func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done fun
 }
 
 // hold takes one shard after another, and stops at the first that fails.
-func (w *world) hold(dc *datacenter, on bool, done func(ok bool)) {
-	w.admin.asked = w.admin.asked || !on
+func (w *world) hold(dc *datacenter, want *wire.Hold, done func(ok bool)) {
+	w.admin.asked, w.admin.askedAfresh = w.admin.asked || !want.On, w.admin.askedAfresh || want.Afresh
 	var step func(shard uint32, m *wire.Hold)
 	step = func(shard uint32, m *wire.Hold) {
 		if int(shard) == w.plan.shards {
@@ -224,11 +230,11 @@ func (w *world) hold(dc *datacenter, on bool, done func(ok bool)) {
 			} else if next := m.Follow(answer); next != nil {
 				step(shard, next)
 			} else {
-				step(shard+1, &wire.Hold{On: on})
+				step(shard+1, want.CloneVT())
 			}
 		})
 	}
-	step(0, &wire.Hold{On: on})
+	step(0, want.CloneVT())
 }
 
 // holding reports whether any shard's disks have a hold that is yet to be released.
@@ -245,7 +251,7 @@ func (w *world) watchHolds() {
 	case w.operator != nil || w.admin.released:
 	case w.holding():
 		w.expectHold()
-		w.after(w.spread(time.Second), func() { w.hold(pick(w, w.datacenters...), false, again) })
+		w.after(w.spread(time.Second), func() { w.hold(pick(w, w.datacenters...), w.drawHold(false), again) })
 	default:
 		again(true)
 	}
@@ -260,16 +266,23 @@ func (w *world) expectHold() {
 
 // releaseForGood requires that a release ends every hold, in every datacenter. No call may be held after that.
 func (w *world) releaseForGood(alive []*datacenter) {
-	if w.operator == nil && !w.admin.holding && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) {
+	if w.plan.afresh {
+		w.awaitRejoins(alive)
+	} else if w.operator == nil && !w.admin.holding && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) {
 		return
 	}
 	w.require(func(e errands) {
 		e.run("release", func(report func(bool)) {
-			w.hold(pick(w, alive...), false, func(ok bool) { report(ok && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty)) })
+			w.hold(pick(w, alive...), &wire.Hold{Afresh: w.plan.afresh}, func(ok bool) {
+				report(ok && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) && !w.owesAfresh(alive))
+			})
 		})
 	})
 	w.admin.released = true
 	w.history.AddFault(check.Fault{Kind: check.Hold, Start: w.admin.heldFrom, End: w.now})
+	if w.plan.afresh {
+		w.awaitAfresh()
+	}
 	w.awaitAlarms(alive)
 }
 

@@ -65,7 +65,7 @@ func (w *world) ask(dc *datacenter, k *key, kind wire.Op, done func(reply *wire.
 		op.intent.Home, op.To = dc.name, check.DC(dc.index)
 	}
 	w.perform(op, func(reply *wire.Reply) {
-		done(reply, !op.Failed() || op.Code == check.StateLost || op.Code == check.Held && w.mayHold())
+		done(reply, !op.Failed() || op.Code == check.StateLost && !w.admin.allAfresh || op.Code == check.Held && w.mayHold())
 	})
 }
 
