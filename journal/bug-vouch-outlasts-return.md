@@ -11,3 +11,7 @@ A disk can go back only with a restart (`store/vouch.go`).
 **Tests.** That one, and `TestWordThatANodeIsOffEndsWhenAnotherRestarts`, in `internal/store`.
 
 **Cost.** If a node starts just after `berth dc vouch --off`, the command must be given again. One more field in the store's answers.
+
+**Found in review.** A restart was judged by clocks, with 5% allowed for drift in favour of the word. So a node that restarted 0.35 s after the word, and was first heard 11 s later, passed for one that had been running.
+That was long enough for the named node to return and commit. Each answer now says whether its process has been given such a word, and one that may have restarted, and has none, ends it.
+The tests are `TestWordThatANodeIsOffEndsWhenAnotherMayHaveRestarted`, and for the other side `TestWordThatANodeIsOffOutlastsAnEarlierRestart`. It costs one more field in the store's answers.

@@ -36,12 +36,17 @@ func (n *node) vouched() word {
 
 // hear ends the word that a node is off once it has answered a later question.
 // Another node that has restarted since ends it too: the first may have come back unseen, and made commits that the other's disk now lacks.
-func (w *word) hear(a answer) {
-	if a.askedAt-clock.Outlast(a.runningFor) > w.givenAt { // its clock may run slow
-		w.off = nil
-	} else if a.askedAt > w.givenAt {
-		w.endFor(a.from)
+// Clocks drift, so they cannot always tell whether it has. But the word is given to every node, and a restart forgets it.
+func (w *word) hear(a answer, now time.Duration) {
+	if a.askedAt <= w.givenAt {
+		return
 	}
+	restarted := a.askedAt-w.givenAt > clock.Outlast(a.runningFor)
+	mayHaveRestarted := clock.Outlast(now-w.givenAt) > a.runningFor
+	if restarted || mayHaveRestarted && !a.hasWord {
+		w.off = nil
+	}
+	w.endFor(a.from)
 }
 
 // endFor is for a node that has shown itself. It may make commits, and go missing again.
