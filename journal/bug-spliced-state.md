@@ -15,14 +15,12 @@ Both hosts give that name back in their next `Save`, `Load` or `Stopped`, so the
 - A host does not join pages that have different names.
 - `Saved` leaves at once, and before the riders. Patient Saves and `Nudge` are gone.
 
-**What remains.** The leader does not wait for `Saved` to arrive before it sends the riders and the posts. If that one frame is lost, and every disk that has the write goes back before the host hears of a later commit, the host is no witness of it.
-The state is then still one that handlers made. A host cannot testify from a Save that is unanswered, since after an honest power cut that looks the same.
-To close this, the host must send every reply itself, as it does with one replica, and confirm each post. That removes riders and tickets, and adds a hop to every write. It has not been done, and `TestAHostWitnessesTheLastWriteThoughOneFrameIsLost` is expected to fail, as a case of `unwitnessed-rollback`.
+That left one window. If the `Saved` was lost and the reply was not, the host was no witness. [It has since been closed](bug-unwitnessed-rollback.md), and riders are gone.
 
-**Tests.** `TestASaveIsNeverWrittenOnTopOfOlderState`, `TestASaveThatDoesNotFollowEndsOnlyItsGeneration` and `TestAHostHearsOfACommitNoLaterThanTheCaller` in `internal/shard`; `TestARunningHostWitnessesEveryWriteThatWasAnswered` in `internal/sim`;
+**Tests.** `TestASaveIsNeverWrittenOnTopOfOlderState`, `TestASaveThatDoesNotFollowEndsOnlyItsGeneration` and `TestALeaderTellsOnlyTheHostOfACommitAndAtOnce` in `internal/shard`; `TestARunningHostWitnessesEveryWriteThatWasAnswered` in `internal/sim`;
 `sequence_test.go` in `internal/host`, and `sequence.test.ts`; `TestStateIsNeverASpliceOfTwoHistories` in the soak of `e2e`. `TestConformance` fails for a host that names no Save, or the wrong one.
 
-`TestASaveIsPatientOnlyWhileNothingButItsRiderWaits` and `TestABriskActorsSaveOrARepeatIsNotPatient` demanded the delay, and are replaced by the third of those. The transcripts now have `saved` before the reply.
+`TestASaveIsPatientOnlyWhileNothingButItsRiderWaits` and `TestABriskActorsSaveOrARepeatIsNotPatient` demanded the delay, and are replaced by the third of those.
 The scripted hosts of `internal/shard` and `internal/hostile` numbered their Saves across generations, which the protocol never allowed, and now begin each at 1.
 
 **The cost.** Each Save writes one more record of about 40 bytes, and takes one more hash. A wake reads that record, and so does a generation's first Save in a term. A write that was patient takes one more packet.

@@ -20,6 +20,8 @@ sockets 11%, allocation 10%, copying 9%, the log 7%.
 | Delete the whole receipt when acknowledged, as RIFL does | Rejected. A delayed duplicate would run again, unless every hop could prove that it had made only one attempt. |
 | **The caller acknowledges to the home, which saves the receipt again without its reply** | Built. |
 
+**This has since been removed,** together with the replies that carried the tickets: [why](bug-unwitnessed-rollback.md).
+
 The home sends a reply of 512 bytes or more with a random *ticket*. The Go client returns its tickets every 50 ms, and a gateway returns those of calls whose key it chose itself.
 No gateway keeps any state for this: a ticket names its home. Hosts did not change. Whether a call runs once does not depend on the acknowledgement, since the key stays.
 

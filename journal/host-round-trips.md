@@ -12,6 +12,8 @@ a wake-up on both sides. A round trip there took 2 to 4 ms, and 8 to 14 at p99. 
 
 ## The reply rides with the Save
 
+**This has since been removed,** so a write again takes two round trips: [why](bug-unwitnessed-rollback.md).
+
 The leader sends a write's reply to the gateway when the `Save` commits. It needs no lease: the home took the `Save` from the current generation after the
 handler had run, and the commit shows that the leader still led. A rider points into its receipt, so the reply's bytes travel once.
 

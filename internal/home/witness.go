@@ -12,6 +12,8 @@ import (
 // The host sees to that for all that it sends itself, since it has a beat from Saved or State. Before the home shows a write, in
 // a post or an inspection, it sends the host the beat, and waits to hear that the host has kept it. The wait ends with the
 // host's session, since a write that has committed must be shown even if its host has died.
+//
+// A host that was away during a rejoin is asked for its beat when it returns.
 
 // witnessPatience is how long a host's heartbeats count while it leaves a beat unanswered. One that sent only heartbeats
 // could otherwise have the leader keep what waits for ever.

@@ -249,6 +249,25 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 	}
 }
 
+// Each datacenter's backup reads an actor that has just moved, so there may be more at once than a leader has cursors.
+func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
+	s := newBackupStage(t)
+	var takers []*backup.Taker
+	for range 6 {
+		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
+	}
+	for len(takers) > 0 {
+		taker := takers[0]
+		takers = takers[1:]
+		if m := taker.Next(); m != nil {
+			if err := taker.Take(m, s.ask(0, m).(*wire.BackedUp)); err != nil {
+				t.Fatalf("crowded out: %v", err)
+			}
+			takers = append(takers, taker)
+		}
+	}
+}
+
 func TestALargeActorIsBackedUpAndRestoredAPageAtATime(t *testing.T) {
 	s := newBackupStage(t)
 	for _, key := range []string{"before", "later"} {
