@@ -199,6 +199,8 @@ func (h *securityHost) receive(f wire.Frame) {
 		}
 	case *wire.Saved:
 		h.saved[m.Id] = max(h.saved[m.Id], m.Seq)
+	case *wire.Witness:
+		h.Send(wire.Frame{Shard: f.Shard, Body: &wire.Witness{Kept: m.Beat}})
 	case *wire.Request:
 		reply := new(wire.Reply)
 		if h.answer != nil {
