@@ -127,6 +127,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if err := h.mayRememberDestroy(c); err != nil {
 		return err
 	}
+	if h.hookAwaitsRestore(c) {
+		return h.errHeld(c.Binding)
+	}
 	if err := h.dir.NeedMajority(); err != nil {
 		return err
 	}
@@ -144,6 +147,17 @@ func (h *Home) refuse(c Change) *wire.Error {
 	}
 	_, last := h.placement(c.Binding)
 	return h.dir.NeedHostVersion(c.Target, c.Binding.Key, last.hostVersion)
+}
+
+// hookAwaitsRestore reports whether a change is a destroy whose hook cannot run, because its actor is held.
+// If that destroy waited, it would keep out the very restore that it waits for.
+func (h *Home) hookAwaitsRestore(c Change) bool {
+	if c.Op != wire.Op_DESTROY || !h.stateLost(c.Binding) {
+		return false
+	}
+	h.markIfOlder(c.Binding)
+	a, last := h.placement(c.Binding)
+	return a == nil && h.heldForRestore(c.Binding) && h.owesHook(&change{Change: c}, last)
 }
 
 func (h *Home) enter(c *change, s stage) {

@@ -72,3 +72,43 @@ func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
 		}
 	}
 }
+
+// The hook must wait for the restore, and a restore waits for any other change of its actor.
+func TestADestroyOfAHeldActorDoesNotBlockItsRestore(t *testing.T) {
+	s := newBackupStage(t)
+	for _, h := range s.hosts {
+		s.deploy(h, 1)
+		h.hooked = true
+	}
+	s.wipe()
+	b := s.leaders[dcA].dir.Binding(savedKey)
+	destroy := &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: savedKey, Id: b.Id, Version: b.Version, Token: 7}
+	began := s.now
+	if err := s.ask(dcA, destroy).(*wire.Answer).Error; err.GetCode() != wire.CodeHeld || err.Maybe || s.now-began > time.Second {
+		t.Errorf("not refused as held: after %v the destroy gets {%v}", s.now-began, err)
+	}
+
+	tryAgain := func() {
+		s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: destroy})
+		s.run(time.Second)
+	}
+	tryAgain()
+	s.wantVerdict(1, wire.Verdict_RESTORED)
+
+	tryAgain()
+	for _, h := range s.hosts {
+		if h.askedForHook {
+			return
+		}
+	}
+	t.Fatal("after the restore, no host is asked for the hook")
+}
+
+func TestAHeldActorWithNoHookCanBeDestroyed(t *testing.T) {
+	s := newBackupStage(t)
+	s.wipe()
+	s.run(10 * time.Second)
+	if s.change(wire.Op_DESTROY); s.leaders[dcA].dir.Binding(savedKey).Live() {
+		t.Fatal("not destroyed")
+	}
+}
