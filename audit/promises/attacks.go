@@ -50,7 +50,7 @@ func longKeys(r *run, d T) {
 	each(upTo(len(from)), func(i int) {
 		share := keys[i*len(keys)/len(from) : (i+1)*len(keys)/len(from)]
 		body, _ := json.Marshal(share)
-		resp, err := client.Post(r.bridge+"/"+from[i]+"/burst", "application/json", bytes.NewReader(body))
+		resp, err := client.Post("http://"+r.bridge(from[i])+"/"+from[i]+"/burst", "application/json", bytes.NewReader(body))
 		must(err)
 		defer resp.Body.Close()
 		var attempts []*Attempt

@@ -105,6 +105,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"X3", "an old generation ran", func(r *Record, a []*Attempt) {
 			r.Execs = append(r.Execs, &Exec{ID: "A", Key: "a/k", What: "get", Gen: 1, Pid: 1, At: 6 * sec, Turn: 6 * sec})
 		}},
+		{"X3", "an old generation took a call that was sent while its host was paused", func(r *Record, a []*Attempt) {
+			r.Faults = append(r.Faults, &Fault{Verb: "pause", Name: "x", From: 3 * sec, To: 6 * sec})
+			r.Execs = append(r.Execs, &Exec{ID: "A", Key: "a/k", What: "get", Op: a[4].Op, Host: "x", Gen: 1, Pid: 1, At: 6 * sec})
+		}},
 		{"X4", "a generation on two hosts", func(r *Record, a []*Attempt) { a[2].Reply.Pid = 9 }},
 		{"X4", "a generation went back", func(r *Record, a []*Attempt) { a[1].Reply.Gen = 5 }},
 		{"X5", "an inspection lags", func(r *Record, a []*Attempt) { a[5].Kind, a[5].Gen = "inspect", 1 }},

@@ -54,20 +54,21 @@ type host struct {
 
 // A run is one `berth dev`, the audit's own hosts, and the record of both.
 type run struct {
-	berth, host, dir       string
-	control, token, bridge string
-	shards                 int
-	rng                    *rand.Rand // for the schedule alone, so that a seed fixes it
-	dev, bridger           *exec.Cmd
-	nodes                  map[string]*node
-	hosts                  sync.Map // name to *host
-	version                atomic.Int64
-	port                   int
-	wires                  []*wire
-	nodesOnly              bool     // use the wires
-	held                   sync.Map // "from to" to how many faults hold that back
-	order0                 []string // the datacenters, if a scenario has drawn them before the load
-	focus                  []string // where most of the contended load goes
+	berth, host, dir string
+	control, token   string
+	shards           int
+	rng              *rand.Rand // for the schedule alone, so that a seed fixes it
+	dev              *exec.Cmd
+	bridges          []*exec.Cmd
+	nodes            map[string]*node
+	hosts            sync.Map // name to *host
+	version          atomic.Int64
+	port             int
+	wires            []*wire
+	nodesOnly        bool     // use the wires
+	held             sync.Map // "from to" to how many faults hold that back
+	order0           []string // the datacenters, if a scenario has drawn them before the load
+	focus            []string // where most of the contended load goes
 
 	operator sync.Mutex // held through a command that several may want to run
 
@@ -112,6 +113,11 @@ func (r *run) addresses(dc string) string {
 	return strings.Join(all, ",")
 }
 
+// bridge returns the address of the process that has a datacenter's SDK clients. One for all would need more of a core than a busy machine gives a thread.
+func (r *run) bridge(dc string) string {
+	return fmt.Sprint("127.0.0.1:", r.port+5+slices.Index(dcs, dc))
+}
+
 func (r *run) start(port int) {
 	r.port = port
 	r.dev = r.spawn("dev.log", nil, r.berth, "dev", "--dir", r.dir+"/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
@@ -134,16 +140,14 @@ func (r *run) start(port int) {
 			}
 		}()
 	}
-	args := []string{r.host, "bridge", fmt.Sprint("127.0.0.1:", port+9)}
 	for _, dc := range dcs {
 		r.do("start", hostsOf(dc)...)
 		var urls []string
 		for _, n := range nodesOf(dc) {
 			urls = append(urls, r.nodes[n].URL)
 		}
-		args = append(args, dc+"="+r.addresses(dc)+"="+strings.Join(urls, ","))
+		r.bridges = append(r.bridges, r.spawn("bridge.log", nil, r.host, "bridge", r.bridge(dc), dc+"="+r.addresses(dc)+"="+strings.Join(urls, ",")))
 	}
-	r.bridge, r.bridger = "http://"+args[2], r.spawn("bridge.log", nil, args...)
 	for _, dc := range dcs {
 		each(hostsOf(dc), r.awaitHost)
 	}
@@ -208,9 +212,9 @@ var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*|.*a process ended
 func (r *run) stop() {
 	r.over.Store(true)
 	r.hosts.Range(func(_, h any) bool { h.(*host).end(syscall.SIGKILL); return true })
-	if r.bridger != nil {
-		_ = r.bridger.Process.Kill()
-		_ = r.bridger.Wait()
+	for _, bridge := range r.bridges {
+		_ = bridge.Process.Kill()
+		_ = bridge.Wait()
 	}
 	for _, n := range r.manifest().Processes {
 		if r.control != "" {

@@ -311,7 +311,9 @@ func (h *history) generations() {
 				h.thawed[frozen] = append(h.thawed[frozen], e)
 			}
 		}
-		if e.Turn > since+20*ms || e.At > since+sec && frozen == nil || e.At > since && len(h.thawed[frozen]) > 2 {
+		// A request that was first sent well into the pause cannot have had its turn before that, whatever its host says.
+		sentMeanwhile := frozen != nil && h.ops[e.Op] != nil && h.ops[e.Op][0].Sent > frozen.From+sec/2
+		if e.Turn > since+20*ms || e.At > since && sentMeanwhile || e.At > since+sec && frozen == nil || e.At > since && len(h.thawed[frozen]) > 2 {
 			h.failAt(item, h.either(since, e.At), why+": "+e.String())
 		} else if e.At > since {
 			h.failAt("("+item+",admitted-earlier)", e.At, why+": "+e.String())

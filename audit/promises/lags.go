@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// readLags adds what the TypeScript bridge has logged of its own delays to the record.
+// readLags adds what the TypeScript bridges have logged of their own delays to the record.
 func (r *run) readLags() {
 	log, _ := os.ReadFile(r.dir + "/bridge.log")
 	r.mu.Lock()
@@ -38,6 +38,6 @@ func (v *verdict) lags() {
 			before, inside = max(before, a.Began-a.Sent), max(inside, a.Ended-a.Began)
 		}
 	}
-	v.table = append(v.table, fmt.Sprintf("the bridge's event loop lagged %d times, by up to %v and %v in all; slow requests waited up to %v for the bridge, and up to %v in the client",
+	v.table = append(v.table, fmt.Sprintf("the bridges' event loops lagged %d times, by up to %v and %v in all; slow requests waited up to %v for the bridge, and up to %v in the client",
 		len(v.Lags), longest.Round(ms), sum.Round(ms), before.Round(ms), inside.Round(ms)))
 }

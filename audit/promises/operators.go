@@ -128,6 +128,10 @@ func unheld(r *run, d T) {
 	o := r.begin(1)
 	dc, into := o[0], o[0]
 	file := func(of string) string { return r.dir + "/" + of + ".backup" }
+	doomed := func(kind string, i int) Attempt {
+		return Attempt{Kind: kind, Class: "held", Key: fmt.Sprint("h/doomed-", i), DC: dc}
+	}
+	each(upTo(4), func(i int) { r.insist("R8", patience, doomed("add", i)) })
 	r.phase(Phase{Name: "backups"}, 0, nil)
 	start := now()
 	for _, of := range o {
@@ -160,11 +164,25 @@ func unheld(r *run, d T) {
 		r.power("start", dc)
 	}
 	r.expectHeld(dc, o[1])
+	for i := range 4 { // their hooks must wait for the restore, so these destroys must not stand in its way
+		destroy := doomed("destroy", i)
+		destroy.DC, destroy.Pin = o[1], r.idOf(destroy.Key)
+		r.busy.Go(func() {
+			held := false
+			if !within(120*sec, func() bool { a := r.send(destroy); held = held || a.Code == "held_for_restore"; return !a.Retryable }) || !held {
+				r.saw("B6", "the destroy of %s was not refused as held, and then served", destroy.Key)
+			}
+		})
+	}
 	time.Sleep(d)
 	scheduled("--dc", into) // if that is another, it is as when a list of nodes fails over
 	r.phase(Phase{Name: "restoring"}, 0, nil)
 	for _, of := range slices.Backward(o) {
-		r.command("B3", "restore", "from", file(of), "--dc", into)
+		restore := []string{"restore", "from", file(of), "--dc", into}
+		if _, err := r.cli(restore...); err != nil {
+			r.saw("B3", "a restore failed, though no fault disturbed it: %v", err)
+			r.command("B3", restore...)
+		}
 	}
 	r.letGo(o[1], dc)
 	r.heal("restored", "R8", func() {

@@ -31,7 +31,7 @@ var scenarios = map[string]struct {
 	"deposed": {deposed, 30 * sec}, "onedisk": {oneDisk, 9 * sec}, "twin": {twin, 15 * sec}, "oldepoch": {oldEpoch, 5 * sec}, "fulldisk": {fullDisk, 10 * sec},
 	"refused3": {refused, 5 * sec}, "refused4": {refused, 5 * sec}, "unheld": {unheld, 5 * sec},
 	"longkeys": {longKeys, 12 * sec}, "hostile": {hostile, sec},
-	"fulllocks": {fullLocks, sec}, "revoked": {revoked, 6 * sec}, "afresh": {afresh, 30 * sec},
+	"fulllocks": {fullLocks, sec}, "revoked": {revoked, 6 * sec}, "afresh": {afresh, 30 * sec}, "failures": {failures, sec},
 }
 
 func except(out ...string) []string {

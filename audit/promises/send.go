@@ -57,7 +57,7 @@ func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
 			query.Set("create", "false")
 		}
 	}
-	base := r.bridge
+	base := "http://" + r.bridge(a.DC)
 	if a.Node == "sdk" {
 		method, path = "POST", "/"+a.DC+"/"+a.Key
 		query.Set("kind", a.Kind)

@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"reflect"
 	"strings"
 	"sync"
 	"syscall"
@@ -54,6 +55,7 @@ type order struct {
 	Work, In       time.Duration
 	Name, Relation string
 	Noise          int
+	Fails          bool
 	Batch          []int64
 }
 
@@ -84,6 +86,11 @@ func epoch() (best time.Time) {
 		}
 	}
 	return best
+}
+
+// extension is how far pauses of the host have moved a handler's deadline. The SDK does not say, so this looks inside it.
+func extension(c *actor.Context) time.Duration {
+	return time.Duration(reflect.ValueOf(c).Elem().FieldByName("call").Elem().FieldByName("extended").Int())
 }
 
 func filler(head string, size int) []byte {
@@ -131,7 +138,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 		if limit == 0 {
 			limit = callTimeout
 		}
-		e.Turn = min(e.At, e.At+time.Until(deadline)-limit)
+		e.Turn = min(e.At, e.At+time.Until(deadline)-limit-extension(c))
 	}
 	if e.Torn = torn(c, s); what != "get" {
 		s.N, s.Head = s.N+1, rand.Text()[:14]
@@ -167,7 +174,7 @@ func step(kind string, c *actor.Context, s *state, what string, o order, finish 
 func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	methods := actor.Methods[state]{"crash": func(*actor.Context, *state, []byte) ([]byte, error) { os.Exit(3); return nil, nil }}
 	methods["hang"] = func(*actor.Context, *state, []byte) ([]byte, error) { select {} }
-	for _, what := range []string{"add", "get", "fail", "set", "cancel", "relay", "stream", "take", "release", "push", "late", "unsavable"} {
+	for _, what := range []string{"add", "get", "fail", "set", "cancel", "relay", "stream", "take", "release", "push", "late", "unsavable", "panic", "chain"} {
 		methods[what] = func(c *actor.Context, s *state, body []byte) (_ []byte, err error) {
 			var o order
 			if err := json.Unmarshal(body, &o); err != nil {
@@ -197,6 +204,11 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					time.AfterFunc(100*time.Millisecond, func() { c.Put("poison", []byte(e.Head)) })
 				case "unsavable":
 					s.Ratio = math.NaN()
+				case "chain":
+					if next, rest, _ := strings.Cut(o.Relation, " "); next != "" {
+						name, key, _ := strings.Cut(next, "/")
+						_, err = c.Call(name, key, "chain", fmt.Appendf(nil, `{"Relation":%q}`, rest))
+					}
 				case "relay":
 					name, key, _ := strings.Cut(o.Relation, "/")
 					var reply []byte
@@ -205,6 +217,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					}
 				}
 			})
+			if what == "panic" {
+				panic("as ordered")
+			}
 			for i := 0; what == "stream" && i < o.Seq && err == nil; i++ {
 				err = c.Emit(fmt.Appendf(nil, "%s %d", head, i))
 				time.Sleep(20 * time.Millisecond)
@@ -234,11 +249,19 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 		},
 		OnAlarm: func(c *actor.Context, s *state, a actor.Alarm) error {
 			step(kind, c, s, "ring", order{Name: a.Name}, func(e *exec) { e.Due, e.Wall = a.At.Round(0).Sub(epoch()), a.At.UnixMilli() })
+			if s.Taken {
+				return errors.New("the lock is taken")
+			}
 			return nil
 		}}
 	switch kind {
 	case "h":
 		k.OnWake, k.OnSleep, k.OnDestroy = hook("wake"), hook("sleep"), hook("destroy")
+	case "w":
+		k.OnWake = func(c *actor.Context, s *state) error {
+			step(kind, c, s, "wake", order{}, nil)
+			return errors.New("as ordered")
+		}
 	case "n":
 		k.OnStateLost = nil
 	case "g":
@@ -268,6 +291,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 			var o order
 			err := json.Unmarshal(m.Data, &o)
 			step(kind, c, s, "message", o, attached(conn, o.Name))
+			if o.Fails {
+				return errors.New("as ordered")
+			}
 			if o.In > 0 {
 				time.AfterFunc(o.In, func() { conn.Send(actor.Text("too late")) })
 			}
@@ -371,7 +397,7 @@ func main() {
 	ready := func() { _ = os.WriteFile(fmt.Sprint(os.Args[1], ".", os.Getpid(), ".ready"), nil, 0o644) }
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
-		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second)}
+		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second)}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}

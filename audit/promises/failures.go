@@ -1,0 +1,192 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+const actorsPath = "namespaces/default/actors/"
+
+// failures has handlers and hooks fail in ways that the load does not. Failing alarms and repeated destroys then meet a power cut.
+func failures(r *run, _ T) {
+	dc := r.begin(0)[0]
+	r.phase(Phase{Name: "handlers and hooks fail", Owed: "R9"}, 0, nil)
+	var wg sync.WaitGroup
+	for i, from := range dcs {
+		for _, try := range []func(int, string){r.failedHandlers, r.failedWake, r.failedMessage, r.cycle} {
+			wg.Go(func() { try(i, from) })
+		}
+	}
+	wg.Wait()
+
+	r.phase(Phase{Name: "alarms fail, and destroys are repeated"}, 0, nil)
+	var ready sync.WaitGroup
+	upset := make(chan bool)
+	meanwhile := func() { ready.Done(); <-upset }
+	for i := range 12 {
+		ready.Add(2)
+		wg.Go(func() { r.failedAlarm(i, dc, meanwhile) })
+		wg.Go(func() { r.repeatedDestroy(i, dc, meanwhile) })
+	}
+	ready.Wait()
+	r.power("kill", dc)
+	r.power("start", dc)
+	close(upset)
+	wg.Wait()
+	r.heal("failures", "R8", nil)
+}
+
+// answer repeats a request under one idempotency key until its answer is final.
+func (r *run) answer(dc, method, path, body, key string) (status int, text string) {
+	within(30*sec, func() bool {
+		status, text = r.ask(r.pickNode(dc, false), "", method, actorsPath+path, body, "Idempotency-Key", key)
+		return status != 0 && !strings.Contains(text, `"retryable":true`)
+	})
+	return status, text
+}
+
+func (r *run) callApart(dc, key, method string, o Order) (status int, text string) {
+	body, _ := json.Marshal(o)
+	return r.answer(dc, "POST", key+"/call/"+method, string(body), fmt.Sprint("apart-", r.ops.Add(1)))
+}
+
+// writes returns how many an actor has saved, or -1.
+func (r *run) writes(dc, key string) int64 {
+	var reply Exec
+	if status, text := r.callApart(dc, key, "get", Order{}); status != http.StatusOK || json.Unmarshal([]byte(text), &reply) != nil {
+		return -1
+	}
+	return reply.N
+}
+
+func (r *run) ran(key, what string) (all []*Exec) {
+	for _, e := range r.execs() {
+		if e.Key == key && e.What == what {
+			all = append(all, e)
+		}
+	}
+	return all
+}
+
+// failedHandlers has one handler panic after a write, and one return too late.
+func (r *run) failedHandlers(i int, dc string) {
+	key := fmt.Sprint("a/apart-failed-", i)
+	r.callApart(dc, key, "add", Order{})
+	if _, text := r.callApart(dc, key, "panic", Order{}); !strings.Contains(text, `"actor_panic"`) && !strings.Contains(text, `"actor_error"`) {
+		r.saw("D9", "a panic of %s was answered with %s", key, text)
+	}
+	if _, text := r.callApart(dc, key, "add", Order{Work: 7 * sec}); !strings.Contains(text, `"actor_timeout"`) {
+		r.saw("D9", "an overrun of %s was answered with %s", key, text)
+	}
+	time.Sleep(3 * sec) // it returns meanwhile
+	if n := r.writes(dc, key); n != 1 {
+		r.saw("D9", "after a write, a panic and an overrun, %s has %d writes", key, n)
+	}
+}
+
+func (r *run) failedWake(i int, dc string) {
+	key := fmt.Sprint("w/apart-failed-", i)
+	for range 2 {
+		if _, text := r.callApart(dc, key, "add", Order{}); !strings.Contains(text, `"actor_error"`) {
+			r.saw("H2", "the hook for waking %s fails, and a call was answered with %s", key, text)
+		}
+	}
+	if ran := r.ran(key, "add"); ran != nil {
+		r.saw("H2", "a handler ran after its hook for waking had failed: %v", ran[0])
+	}
+}
+
+// failedMessage sends five messages at once, of which the second fails.
+func (r *run) failedMessage(i int, dc string) {
+	key := fmt.Sprint("s/apart-failed-", i)
+	r.callApart(dcs[0], key, "get", Order{})
+	s, err := r.listen(r.pickNode(dc, false), key, "")
+	if err != nil {
+		r.saw("W4", "%s: %v", key, err)
+		return
+	}
+	for seq := 1; seq <= 5; seq++ {
+		s.send(Order{Name: "apart", Seq: seq, Fails: seq == 2})
+	}
+	if code, heard := s.end(patience); code != 1011 || strings.Count(heard, `"message"`) != 1 {
+		r.saw("W4", "after a failed message, the socket to %s got %q, and ended with %d", key, heard, code)
+	}
+	if !within(patience, func() bool { return r.writes(dc, key) == 3 }) {
+		r.saw("W5", "%s should have the writes of a connect, one message and a close, and has %d", key, r.writes(dc, key))
+	}
+	for _, e := range r.ran(key, "message") {
+		if e.Seq > 2 {
+			r.saw("W4", "a message was handled after one had failed: %v", e)
+		}
+	}
+}
+
+// cycle has three actors, in three datacenters, call each other in a ring.
+func (r *run) cycle(i int, dc string) {
+	var ring []string
+	for j := range 3 {
+		ring = append(ring, fmt.Sprintf("a/apart-ring-%d-%d", i, j))
+		r.callApart(dcs[(i+j)%len(dcs)], ring[j], "get", Order{})
+	}
+	sent := now()
+	_, text := r.callApart(dc, ring[0], "chain", Order{Relation: ring[1] + " " + ring[2] + " " + ring[0]})
+	if took := now() - sent; !strings.Contains(text, "call_cycle") || took > atOnce {
+		r.saw("H1", "after %v, a cycle through %s was answered with %s", took, ring, text)
+	}
+	for _, key := range ring {
+		if n := r.writes(dc, key); n != 0 {
+			r.saw("D9", "every handler of a cycle failed, and %s has %d writes", key, n)
+		}
+	}
+}
+
+// failedAlarm sets an alarm whose hook fails while a lock is taken. It must be tried again with no call, and take effect once.
+func (r *run) failedAlarm(i int, dc string, meanwhile func()) {
+	key := fmt.Sprintf("%c/apart-alarm-%d", "aq"[i%2], i)
+	tried := func(times int) {
+		if !within(40*sec, func() bool { time.Sleep(sec); return len(r.ran(key, "ring")) >= times }) {
+			r.saw("T4", "the failing alarm of %s was not tried %d times", key, times)
+		}
+	}
+	r.callApart(dc, key, "take", Order{})
+	r.callApart(dc, key, "set", Order{Name: "failing"})
+	tried(2)
+	meanwhile()
+	tried(len(r.ran(key, "ring")) + 1)
+	r.callApart(dc, key, "release", Order{})
+	within(60*sec, func() bool { return r.writes(dc, key) > 3 })
+	if time.Sleep(2 * sec); r.writes(dc, key) != 4 {
+		r.saw("T3", "%s should have the writes of three calls and one alarm, and has %d", key, r.writes(dc, key))
+	}
+}
+
+// repeatedDestroy repeats a destroy with no pin, from everywhere, once its key has another actor.
+func (r *run) repeatedDestroy(i int, dc string, meanwhile func()) {
+	key, next := fmt.Sprintf("%c/apart-destroyed-%d", "ah"[i%2], i), dcs[i%len(dcs)]
+	r.callApart(dc, key, "add", Order{})
+	if status, text := r.answer(dc, "DELETE", key, "", "the-destroy"); status/100 != 2 {
+		r.saw("R8", "a destroy of %s was answered with %d %s", key, status, text)
+	}
+	id := func(from, method string) string {
+		var reply Exec
+		_, text := r.callApart(from, key, method, Order{})
+		_ = json.Unmarshal([]byte(text), &reply)
+		return reply.ID
+	}
+	before := id(next, "add")
+	meanwhile()
+	for _, from := range dcs {
+		if status, text := r.answer(from, "DELETE", key, "", "the-destroy"); status/100 != 2 {
+			r.saw("E8", "a repeated destroy of %s was answered in %s with %d %s", key, from, status, text)
+		}
+	}
+	if after := id(dc, "get"); after == "" || after != before {
+		r.saw("E8", "%s had the actor %q before a destroy of its last was repeated, and then %q", key, before, after)
+	}
+}
