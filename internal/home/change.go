@@ -155,9 +155,11 @@ func (h *Home) hookAwaitsRestore(c Change) bool {
 	if c.Op != wire.Op_DESTROY || !h.stateLost(c.Binding) {
 		return false
 	}
+	if a, last := h.placement(c.Binding); a != nil || !h.owesHook(&change{Change: c}, last) {
+		return false
+	}
 	h.markIfOlder(c.Binding)
-	a, last := h.placement(c.Binding)
-	return a == nil && h.heldForRestore(c.Binding) && h.owesHook(&change{Change: c}, last)
+	return h.heldForRestore(c.Binding)
 }
 
 func (h *Home) enter(c *change, s stage) {
