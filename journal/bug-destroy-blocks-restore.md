@@ -5,7 +5,7 @@ Each destroy timed out in doubt, and so did calls that should have been refused 
 
 **Cause.** The actor was held for a restore, and its kind has a hook for a destroy. The destroy asked for a wake, which the hold refused, and went on asking for 7 s. A home makes one change to an actor at a time,
 so it put off the restore. The next attempt at the destroy was already waiting, and took the place of the last. So the destroy waited for the restore, and the restore for the destroy, for as long as anyone kept trying.
-An operator who then gave up and released the actor would have lost its state.
+An operator who then gave up and released the actor lost its state: with more such callers, the audit did just that after 90 s, and the actor started afresh beside a good backup.
 
 **Fix.** Such a destroy is refused at once as `held_for_restore`, before anything is marked or stopped (`hookAwaitsRestore`, in `home/change.go`). One that was under way when the hold came still waits its 7 s, and its next attempt is refused.
 A held actor with no such hook can be destroyed, as before.
