@@ -108,6 +108,7 @@ type request struct {
 	pin      string        // the actor that the caller named, or that an attempt may have reached
 	host     wire.Addr     // the last that it was sent to
 	maybe    bool          // some attempt may have taken effect
+	doubts   []uint64      // the numbers of those attempts
 	doubted  uint64        // the version whose successor such an attempt may have made
 	void     uint64        // attempts up to this one did nothing and never will: their actor is dead, or has fenced them off
 	learned  *wire.Binding // newer than what the local shard last said

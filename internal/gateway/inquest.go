@@ -43,6 +43,6 @@ func (g *Gateway) onFinding(r *request, from wire.DC, m *wire.Answer) {
 // unpin makes a request as good as new, once it is known that no attempt so far has had any effect or ever will.
 func (g *Gateway) unpin(r *request) {
 	r.pin, r.maybe, r.doubted, r.void = "", false, 0, r.lastSeq
-	r.early = nil
+	r.early, r.doubts = nil, nil
 	g.resolve(r)
 }

@@ -146,6 +146,22 @@ func (r *request) waitsFor(host wire.Addr) bool { return r.to == host || r.missi
 // mayHaveActed pins all later attempts to the actor that this one went to, and has any error say "maybe".
 func (r *request) mayHaveActed() {
 	r.maybe, r.pin, r.doubted = true, cmp.Or(r.pin, r.id), cmp.Or(r.version, r.doubted)
+	r.doubts = append(r.doubts, r.seq)
+}
+
+// onLateRefusal takes the refusal of an attempt that was given up on. A call that waits for a busy actor is repeated every
+// second, and its host then refuses all those attempts. Once each has been refused, the call has certainly done nothing.
+func (g *Gateway) onLateRefusal(r *request, seq uint64, err *wire.Error) {
+	i := slices.Index(r.doubts, seq)
+	if i < 0 {
+		return
+	}
+	if r.doubts = slices.Delete(r.doubts, i, i+1); len(r.doubts) > 0 {
+		return
+	}
+	if r.maybe = false; r.to == 0 || !r.acts { // otherwise a newer attempt is on its way, and may yet run
+		g.fail(r, err)
+	}
 }
 
 // backOff tries again after a refusal: at once the first time, since a stale route is the usual reason.

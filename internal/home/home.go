@@ -62,6 +62,7 @@ type Home struct {
 	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
 	freeSessionsUntil time.Duration
+	repeatsDue        time.Duration // see mayWrite
 	horizon           horizon
 	heartbeatWait     time.Duration // of the last, in the leader's inbox
 	silentHosts       int
@@ -86,6 +87,7 @@ type actor struct {
 	session    *session
 	saved      uint64 // the last Save taken in this term
 	refused    bool   // one could not be taken, so the generation is being ended
+	dropped    bool   // its latest found no room, and will be repeated
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
 	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do

@@ -3,6 +3,7 @@ package home
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
@@ -13,6 +14,9 @@ import (
 // maxSaving bounds the bytes of the Saves that wait to commit, each with saveOverhead. Namespaces share it. It is half of what
 // makes a leader congested, or a host that writes faster than the disk would have every namespace's frames dropped.
 const maxSaving, saveOverhead = 8 << 20, 512
+
+// longestResend is a little longer than a host waits before it repeats a Save.
+const longestResend = 4 * time.Second
 
 const (
 	// Any number of first pages may be on their way at once, so they are smaller than the rest.
@@ -87,7 +91,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 			h.refuseSaves(a)
 			return
 		}
-		if !h.saving.Admits(namespace, maxSaving) {
+		if !h.mayWrite(a, namespace) {
 			h.t.Note("shed a message") // its host repeats it
 			return
 		}
@@ -128,6 +132,21 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		a.committing--
 		h.saving.Add(namespace, -weight)
 	})
+}
+
+// mayWrite reports whether there is room for an actor's Save among those that wait to commit. An actor that has been answered
+// saves again at once, and one whose Save was dropped only after seconds. So the first kind could take all the room that each
+// commit frees, for ever. Once the room has been full, half of it is kept for dropped Saves until they have been repeated.
+func (h *Home) mayWrite(a *actor, namespace string) bool {
+	switch {
+	case !h.saving.Admits(namespace, maxSaving):
+		a.dropped, h.repeatsDue = true, h.t.Now+longestResend
+	case a.dropped:
+		a.dropped = false
+	case h.t.Now < h.repeatsDue:
+		a.dropped = !h.saving.Admits(namespace, maxSaving/2)
+	}
+	return !a.dropped
 }
 
 // countSave raises the beat once in each batch that has a Save. The host hears that beat when its Save has committed, and

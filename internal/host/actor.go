@@ -67,6 +67,7 @@ type work struct {
 	admitted  usage
 	pending   callsByKey // those that are admitted, have an idempotency key, and are not yet released
 	outcalls  *outcalls  // of the running handler
+	pace      pace
 
 	load    *load
 	backlog backlog    // for the next Save

@@ -155,6 +155,7 @@ func (s *Shard) startNext(a *actor) bool {
 func (s *Shard) run(c *Call) {
 	s.setDeadline(c)
 	s.coverByTrial(c)
+	c.actor.work.pace.began = s.now
 	if c.actor.work.running = c; c.stream != nil {
 		s.offerStream(c)
 	} else {
@@ -213,6 +214,9 @@ func (s *Shard) settle(c *Call, reply []byte, err *wire.Error) {
 func (s *Shard) halt(c *Call) {
 	w := c.actor.work
 	w.running = nil
+	if !c.Hook {
+		w.pace.end(s.now)
+	}
 	if w.outcalls != nil {
 		s.dropOutcalls(w)
 	}
@@ -286,7 +290,14 @@ func (s *Shard) expire(a *actor) {
 		return c.effect
 	}
 	s.recallAgain(a)
-	w.queued.filter(keep)
+	w.queued.filter(func(c *Call) bool {
+		if !w.pace.tooLate(c, s.now) {
+			return keep(c)
+		}
+		s.fail(c, wire.Errorf(wire.CodeOverloaded, "too many calls are waiting for this actor"))
+		s.forget(c)
+		return false
+	})
 	w.held.filter(keep)
 	s.advance(a)
 }

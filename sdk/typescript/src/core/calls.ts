@@ -5,6 +5,7 @@ import type { Actor } from "./actor.js";
 import type { Bytes } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
+import { Pace } from "./pace.js";
 import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
@@ -15,6 +16,7 @@ const MAX_CHAIN = 16;
 const MAX_HELD_BYTES = 8 << 20;
 
 export const TIMED_OUT = new Failure("timeout", "the call ran out of time on the actor's host");
+const TOO_MANY = new Failure("overloaded", "too many calls are waiting for this actor");
 const KEY_REUSED = new Failure(
   "idempotency_key_reused",
   "this idempotency key was already used for a different request to this actor",
@@ -28,6 +30,7 @@ const KEY_IN_USE = new Failure("unavailable", "a different call with this idempo
 /** An actor's unanswered calls. Each passes from queued to its turn, or to recalling, and then to held. */
 export class Calls {
   readonly queued = new Queue<Call>();
+  readonly pace = new Pace();
   readonly #recalling = new Queue<Call>();
   readonly #held = new Queue<Call>();
   readonly #actor: Actor;
@@ -154,7 +157,11 @@ export class Calls {
       else this.drop(call, TIMED_OUT);
       return call.wrote;
     };
-    this.queued.retain(keep);
+    this.queued.retain((call) => {
+      if (!this.pace.tooLate(call, now)) return keep(call);
+      this.drop(call, TOO_MANY);
+      return false;
+    });
     this.#held.retain(keep);
     this.#recalling.retain((call) => {
       // A slot that has expired may be overwritten.
@@ -193,7 +200,7 @@ export class Calls {
   }
 
   #full(): Failure | undefined {
-    if (this.#admitted.full) return new Failure("overloaded", "too many calls are waiting for this actor");
+    if (this.#admitted.full) return TOO_MANY;
     if (this.#actor.shard.admitted.full) return new Failure("overloaded", "too many calls are waiting on its host");
     if (this.#actor.shard.host.outOfMemory) return new Failure("overloaded", "this actor's host is short of memory");
     return undefined;

@@ -178,6 +178,7 @@ export class Runner {
     const turn = new Turn(this.#actor, task, call, this.#now() + limit, expires);
     this.#actor.shard.host.pauses?.add(turn);
     this.#turn = turn;
+    this.#actor.calls.pace.begin(this.#actor.shard.host.now());
     task.prepare?.(turn);
     if (call?.request.stream) {
       call.stream = new Stream(turn, call, kind.streamIdleTimeout, () => this.#start(kind, turn));
@@ -309,6 +310,7 @@ export class Runner {
 
   #end(turn: Turn, failure: Failure | undefined): void {
     this.#turn = undefined;
+    if (turn.call) this.#actor.calls.pace.end(this.#actor.shard.host.now());
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
     this.#actor.locals?.endTurn(failure !== undefined);
