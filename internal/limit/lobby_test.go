@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"berth.dev/berth/internal/knownbug"
 )
 
 // visitor is a connection that tells its name when it is closed.
@@ -114,6 +118,42 @@ func TestAPeerDoesNotQueueWithStrangers(t *testing.T) {
 		}
 		if waited := time.Since(began); waited > 200*time.Millisecond {
 			t.Errorf("its links waited %v", waited)
+		}
+	})
+}
+
+// The flood's connections come back as soon as they have been served or turned away, and show nothing that honest ones do not.
+func TestNewcomersGetThroughAFloodOfHandshakesFromTheirOwnAddress(t *testing.T) {
+	knownbug.Expect(t, "handshake-flood-shuts-out-newcomers")
+	synctest.Test(t, func(t *testing.T) {
+		const flood, newcomers, patience = 6000, 50, 5 * time.Second
+		l := newLobby(func() int { return maxStrangers }, NewBudget(0.5))
+		connect := func() error {
+			s := l.Enter(visitor{address: "192.0.2.1"}, HandshakePrice, patience)
+			defer s.Leave()
+			return s.Pay(firstCredit)
+		}
+		var all sync.WaitGroup
+		var failed atomic.Int32
+		end := time.Now().Add(4 * patience)
+		for i := range flood {
+			all.Go(func() {
+				for time.Sleep(patience * time.Duration(i) / flood); time.Now().Before(end); {
+					_ = connect()
+				}
+			})
+		}
+		time.Sleep(patience)
+		for range newcomers {
+			time.Sleep(200 * time.Millisecond)
+			all.Go(func() {
+				if connect() != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		if all.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of %d honest newcomers were turned away", failed.Load(), newcomers)
 		}
 	})
 }
