@@ -27,6 +27,7 @@ A fixed rate would be wrong for most disks, while this bound lets each namespace
 
 **Cost.** A namespace has 8 MiB of Saves on their way to a shard's disk, where it could have about 16. Its neighbours' writes still wait behind those, since a shard has one log.
 Three or more namespaces that flood one after another can still make a leader congested until their first Saves have committed.
+The bound also let [some Saves starve](bug-dropped-save-starves.md).
 
 ## One user and its namespace's account
 
@@ -37,7 +38,7 @@ One narrowed token could hold all the memory for its namespace's large payloads,
 
 ## A flood of handshakes
 
-No design avoids this one. Until its handshake has been paid for, a connection has shown nothing but its source address. If a flood has the same address as honest newcomers, a node cannot tell them apart,
+This is [still open](bug-handshake-flood-shuts-out-newcomers.md). Until its handshake has been paid for, a connection has shown nothing but its source address. If a flood has the same address as honest newcomers, a node cannot tell them apart,
 and any order serves each newcomer with the same chance as each of the flood's connections: [three were measured](charging-before-parsing.md). Taking addresses from a balancer would help only until the flood has many of them.
 Connections that are open are not affected, and a newcomer that is turned away has sent no request, so it can safely try again.
 
