@@ -2,11 +2,13 @@ package actor_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -252,4 +254,31 @@ func TestServeSaysWhatIsWrong(t *testing.T) {
 			t.Errorf("got %v, want an error with %s", err, want)
 		}
 	}
+}
+
+// loaded is decoded as another value each time.
+type loaded struct {
+	N     int
+	count int64
+}
+
+var loads atomic.Int64
+
+func (l loaded) MarshalJSON() ([]byte, error) { return json.Marshal(l.N) }
+
+func (l *loaded) UnmarshalJSON(data []byte) error {
+	l.count = loads.Add(1)
+	return json.Unmarshal(data, &l.N)
+}
+
+func TestAStateWhoseDecoderDoesNotRepeatItselfCanBeReadAndWritten(t *testing.T) {
+	d := start(t, actor.Spec[loaded]{Name: "test", Methods: actor.Methods[loaded]{
+		"add": actor.JSON(func(_ *actor.Context, l *loaded, by int) (int, error) {
+			l.N += by
+			return l.N, nil
+		}),
+	}})
+	d.want(d.send("a", "add", "0"), "0")
+	d.want(d.send("a", "add", "2"), "2")
+	d.want(d.send("a", "add", "0"), "2")
 }

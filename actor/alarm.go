@@ -66,22 +66,22 @@ func (c *Context) CancelAlarm(name string) {
 }
 
 // Alarm returns an alarm that has yet to run. It sees the call's own writes.
-func (c *Context) Alarm(name string) (_ Alarm, ok bool) {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	if saved := c.shard.core.Alarm(c.call.View(), name); saved != nil {
-		return newAlarm(name, saved), true
-	}
-	return Alarm{}, false
+func (c *Context) Alarm(name string) (alarm Alarm, ok bool) {
+	c.read(func(call *host.Call) {
+		if saved := c.shard.core.Alarm(call, name); saved != nil {
+			alarm, ok = newAlarm(name, saved), true
+		}
+	})
+	return alarm, ok
 }
 
 // Alarms returns all that have yet to run, in the order in which they will.
 func (c *Context) Alarms() []Alarm {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
 	var alarms []Alarm
-	for _, name := range c.shard.core.AlarmNames(c.call.View()) {
-		alarms = append(alarms, newAlarm(name, c.shard.core.Alarm(c.call.View(), name)))
-	}
+	c.read(func(call *host.Call) {
+		for _, name := range c.shard.core.AlarmNames(call) {
+			alarms = append(alarms, newAlarm(name, c.shard.core.Alarm(call, name)))
+		}
+	})
 	return alarms
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 )
 
@@ -22,8 +23,8 @@ type referencePair struct {
 
 // altered says where a handler has left a value that would read back as another. Old is what the handler was given there, if anything.
 //
-// It passes over a value that the handler has not changed, and a field that it has left empty. Those are the type's own to set,
-// or one that stamps its version as it is encoded, or builds an index as it is decoded, could never be written.
+// It passes over a value that the handler has not changed. That is the type's own to set, or one that stamps its version
+// as it is encoded, or builds an index as it is decoded, could never be written.
 func (c comparison) altered(old, left, found reflect.Value) (path string, differs bool) {
 	if old.IsValid() && old.Type() != left.Type() {
 		old = reflect.Value{}
@@ -93,8 +94,7 @@ func (c comparison) alteredElement(old, left, found reflect.Value) (path string,
 }
 
 func (c comparison) alteredEntry(old, left, found reflect.Value) (path string, differs bool) {
-	kind := left.Type().Key().Kind()
-	mayHoldPointer := kind == reflect.Pointer || kind == reflect.Interface || kind == reflect.Struct // and so never equal a decoded key
+	var unmatched map[string][]entry
 	for key, value := range left.Seq2() {
 		var was reflect.Value
 		if old.IsValid() {
@@ -102,10 +102,23 @@ func (c comparison) alteredEntry(old, left, found reflect.Value) (path string, d
 		}
 		other := found.MapIndex(key)
 		if !other.IsValid() {
-			if mayHoldPointer {
-				continue
+			// A key that holds a pointer, as a time does, need not equal the one that it reads back as.
+			if unmatched == nil {
+				unmatched = unmatchedEntries(left, found)
 			}
-			return "", true
+			digest := digestOf(key, 0)
+			i := slices.IndexFunc(unmatched[digest], func(e entry) bool {
+				_, differs := comparison{}.altered(reflect.Value{}, key, e.key)
+				return !differs
+			})
+			if i < 0 {
+				return "", true
+			}
+			candidates := unmatched[digest]
+			if len(candidates) > 1 {
+				continue // nothing shows which of those that look alike is which
+			}
+			other = candidates[i].value
 		}
 		if path, differs := c.altered(was, value, other); differs {
 			return "[…]" + path, true // a key may be private, and the caller sees this
@@ -114,10 +127,62 @@ func (c comparison) alteredEntry(old, left, found reflect.Value) (path string, d
 	return "", false
 }
 
+type entry struct{ key, value reflect.Value }
+
+// unmatchedEntries returns those of found whose keys are not in left, by the digests of their keys.
+func unmatchedEntries(left, found reflect.Value) map[string][]entry {
+	entries := map[string][]entry{}
+	for key, value := range found.Seq2() {
+		if !left.MapIndex(key).IsValid() {
+			digest := digestOf(key, 0)
+			entries[digest] = append(entries[digest], entry{key, value})
+		}
+	}
+	return entries
+}
+
+// digestOf is the same for any two keys that altered takes for the same. It spares comparing each key with every other.
+func digestOf(key reflect.Value, pointers int) (digest string) {
+	const maxPointers = 3 // ends a cycle
+	if !key.IsValid() || pointers > maxPointers {
+		return ""
+	}
+	t := key.Type()
+	if instant := reflect.TypeFor[time.Time](); t.Kind() == reflect.Struct && t.ConvertibleTo(instant) {
+		return fmt.Sprint(key.Convert(instant).Interface().(time.Time).UnixNano())
+	}
+	if encode := libraryEncoding(t); encode != nil {
+		encoded, _ := encode(pointerTo(key).Interface()) // a key that fails matches no other
+		return string(encoded)
+	}
+	switch key.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		return digestOf(key.Elem(), pointers+1)
+	case reflect.Struct:
+		for i := range key.NumField() {
+			if field := t.Field(i); !isLeftOut(field) && !belongsToLibrary(field) && !isEmpty(key.Field(i)) {
+				digest += digestOf(readField(&key, i), pointers) + ","
+			}
+		}
+	case reflect.String:
+		return key.String()
+	default:
+		if key.CanInt() {
+			return fmt.Sprint(key.Int())
+		} else if key.CanUint() {
+			return fmt.Sprint(key.Uint())
+		}
+	}
+	return digest
+}
+
 func (c comparison) alteredField(old, left, found reflect.Value) (path string, differs bool) {
 	for i := range left.NumField() {
 		field := left.Type().Field(i)
-		if isLeftOut(field) || belongsToLibrary(field) || isEmpty(left.Field(i)) {
+		if isLeftOut(field) || belongsToLibrary(field) {
+			continue
+		}
+		if isEmpty(left.Field(i)) && (isEmpty(found.Field(i)) || old.IsValid() && isEmpty(old.Field(i))) {
 			continue
 		}
 		if path, differs := c.altered(readField(&old, i), readField(&left, i), readField(&found, i)); differs {
@@ -154,13 +219,8 @@ func sameLibraryValue(left, found reflect.Value) (same, known bool) {
 	if instant := reflect.TypeFor[time.Time](); t.Kind() == reflect.Struct && t.ConvertibleTo(instant) {
 		return left.Convert(instant).Interface().(time.Time).Equal(found.Convert(instant).Interface().(time.Time)), true
 	}
-	if t.PkgPath() == "" || isOwnPackage(t.PkgPath()) {
-		return false, false
-	}
-	encode := json.Marshal
-	if isBinaryLibraryType(t) {
-		encode = func(v any) ([]byte, error) { return v.(encoding.BinaryMarshaler).MarshalBinary() }
-	} else if !hasOwnEncoding(t) {
+	encode := libraryEncoding(t)
+	if encode == nil {
 		return false, false
 	}
 	if reflect.DeepEqual(left.Interface(), found.Interface()) || isEmpty(left) && isEmpty(found) {
@@ -169,6 +229,18 @@ func sameLibraryValue(left, found reflect.Value) (same, known bool) {
 	want, leftErr := encode(pointerTo(left).Interface())
 	got, foundErr := encode(pointerTo(found).Interface())
 	return leftErr == nil && foundErr == nil && bytes.Equal(want, got), true
+}
+
+// libraryEncoding returns nil unless a type is another module's, and has an encoding.
+func libraryEncoding(t reflect.Type) func(pointer any) ([]byte, error) {
+	switch {
+	case t.PkgPath() == "" || isOwnPackage(t.PkgPath()):
+	case isBinaryLibraryType(t):
+		return func(pointer any) ([]byte, error) { return pointer.(encoding.BinaryMarshaler).MarshalBinary() }
+	case hasOwnEncoding(t):
+		return json.Marshal
+	}
+	return nil
 }
 
 // isBinaryLibraryType reports whether a type is another module's, and has only a binary encoding, as url.URL has.

@@ -67,7 +67,7 @@ func (c Conn) Attach(attachment []byte) {
 
 // Attachment returns a copy of what was last attached.
 func (c Conn) Attachment() (attachment []byte) {
-	c.ctx.withCall(func(call *host.Call) { attachment = call.Attachment(c.id) })
+	c.ctx.read(func(call *host.Call) { attachment = call.Attachment(c.id) })
 	return attachment
 }
 
@@ -85,7 +85,7 @@ func (c *Context) Broadcast(m Message, except ...Conn) {
 
 // Conn returns the connection with an ID, and whether it is open.
 func (c *Context) Conn(id string) (conn Conn, open bool) {
-	c.withCall(func(call *host.Call) { open = call.Connected(id) })
+	c.read(func(call *host.Call) { open = call.Connected(id) })
 	return Conn{c, id}, open
 }
 
@@ -93,7 +93,7 @@ func (c *Context) Conn(id string) (conn Conn, open bool) {
 func (c *Context) Conns() iter.Seq[Conn] {
 	return func(yield func(Conn) bool) {
 		for id, ok := "", true; ok; {
-			c.withCall(func(call *host.Call) { id, ok = call.SeekConnection(id + "\x00") })
+			c.read(func(call *host.Call) { id, ok = call.SeekConnection(id + "\x00") })
 			ok = ok && yield(Conn{c, id})
 		}
 	}

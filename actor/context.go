@@ -38,6 +38,9 @@ const stateKey = ""
 // If the handler had returned, the host logs an error, and closes each socket that so lost a message. To act later, set an alarm.
 // Do not keep the pointer to the typed state either: a late change there is lost too. It is logged if it comes before the actor's
 // next handler, unless it only replaces a value in a map.
+//
+// A handler that runs on for 5 s after it was given up on loses its keys, alarms and connections, if its generation has ended
+// and its host is short of memory. A read of them then panics in a handler's goroutine, and never returns in any other.
 type Context struct {
 	shard *shard
 	call  *host.Call
@@ -145,20 +148,18 @@ func (c *Context) From(start string) iter.Seq2[string, []byte] {
 	}
 }
 
-func (c *Context) get(key string) ([]byte, bool) {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	return c.call.View().Get(key)
+func (c *Context) get(key string) (value []byte, ok bool) {
+	c.read(func(call *host.Call) { value, ok = call.Get(key) })
+	return value, ok
 }
 
 func (c *Context) put(key string, value []byte) {
 	c.write("Put", func(call *host.Call) { call.Put(key, value) })
 }
 
-func (c *Context) seek(from string) (string, []byte, bool) {
-	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
-	return c.call.View().Seek(from)
+func (c *Context) seek(from string) (key string, value []byte, ok bool) {
+	c.read(func(call *host.Call) { key, value, ok = call.Seek(from) })
+	return key, value, ok
 }
 
 // Deadline implements [context.Context].

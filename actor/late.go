@@ -1,11 +1,56 @@
 package actor
 
 import (
+	"errors"
+	"reflect"
+	"runtime"
 	"runtime/debug"
 	"time"
 
 	"berth.dev/berth/internal/host"
 )
+
+var errStateDropped = errors.New("actor: the handler was given up on, and its host has freed the state that it could read")
+
+// read never returns if the host has freed a hung handler's state, since the program may act on any answer outside Berth.
+//
+// A panic runs the handler's deferred calls and frees the rest of its memory. In a goroutine of the program's own it would
+// end the host. runtime.Goexit would let whoever waits for that goroutine go on as if it had found nothing. So that one waits.
+func (c *Context) read(use func(*host.Call)) {
+	var readable bool
+	c.withCall(func(view *host.Call) {
+		if readable = view.Readable(); readable {
+			use(view)
+		}
+	})
+	if readable {
+		return
+	}
+	if inHandler() {
+		panic(errStateDropped)
+	}
+	request := c.call.Request
+	c.shard.server.log.Error("a read will never return, because its handler was given up on and the state has been freed",
+		"key", request.Key, "method", request.Method, "stack", string(debug.Stack()))
+	select {}
+}
+
+// inHandler reports whether Context.handle is among the callers, and so would recover from a panic.
+func inHandler() bool {
+	handle := runtime.FuncForPC(reflect.ValueOf((*Context).handle).Pointer()).Name()
+	for depth, callers := 0, make([]uintptr, 64); ; depth += len(callers) {
+		n := runtime.Callers(depth, callers)
+		for frames, more := runtime.CallersFrames(callers[:n]), n > 0; more; {
+			var frame runtime.Frame
+			if frame, more = frames.Next(); frame.Function == handle {
+				return true
+			}
+		}
+		if n < len(callers) {
+			return false
+		}
+	}
+}
 
 // write makes a change as part of the handler's call, and reports whether it came after the handler had returned.
 //

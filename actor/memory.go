@@ -31,6 +31,7 @@ func (c *Config) completeMemory() error {
 func (s *server) watchMemory(cfg Config) {
 	s.monitor = memory.Watch(memory.Config{Budget: memory.Size(cfg.Memory), TuneCollector: cfg.TuneCollector})
 	s.cfg.OutOfMemory = func() bool { return s.monitor.Pressure() >= memory.Exhausted }
+	s.cfg.ShortOfMemory = func() bool { return s.monitor.Pressure() >= memory.High }
 }
 
 // memoryIsFull reports whether the host should be given no more actors.

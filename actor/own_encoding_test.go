@@ -2,10 +2,13 @@ package actor
 
 import (
 	"encoding/json"
+	"maps"
 	"math/big"
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -157,8 +160,108 @@ type level struct{ N int }
 func (l level) MarshalJSON() ([]byte, error) { return json.Marshal(struct{ N int }{max(l.N, 1)}) }
 
 func TestAnEncodingThatFillsAClearedFieldIsRefused(t *testing.T) {
-	knownbug.Expect(t, "own-encoding-trusted")
 	refuses(t, `{"N":5}`, func(l *level) { l.N = 0 }, "state.N")
+	refuses(t, `{"N":1}`, func(l *level) { l.N = 0 }, "state.N")
+	refuses(t, `[]`, func(l *[]level) { *l = append(*l, level{}) }, "state[0].N")
+	saves(t, `{"N":5}`, func(l *level) { l.N = 1 }, `{"N":1}`)
+}
+
+// allowance encodes no more as used than its limit.
+type allowance struct{ Used, Limit int }
+
+func (a allowance) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct{ Used, Limit int }{min(a.Used, a.Limit), a.Limit})
+}
+
+func TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused(t *testing.T) {
+	knownbug.Expect(t, "own-encoding-trusted")
+	refuses(t, `{"Used":5,"Limit":9}`, func(a *allowance) { a.Limit = 3 }, "state.Used")
+}
+
+// visits encodes whole seconds of its keys, and at most 9 of its values.
+type visits map[visit]int
+
+type visit struct {
+	at   time.Time
+	page *string
+}
+
+func (v visits) MarshalJSON() ([]byte, error) {
+	byPage := map[string][2]int64{}
+	for key, count := range v {
+		byPage[*key.page] = [2]int64{key.at.Unix(), int64(min(count, 9))}
+	}
+	return json.Marshal(byPage)
+}
+
+func (v *visits) UnmarshalJSON(data []byte) error {
+	var byPage map[string][2]int64
+	err := json.Unmarshal(data, &byPage)
+	*v = visits{}
+	for page, saved := range byPage {
+		(*v)[visit{time.Unix(saved[0], 0), &page}] = int(saved[1])
+	}
+	return err
+}
+
+func TestAnEncodingThatAltersAKeyWithAPointerIsRefused(t *testing.T) {
+	const saved = `{"a":[1,1]}`
+	refuses(t, saved, func(v *visits) { (*v)[visit{time.Unix(2, 5), new("b")}] = 1 }, "state")
+	refuses(t, saved, func(v *visits) { (*v)[visit{time.Unix(2, 0), new("b")}] = 10 }, "state[…]")
+	saves(t, saved, func(v *visits) { (*v)[visit{time.Unix(2, 0).UTC(), new("b")}] = 9 }, `{"a":[1,1],"b":[2,9]}`)
+	saves(t, saved, func(*visits) {}, "")
+}
+
+// team is decoded with its members in another order each time, and with the time. They refer back to it.
+type team struct {
+	Score    int
+	members  []*player
+	loadedAt time.Time
+	Rules    any `json:"-"`
+}
+
+type player struct {
+	name string
+	team *team
+}
+
+type savedTeam struct {
+	Score   int
+	Members map[string]bool
+}
+
+var teamsDecoded atomic.Int64
+
+var teamRules = map[string]int{}
+
+func (t *team) MarshalJSON() ([]byte, error) {
+	saved := savedTeam{t.Score, map[string]bool{}}
+	for _, m := range t.members {
+		saved.Members[m.name] = true
+	}
+	return json.Marshal(saved)
+}
+
+func (t *team) UnmarshalJSON(data []byte) error {
+	var saved savedTeam
+	err := json.Unmarshal(data, &saved)
+	turn := teamsDecoded.Add(1)
+	*t = team{Score: saved.Score, loadedAt: time.Unix(turn, 0), Rules: teamRules}
+	names := slices.Sorted(maps.Keys(saved.Members))
+	for i := range names {
+		t.members = append(t.members, &player{names[(i+int(turn))%len(names)], t})
+	}
+	return err
+}
+
+func TestADecoderMayGiveAnotherValueEachTime(t *testing.T) {
+	const members = `"Members":{"a":true,"b":true,"c":true,"d":true,"e":true}}`
+	const saved = `{"Score":1,` + members
+	saves(t, saved, func(*team) {}, "")
+	saves(t, saved, func(t *team) { t.Rules = nil }, "")
+	saves(t, saved, func(t *team) { t.Score++ }, `{"Score":2,`+members)
+	saves(t, `{"Score":1,"Members":{"a":true}}`, func(t *team) { t.members[0].name = "b" }, `{"Score":1,"Members":{"b":true}}`)
+	refuses(t, saved, func(t *team) { t.loadedAt = time.Unix(-1, 0) }, "state.loadedAt")
 }
 
 // roster builds an index of its names as it is decoded.

@@ -24,8 +24,8 @@ type Kind interface {
 //
 // The state is saved as JSON. A type with an unexported field, or an interface with methods, is refused unless that field is
 // tagged `json:"-"`. A call fails if its state would read back as another, as an int in an any or a string that is not UTF-8 would.
-// So would a value that one of the program's own MarshalJSON methods rounds, sorts or cuts short: the handler must do that itself.
-// An UnmarshalJSON must give the same value each time, so one that fills a slice from a map must sort it, or even reads may fail.
+// So would a value that the handler has made, changed or cleared, and that the program's own encoding rounds, reorders, cuts short
+// or fills in: the handler must do that itself. Such an encoding may still set a field that the handler has not changed.
 //
 // Fields of a saved state that S lacks are kept, as after a deploy is rolled back. A struct inside S that has such fields, at any
 // depth, can be read and removed. A call fails if it changes, moves or replaces one, or removes one and adds or changes another of
@@ -180,8 +180,9 @@ func withState[S any](method Method[S], zero []byte) handler {
 	}
 	layout := layoutFor[S]()
 	// If the zero S does not read back, a new actor that started with it would fail every call, or write at a read.
-	respelled, err := encodeChange(new(S), zero)
+	respelled, err := encodeChange(new(S), nil, zero)
 	decodeZero := respelled != nil || err != nil
+	decodesItself := hasOwnDecoder(reflect.TypeFor[S](), map[reflect.Type]bool{})
 	return func(ctx *Context, body []byte) ([]byte, error) {
 		watch := watchState[S](ctx, layout)
 		state := &watch.state
@@ -194,11 +195,15 @@ func withState[S any](method Method[S], zero []byte) handler {
 				return nil, fmt.Errorf("decoding the actor's state: %w", decodeError{err})
 			}
 		}
+		var given *S
+		if decodesItself {
+			given = copyGiven(state, before)
+		}
 		reply, err := method(ctx, state, body)
 		if err != nil {
 			return nil, err
 		}
-		after, err := encodeChange(state, before)
+		after, err := encodeChange(state, given, before)
 		if err != nil {
 			return nil, fmt.Errorf("the actor's state cannot be saved: %w", err)
 		}

@@ -18,7 +18,11 @@ import (
 // leaves is the one that the next handler finds, and that a program keeps the fields that only other programs know.
 
 // encodeChange returns what to save for a state that was decoded from saved, or nil if the handler has not changed it.
-func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
+// Given is from copyGiven, and may be nil if S has no decoder of its own.
+func encodeChange[S any](state, given *S, saved []byte) ([]byte, error) {
+	if given != nil && reflect.DeepEqual(state, given) {
+		return nil, nil
+	}
 	found := new(S)
 	if err := json.Unmarshal(saved, found); err != nil {
 		return nil, decodeError{err}
@@ -37,7 +41,7 @@ func encodeChange[S any](state *S, saved []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	old, changed := found, !bytes.Equal(before, after)
+	old, changed := cmp.Or(given, found), !bytes.Equal(before, after)
 	if changed {
 		after = keepUnknown(reflect.TypeFor[S](), saved, before, after)
 		if err := checkUnknown(reflect.TypeFor[S](), saved, before, after); err != nil {

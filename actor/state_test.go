@@ -54,7 +54,7 @@ func TestAProgramKeepsTheFieldsThatItDoesNotKnow(t *testing.T) {
 				t.Fatal(err)
 			}
 			test.change(&s)
-			got, err := encodeChange(&s, []byte(test.saved))
+			got, err := encodeChange(&s, nil, []byte(test.saved))
 			if err != nil || (got == nil) != (test.want == nil) || test.gone != "" && strings.Contains(string(got), test.gone) {
 				t.Fatalf("saved %s, %v", got, err)
 			}
@@ -104,7 +104,7 @@ func TestOnlyAStateThatReadsBackIsSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := new(state)
 			test.change(s)
-			_, err := encodeChange(s, zero)
+			_, err := encodeChange(s, nil, zero)
 			if (err == nil) != (test.refused == "") || err != nil && !strings.Contains(err.Error(), test.refused) {
 				t.Errorf("got %v; want a refusal of %q", err, test.refused)
 			}
@@ -133,8 +133,12 @@ func change[S any](t *testing.T, saved string, handler func(*S)) (string, error)
 	if err := json.Unmarshal([]byte(saved), s); err != nil {
 		t.Fatal(err)
 	}
+	var given *S
+	if hasOwnDecoder(reflect.TypeFor[S](), map[reflect.Type]bool{}) {
+		given = copyGiven(s, []byte(saved))
+	}
 	handler(s)
-	got, err := encodeChange(s, []byte(saved))
+	got, err := encodeChange(s, given, []byte(saved))
 	return string(got), err
 }
 

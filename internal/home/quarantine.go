@@ -158,7 +158,11 @@ func (s *session) mayBlame(evidenceAt time.Duration) bool {
 // findSuspects is called when a host is declared dead, before its session ends.
 func (h *Home) findSuspects(s *session) {
 	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.mayBlame(s.trial.heardAt) {
-		h.quarantine(a, s.trial)
+		if s.draining { // it had been told to end, and was most likely killed for taking too long. The next host can hold the trial
+			h.addSuspect(a.binding.Key, a.generation, maxSuspects)
+		} else {
+			h.quarantine(a, s.trial)
+		}
 	}
 	var keys []string
 	for _, a := range s.actors {

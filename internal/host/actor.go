@@ -241,6 +241,7 @@ func (s *Shard) evict(a *actor) {
 		s.reportUnsavedCloses(a)
 		s.disengage(a)
 	}
+	s.leaveToRunaways(a)
 	s.dropReceipts(a, never)
 	s.dropLocals(a)
 	a.setWatch(nil)

@@ -93,12 +93,20 @@ func (s *Shard) Alarm(c *Call, name string) *wire.Alarm {
 			return alarm
 		}
 	}
-	return s.alarms[c.actor][name]
+	return s.alarmsOf(c)[name]
+}
+
+// alarmsOf returns the actor's alarms, without the call's own writes.
+func (s *Shard) alarmsOf(c *Call) alarms {
+	if c.ended != nil {
+		return c.ended.alarms
+	}
+	return s.alarms[c.actor]
 }
 
 // AlarmNames lists the actor's alarms, in the order in which they will run.
 func (s *Shard) AlarmNames(c *Call) []string {
-	all := maps.Clone(s.alarms[c.actor])
+	all := maps.Clone(s.alarmsOf(c))
 	if c.alarms != nil {
 		all = all.with(c.alarms.writes)
 	}

@@ -36,6 +36,7 @@ type Call struct {
 	stream     *outflow
 	extended   time.Duration // how far pauses of the host have moved its deadline
 	view       *Call         // see View
+	ended      *endedState   // of a View whose generation has ended
 
 	attempts []attempt  // those not yet answered
 	first    [1]attempt // spares most calls an allocation
@@ -48,6 +49,12 @@ type Call struct {
 	release uint64        // the Save that must be acknowledged before its result leaves
 	ready   time.Duration // since when it has waited
 	next    *Call
+}
+
+// endedState is what a generation had besides its table.
+type endedState struct {
+	alarms  alarms
+	sockets *sockets
 }
 
 // attempt is where one answer goes.
@@ -140,6 +147,14 @@ func (c *Call) detach() {
 		own.writes, own.added, own.bytes = nil, 0, 0
 	}
 }
+
+// dropState leaves a handler that was given up on with a View that takes no writes, and cannot be read.
+func (c *Call) dropState() {
+	c.state, c.view = nil, &Call{Request: c.Request, actor: c.actor, err: errTurnOver()}
+}
+
+// Readable is false for the View of a hung handler whose state has been freed. Any answer to a read would then be wrong.
+func (c *Call) Readable() bool { return c.state != nil }
 
 func (c *Call) writable() bool { return c.detached || c.running() }
 

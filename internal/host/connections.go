@@ -28,7 +28,7 @@ func (c *Call) SeekConnection(from string) (id string, ok bool) {
 		return "", false
 	}
 	for {
-		id, _, ok = c.socket.connections.seekOver(&c.actor.sockets.connections, from)
+		id, _, ok = c.socket.connections.seekOver(&c.sockets().connections, from)
 		if !ok || c.Connected(id) {
 			return id, ok
 		}
@@ -43,7 +43,7 @@ func (c *Call) Attachment(id string) []byte {
 	}
 	value, _ := c.socket.connections.get(id)
 	if value == nil {
-		value, _ = c.actor.sockets.connections.get(id)
+		value, _ = c.sockets().connections.get(id)
 	}
 	return parseConnection(value).Attachment
 }
@@ -102,9 +102,17 @@ func (c *Call) post(post *wire.Post) {
 	}
 }
 
+// sockets returns the actor's, without the call's own writes.
+func (c *Call) sockets() *sockets {
+	if c.ended != nil {
+		return c.ended.sockets
+	}
+	return c.actor.sockets
+}
+
 // hasSockets reports whether the actor may have connections, and if so readies the call to change them.
 func (c *Call) hasSockets() bool {
-	if c.actor.sockets == nil {
+	if c.sockets() == nil {
 		return false
 	}
 	if c.socket == nil {
@@ -120,7 +128,7 @@ func (c *Call) entry(id string) *wire.Connection {
 	}
 	value, written := c.socket.connections.get(id)
 	if !written {
-		value, _ = c.actor.sockets.connections.get(id)
+		value, _ = c.sockets().connections.get(id)
 	}
 	if value == nil {
 		return nil

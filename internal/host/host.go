@@ -86,6 +86,8 @@ type Config struct {
 	Trials *TrialSlot
 	// OutOfMemory is optional. While it reports true, new calls are refused and no actor is loaded.
 	OutOfMemory func() bool
+	// ShortOfMemory is optional, and should report true well before that. While it does, hung handlers keep less: see runaways.
+	ShortOfMemory func() bool
 	// Overran is optional, and hears of each handler that runs out of time. Hung is too, and hears of an actor whose handlers
 	// run on long after they were given up on. Neither may block or call back into a Shard.
 	Overran func(*Call, *wire.Error)

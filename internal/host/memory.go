@@ -85,3 +85,5 @@ func (s *Shard) SleepIdle(now, idle time.Duration) {
 }
 
 func (s *Shard) outOfMemory() bool { return s.cfg.OutOfMemory != nil && s.cfg.OutOfMemory() }
+
+func (s *Shard) shortOfMemory() bool { return s.cfg.ShortOfMemory != nil && s.cfg.ShortOfMemory() }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/timer"
@@ -13,6 +14,8 @@ const (
 	longestGap = TickEvery * 3 / 2
 	// An actor is reported once handlers of its that were given up on have run on for this long.
 	hungAfter = 5 * time.Second
+	// While memory is short, such an actor waits after each further handler that is given up on, for twice as long each time.
+	firstHungWait, longestHungWait = time.Second, 10 * time.Minute
 )
 
 // setTime starts every event. It gives running handlers back the time in which the host did not run,
@@ -88,13 +91,22 @@ func (s *Shard) reportOverrun(c *Call, err *wire.Error) {
 
 // runaways are the handlers of one key, in any generation, that were given up on and have not returned.
 //
-// They are reported, and nothing is refused for them: they may never return, and only running the next
-// handler can show whether what they wait for works again.
+// They are reported, and no limit is set on them: they may never return, and only running the next handler can show
+// whether what they wait for works again. But each keeps memory. So that other actors are not refused for that,
+// they lose their state while memory is short, and their own actor runs its next ones ever more seldom.
 type runaways struct {
-	key   string
-	count int
-	timer timer.Timer
-	hung  *list.Element // in Shard.hung, once the timer has fired
+	key     string
+	count   int
+	readers []reader // those that can still read their state
+	timer   timer.Timer
+	hung    *list.Element // in Shard.hung, once the timer has fired
+
+	wait, waitUntil time.Duration
+}
+
+type reader struct {
+	call      *Call
+	givenUpAt time.Duration
 }
 
 // abandon counts a handler that is given up on until it returns.
@@ -117,11 +129,53 @@ func (s *Shard) abandon(c *Call) {
 		s.timers.Set(&r.timer, s.now+hungAfter)
 	}
 	r.count++
+	r.readers = append(r.readers, reader{c, s.now})
+	if r.hung == nil || !s.shortOfMemory() {
+		r.wait, r.waitUntil = 0, 0
+	} else if s.now >= r.waitUntil { // calls that were queued before the wait must not lengthen it
+		r.wait = min(max(2*r.wait, firstHungWait), longestHungWait)
+		r.waitUntil = s.now + r.wait
+	}
+}
+
+// waitsForHung reports whether an actor must take no call for now.
+func (s *Shard) waitsForHung(a *actor) bool {
+	r := s.runaways[a.key]
+	return r != nil && s.now < r.waitUntil && s.shortOfMemory()
+}
+
+// leaveToRunaways is called as a generation ends. Its handlers that run on must not find its alarms and connections gone.
+func (s *Shard) leaveToRunaways(a *actor) {
+	if r := s.runaways[a.key]; r != nil {
+		for _, reader := range r.readers {
+			if reader.call.actor == a {
+				reader.call.view.ended = &endedState{s.alarms[a], a.sockets}
+			}
+		}
+	}
+}
+
+// dropHungState frees the state of ended generations that only hung handlers keep, if memory is short.
+func (s *Shard) dropHungState() {
+	if s.hung.Len() == 0 || !s.shortOfMemory() {
+		return
+	}
+	for e := s.hung.Front(); e != nil; e = e.Next() {
+		r := e.Value.(*runaways)
+		r.readers = slices.DeleteFunc(r.readers, func(reader reader) bool {
+			drop := reader.call.actor.phase == over && s.now >= reader.givenUpAt+hungAfter
+			if drop {
+				reader.call.dropState()
+			}
+			return drop
+		})
+	}
 }
 
 func (s *Shard) runawayReturned(c *Call) {
 	c.runaway = false
 	r := s.runaways[c.actor.key]
+	r.readers = slices.DeleteFunc(r.readers, func(reader reader) bool { return reader.call == c })
 	if r.count--; r.count > 0 {
 		return
 	}

@@ -88,6 +88,8 @@ func (s *Shard) refuse(a *actor) *wire.Error {
 		return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting on this actor's host")
 	case s.outOfMemory():
 		return wire.Errorf(wire.CodeOverloaded, "this actor's host is short of memory")
+	case s.waitsForHung(a):
+		return wire.Errorf(wire.CodeOverloaded, "this actor's handlers do not return, and its host is short of memory")
 	}
 	return nil
 }

@@ -134,6 +134,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 func (s *Shard) Tick(now time.Duration) {
 	s.setTime(now)
 	s.eachBusy(s.expire)
+	s.dropHungState()
 	if s.drain != nil {
 		s.stopDue()
 	}

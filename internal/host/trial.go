@@ -80,6 +80,13 @@ type trial struct {
 	passed   bool
 	deadline time.Duration // of the wait for the home, or once it has begun, of its guaranteed length
 	sendAt   time.Duration
+	calledAt time.Duration // when that call's turn came
+}
+
+// streamedEnough reports whether the trial's call is a stream that has outlasted any other handler. Nothing repeats it,
+// and it may go on for minutes, in which any death of the host would be blamed on it.
+func (t *trial) streamedEnough(now time.Duration) bool {
+	return t.call != nil && t.call.stream != nil && t.call.stream.started && now >= t.calledAt+wire.MaxTimeout
 }
 
 // suspect takes what the home says of a generation that has just loaded.
@@ -129,7 +136,7 @@ func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
 // coverByTrial keeps a trial going until a call that starts in it has been answered, if that call needs one.
 func (s *Shard) coverByTrial(c *Call) {
 	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c, s.now) {
-		t.call, t.answered, t.tried = c, false, true
+		t.call, t.calledAt, t.answered, t.tried = c, s.now, false, true
 	}
 }
 
@@ -178,7 +185,7 @@ func (s *Shard) watchTrial(t *trial) {
 	case t.ended && s.now >= t.deadline:
 		s.freeSlot()
 	case t.ended:
-	case t.answered || a.work == nil || a.phase >= stopped:
+	case t.answered || t.streamedEnough(s.now) || a.work == nil || a.phase >= stopped:
 		t.ended, t.passed, t.deadline, t.sendAt = true, t.begun, s.now+firstTrialWait, 0
 	case s.now >= t.deadline:
 		cut := !t.begun

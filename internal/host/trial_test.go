@@ -70,6 +70,19 @@ func TestASuspectRunsWithoutATrialIfItsHomeIsSilent(t *testing.T) {
 	s.want("run a", "trial of id ends")
 }
 
+func TestALongStreamDoesNotStayOnTrial(t *testing.T) {
+	s := suspectStory(t)
+	s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute
+	s.stream("a")
+	s.hear(s.leader, s.trial)
+	if s.read(9); s.trial.Ended {
+		t.Fatal("a stream that kills its host soon would not be blamed")
+	}
+	if s.read(1); !s.trial.Ended || !s.trial.Passed || !s.running.Running() {
+		t.Fatalf("after 10 s of a stream, its trial is {%v}", s.trial)
+	}
+}
+
 func describeTrial(m *wire.Trial) string {
 	if m.Ended {
 		return "trial of " + m.Id + " ends"

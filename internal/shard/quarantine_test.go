@@ -358,6 +358,25 @@ func TestAHostThatAnOperatorCutOffHasNotDied(t *testing.T) {
 	s.wantCode(neighbour, "")
 }
 
+func TestAHostThatIsKilledWhileItDrainsCostsNoQuarantine(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(poison)
+	s.kill()
+	s.route(poison, 0)
+	s.try(s.host.woken, "add")
+	s.say(s.host, &wire.Heartbeat{Draining: true})
+	s.kill()
+	s.wantCode(poison, "")
+
+	// If it is poison after all, that costs only the next host.
+	if s.host.woken.Crashes == 0 {
+		t.Fatal("wrong verdict: the actor is no longer a suspect")
+	}
+	s.try(s.host.woken, "add")
+	s.kill()
+	s.wantCode(poison, wire.CodeUnavailable)
+}
+
 // Its process was told to end while it was paused, so its first word is its last.
 func TestAHostThatComesBackOnlyToLeaveDoesNotCountAsKilled(t *testing.T) {
 	s := newPoisonStage(t)

@@ -9,6 +9,9 @@ import type { Calls } from "./stubs.js";
  *
  * Nothing that is written or sent through it after the handler has returned takes effect. The host logs
  * an error, and closes each socket that so lost a message, with the code 1012. To act later, set an alarm.
+ *
+ * A handler that runs on for 5 s after it was given up on loses its state, keys, alarms and connections, if its
+ * generation has ended and its host is short of memory. A read of them then throws an AbortError.
  */
 export interface Context<S = undefined, A = undefined> {
   /** The typed state: this call's own copy, which is saved if it has changed. Nothing in it may change once the handler has returned. */

@@ -1,30 +1,87 @@
-import { equal } from "node:assert/strict";
+import { deepEqual, equal, ok, throws } from "node:assert/strict";
+import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
-import { actor } from "../src/index.js";
+import { actor, type Context } from "../src/index.js";
 import { EntrySchema, Order_Kind } from "../src/wire/messages.js";
-import { knownBug } from "./known-bug.js";
 import { Story } from "./story.js";
 
-knownBug("hung-handlers-keep-memory", "a hung handler does not keep the state of an ended generation", async () => {
-  let read = (): unknown => undefined;
+async function hangingStory() {
+  const hung: Context<{ n: number }>[] = [];
   const s = new Story(
     actor({
       name: "job",
+      state: { n: 1 },
+      sleepAfter: 86_400_000,
       methods: {
         hang(c) {
-          read = () => c.kv.get("unread");
+          hung.push(c);
           return new Promise<void>(() => {});
         },
+        work: () => 1,
       },
     }),
   );
   await s.lease();
-  await s.state([create(EntrySchema, { key: Buffer.from("uunread"), value: Buffer.from("1") })]);
+  await s.state(["ua", "ub"].map((key) => create(EntrySchema, { key: Buffer.from(key), value: Buffer.from("1") })));
+  const pass = async (milliseconds: number) => {
+    await s.wait(milliseconds);
+    await s.lease();
+    await s.wait(0);
+  };
   await s.call("hang");
+  return { s, hung, c: hung[0] as Context<{ n: number }>, pass };
+}
+
+test("a hung handler does not keep the state of an ended generation", async () => {
+  const { s, c, pass } = await hangingStory();
+  const scan = c.kv.scan()[Symbol.iterator]();
+  deepEqual([scan.next().value, c.state.n], [["a", 1], 1]);
+  s.shortOfMemory = true;
   await s.order(Order_Kind.EVICT);
-  let kept: unknown;
-  try {
-    kept = read();
-  } catch {} // to refuse the read is right too
-  equal(kept, undefined, "the generation has ended, and its handler still holds a value that it never read");
+  await pass(4900);
+  equal(c.kv.get("b"), 1, "it may be only slow");
+  await pass(100);
+  c.kv.put("b", 2);
+  const reads = [
+    () => c.kv.get("b"),
+    () => scan.next(),
+    () => c.state,
+    () => c.alarms.list(),
+    () => [...c.connections()],
+  ];
+  for (const read of reads) throws(read, { name: "AbortError" });
+});
+
+test("a hung handler keeps its state while its actor is here, or memory is ample", async () => {
+  const { s, c, pass } = await hangingStory();
+  s.shortOfMemory = true;
+  await pass(5000);
+  await pass(10_000);
+  s.shortOfMemory = false;
+  await s.order(Order_Kind.EVICT);
+  await pass(10_000);
+  equal(c.kv.get("b"), 1);
+});
+
+test("an actor whose handlers go on hanging cannot fill its host", async () => {
+  const { s, hung, pass } = await hangingStory();
+  const work = async () => {
+    await s.call("work");
+    return s.replies.at(-1)?.error?.code;
+  };
+  s.shortOfMemory = true;
+  for (const end = s.time + 3_600_000; s.time < end; ) {
+    await pass(5000);
+    await s.call("hang");
+  }
+  ok(hung.length <= 20, `${hung.length} handlers were started in an hour, and all hang`);
+  equal(await work(), "overloaded");
+  s.shortOfMemory = false;
+  equal(await work(), undefined);
+  s.shortOfMemory = true;
+  for (let i = 0; i < 120; i++) {
+    await pass(5000);
+    await work();
+  }
+  equal(await work(), undefined);
 });

@@ -6,6 +6,7 @@ import { type Host, TICK_EVERY } from "../src/core/host.js";
 import { Pacer } from "../src/core/pacer.js";
 import { Pauses } from "../src/core/pauses.js";
 import { Shard } from "../src/core/shard.js";
+import { Trials } from "../src/core/trials.js";
 import type { ActorDefinition } from "../src/definition.js";
 import { compile } from "../src/host/kind.js";
 import type { Log } from "../src/host/options.js";
@@ -22,12 +23,15 @@ export class Story {
   term = 1n;
   session = 1n;
   generation = 1n;
+  shortOfMemory = false;
   readonly shard: Shard;
   /** Every Save that the host has sent. */
   readonly saves: wire.Save[] = [];
   /** Every Reply and every Request that it has sent. */
   readonly replies: wire.Reply[] = [];
   readonly requests: wire.Request[] = [];
+  /** The last that it has sent. */
+  trial: wire.Trial | undefined;
   readonly #pauses = new Pauses(
     () => this.time,
     () => this.cpuTime,
@@ -44,6 +48,7 @@ export class Story {
       kinds: compile([definition], log),
       pacer: new Pacer(now),
       pauses: this.#pauses,
+      trials: new Trials(now),
       receipts: { left: 1000 },
       now,
       wall: now,
@@ -51,10 +56,12 @@ export class Story {
       send: (_node, _shard, message) => {
         this.#sent.push(message);
         if (message.$typeName === "berth.v1.Save") this.saves.push(message);
+        if (message.$typeName === "berth.v1.Trial") this.trial = message;
         if (message.$typeName === "berth.v1.Reply") this.replies.push(message);
         if (message.$typeName === "berth.v1.Request") this.requests.push({ ...message });
       },
     };
+    Object.defineProperty(host, "shortOfMemory", { get: () => this.shortOfMemory });
     this.shard = new Shard(host, 0);
     this.#key = `default/${definition.name}/k`;
   }
@@ -80,8 +87,8 @@ export class Story {
     );
   }
 
-  state(entries: wire.Entry[] = []) {
-    return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries }));
+  state(entries: wire.Entry[] = [], crashes = 0) {
+    return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries, crashes }));
   }
 
   call(

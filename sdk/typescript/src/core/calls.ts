@@ -196,6 +196,8 @@ export class Calls {
     if (this.#admitted.full) return new Failure("overloaded", "too many calls are waiting for this actor");
     if (this.#actor.shard.admitted.full) return new Failure("overloaded", "too many calls are waiting on its host");
     if (this.#actor.shard.host.outOfMemory) return new Failure("overloaded", "this actor's host is short of memory");
+    if (this.#actor.shard.runaways.waits(this.#actor.key))
+      return new Failure("overloaded", "this actor's handlers do not return, and its host is short of memory");
     return undefined;
   }
 

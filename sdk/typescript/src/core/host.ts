@@ -30,6 +30,8 @@ export interface Host {
   readonly pauses?: Pauses;
   /** While it is true, new calls are refused and no actor is loaded. */
   readonly outOfMemory?: boolean;
+  /** It is true well before that. While it is, hung handlers keep less: see Runaways. */
+  readonly shortOfMemory?: boolean;
   /** The clock of leases and deadlines, in milliseconds. */
   now(): number;
   /** Milliseconds since 1970. Only alarms use it. */

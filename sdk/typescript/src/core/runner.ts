@@ -201,7 +201,7 @@ export class Runner {
   #onReturn(turn: Turn, outcome: Outcome): void {
     turn.returned = true;
     if (turn.over) {
-      this.#actor.shard.runaways.returned(this.#actor.key);
+      this.#actor.shard.runaways.returned(turn);
       return;
     }
     this.#settle(turn, outcome);
@@ -210,9 +210,8 @@ export class Runner {
   }
 
   /** Counts a handler that is given up on, until it returns. */
-  #abandon({ call }: Turn): void {
-    const { shard, key, kind } = this.#actor;
-    if (call?.stream?.started !== false) shard.runaways.add(key, (handlers) => kind?.hung(key, handlers));
+  #abandon(turn: Turn): void {
+    if (turn.call?.stream?.started !== false) this.#actor.shard.runaways.add(turn);
   }
 
   /** Returns the time, once running handlers have been given back any pause up to it. */

@@ -118,6 +118,7 @@ export class Shard {
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */
   tick(): void {
     for (const actor of [...this.busy]) actor.expire();
+    this.runaways.dropState();
     this.#drain?.stopDue();
     // Without a lease, an outage would leave every actor asking to sleep, over and over.
     if (this.leased) this.timers.run(this.host.now());

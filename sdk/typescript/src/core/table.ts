@@ -118,11 +118,24 @@ export class Writes extends Table<Bytes | null> {
 
 /** An actor's entries as one handler sees them: with its own writes laid over. */
 export class Draft implements Entries {
-  readonly #base: Table<Bytes>;
+  #entries: Table<Bytes> | undefined;
   writes: Writes | undefined;
 
   constructor(base: Table<Bytes>) {
-    this.#base = base;
+    this.#entries = base;
+  }
+
+  /** From now on every read throws, even in a scan that has begun. Any answer would be wrong. */
+  drop(): void {
+    this.#entries = this.writes = undefined;
+  }
+
+  get #base(): Table<Bytes> {
+    if (this.#entries) return this.#entries;
+    throw new DOMException(
+      "the handler was given up on, and its host has freed the state that it could read",
+      "AbortError",
+    );
   }
 
   get(key: Bytes): Bytes | undefined {
@@ -131,6 +144,7 @@ export class Draft implements Entries {
   }
 
   set(key: Bytes, value: Bytes | null): void {
+    if (!this.#entries) return;
     this.writes ??= new Writes();
     this.writes.set(key, value);
   }

@@ -51,6 +51,8 @@ interface Trial {
   readonly method: string;
   /** The last to have needed it. */
   call?: Call | undefined;
+  /** When that call's turn came. */
+  calledAt?: number;
   /** The home knows of it. */
   begun: boolean;
   ended: boolean;
@@ -83,6 +85,7 @@ export class Trials {
     if (trial?.suspect === suspect && !trial.ended) {
       if (trial.begun && suspect.suspicious(call, task)) {
         trial.call = call;
+        trial.calledAt = now;
         suspect.tried = true;
       }
       return trial.begun;
@@ -130,7 +133,7 @@ export class Trials {
     const { suspect } = trial;
     if (trial.ended) {
       if (now >= trial.deadline) this.#current = undefined;
-    } else if (trial.call?.answered || !hasWork(suspect)) {
+    } else if (trial.call?.answered || streamedEnough(trial, now) || !hasWork(suspect)) {
       this.#end(trial, trial.begun);
     } else if (now >= trial.deadline && (!trial.begun || this.#waiting.size > 0 || now < this.#shortUntil)) {
       this.#end(trial, false);
@@ -165,6 +168,13 @@ export class Trials {
     this.#current = { suspect, number, method, begun: false, ended: false, passed: false, deadline, sendAt: 0 };
   }
 }
+
+/**
+ * Whether the trial's call is a stream that has outlasted any other handler. Nothing repeats it,
+ * and it may go on for minutes, in which any death of the host would be blamed on it.
+ */
+const streamedEnough = ({ call, calledAt = 0 }: Trial, now: number): boolean =>
+  call?.stream?.started === true && now >= calledAt + MAX_TIMEOUT;
 
 const hasWork = ({ actor }: Suspect): boolean => actor.phase !== "stopped" && actor.shard.busy.has(actor);
 

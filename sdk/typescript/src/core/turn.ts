@@ -53,6 +53,8 @@ export class Turn {
   lateWrites = 0;
   /** How many errors have escaped from the timers, promises and callbacks that its handler started. */
   uncaughtErrors = 0;
+  /** Frees what its handler's context has made of the state. */
+  onDropState: (() => void) | undefined;
 
   /** How far pauses of the host have moved its deadline. */
   extended = 0;
@@ -142,6 +144,13 @@ export class Turn {
     this.draft = new Draft(this.actor.storage.entries);
     this.posts = { list: [], bytes: 0 };
     this.sleepAfter = this.failure = undefined;
+  }
+
+  /** Frees all that a hung handler could read. */
+  dropState(): void {
+    this.draft.drop();
+    this.posts = { list: [], bytes: 0 };
+    this.onDropState?.();
   }
 
   end(why: Failure): void {

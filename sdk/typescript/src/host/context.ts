@@ -220,6 +220,9 @@ export class ActorContext implements Context<unknown, unknown> {
       const unsaved = saved === undefined ? [...this.#program.initialProperties] : [];
       const value = parseState(before, this.#program.initialState, unsaved);
       this.#state = { value, before, loaded: objectsIn(value), hasDefaults: saved === undefined || unsaved.length > 0 };
+      this.#turn.onDropState = () => {
+        this.#state = undefined;
+      };
       if (unsaved.length > 0) {
         trapAssignments(value as object, unsaved, () => {
           this.#assignedDefault = true;

@@ -57,6 +57,10 @@ export class Memory {
     this.#observer.observe({ entryTypes: ["gc"] });
   }
 
+  get high(): boolean {
+    return this.#live >= HIGH * this.limit;
+  }
+
   get tight(): boolean {
     return this.#live >= TIGHT * this.limit;
   }
@@ -67,7 +71,7 @@ export class Memory {
 
   /** Returns the fraction of the live memory that should be freed. It is 0 until the next collection. */
   takeExcess(): number {
-    const excess = this.#fresh && this.#live >= HIGH * this.limit ? 1 - (RELIEVED * this.limit) / this.#live : 0;
+    const excess = this.#fresh && this.high ? 1 - (RELIEVED * this.limit) / this.#live : 0;
     this.#fresh = false;
     return excess;
   }

@@ -100,6 +100,10 @@ class Server implements Host {
     return this.#memory.exhausted;
   }
 
+  get shortOfMemory(): boolean {
+    return this.#memory.high;
+  }
+
   send(node: number, shard: number, message: Message): void {
     this.#links.send(node, shard, message);
   }

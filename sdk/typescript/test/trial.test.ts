@@ -1,0 +1,21 @@
+import { deepEqual, equal, ok } from "node:assert/strict";
+import { test } from "node:test";
+import { actor } from "../src/index.js";
+import { Story } from "./story.js";
+
+test("a long stream does not stay on trial", async () => {
+  const s = new Story(actor({ name: "job", methods: { talk: () => new Promise<void>(() => {}) } }));
+  await s.lease();
+  await s.state([], 1);
+  await s.call("talk", { stream: true });
+  ok(s.trial);
+  await s.hear(s.trial);
+  for (let second = 0; second < 10; second++) {
+    equal(s.trial.ended, false);
+    await s.flow({ seq: 1n });
+    await s.lease();
+    await s.wait(1000);
+  }
+  deepEqual([s.trial.ended, s.trial.passed], [true, true]);
+  equal((await s.wait(100)).join(), "trial", "its stream goes on");
+});
