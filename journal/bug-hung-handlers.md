@@ -11,5 +11,5 @@ A handler that was given up on still saves nothing. Each overrun is logged. Once
 **Tests.** `TestAnActorOutlivesAnAlarmHookThatHangs`, `TestHandlersThatNeverReturnStopNoOtherActor` and `TestHandlersThatDoNotReturnAreReportedUntilTheyDo` in `internal/host`, twins in `overrun.test.ts`, and `hang` in `TestConformance`.
 The third replaces `TestRunawayHandlersAreBounded`, which demanded the refusal. `TestAHandlerStartsOnlyForAReaderAndUnderALease` now looks at the count itself. Both changes were checked independently.
 
-**Cost.** `Heartbeat` and `HostReport` have two more fields. Only the host's memory budget now bounds such handlers: each keeps its goroutine, its request and [its generation's state](bug-hung-handlers-keep-memory.md), and a host that they fill says `full` and sheds its actors like any other.
+**Cost.** `Heartbeat` and `HostReport` have two more fields. Only the host's memory budget now bounds such handlers: each keeps [its goroutine, its request and its typed state](bug-hung-handlers-keep-memory.md), and a host that they fill says `full` and sheds its actors like any other.
 Nothing bounds the processor time of Go handlers that spin for ever.

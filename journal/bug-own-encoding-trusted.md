@@ -9,16 +9,25 @@
 **The fix.** `actor/altered.go` compares the values themselves, unexported fields too. If a value that the handler changed would read back with another length, order or value, the call fails, saves nothing, and names the field.
 Times are compared as instants. A type of another module that has an encoding, such as `big.Int`, `json.RawMessage`, `net.IP` or `url.URL`, is compared by that encoding, since it may hold one value in several forms.
 
+That holds for a field that the handler has cleared, or left empty in a value that it has made: a flag with `omitempty` that a decoder sets by default is the usual case.
+It also holds for a map's key that has a pointer in it, which is matched with the decoded keys by its contents.
+
 **What is still open.** An encoding may still alter, with no error:
 
-- a field that the handler left empty, or a value that it did not change. To refuse those would refuse a type that stamps its version as it is encoded, or builds an index as it is decoded. Nothing tells the two apart;
-- what is inside a type of another module, and a map's key that is a struct, an interface or a pointer.
+- a value that the handler did not change, as one does that cuts `Used` down to a `Limit` that the handler has lowered. To refuse that would refuse every write of a type that stamps its version as it is encoded, or builds an index as it is decoded.
+  Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does;
+- what is inside a type of another module, whose fields the program can neither read nor tag.
 
-**Tests.** `TestAnEncodingThatDropsElementsIsRefused`, with a mutant, `TestAnEncodingThatGivesBackAnotherValueIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
-`TestAnEncodingThatFillsAClearedFieldIsRefused` is expected to fail.
+**Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
+`TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused` is expected to fail.
 
 **Found in review.** A map that the handler had not changed was refused if the decoder rebuilt it with as many keys, but other ones, as it does an index after a rename.
 It is now passed over, as any other unchanged value is. `TestADecoderMayRebuildAMapThatTheHandlerHasNotChanged` failed before.
 
-**The cost.** A write compares the state once more, and walks it again unless it reads back exactly. An encoding that sorts a slice, or keeps whole seconds of a time, now fails a call whose handler has not done that itself.
-A decoder that gives another value each time, as one does that fills a slice from a map or reads the clock, fails reads too, until it is made to repeat itself or the field is tagged `json:"-"`.
+A decoder that gives another value each time, as one does that fills a slice from a map or reads the clock, failed even reads. What the handler had been given was found by decoding again, so every difference was taken for its change.
+A type with a decoder of its own is now decoded twice before the handler runs, and if the two differ, the handler's value is copied (`actor/given.go`).
+`TestADecoderMayGiveAnotherValueEachTime` and `TestAStateWhoseDecoderDoesNotRepeatItselfCanBeReadAndWritten`, which has a mutant, failed before.
+
+**The cost.** A write compares the state once more, and walks it again unless it reads back exactly. If the type has a decoder of its own, every call compares once more, and a write decodes once more.
+An encoding that sorts a slice, or keeps whole seconds of a time, fails a call whose handler has not done that itself. A call that changes a slice may fail if the decoder gives that in any order.
+A handler that makes a new value of a type which stamps a version or builds an index must set that field itself, unless it is tagged `json:"-"`.
