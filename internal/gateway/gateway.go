@@ -80,7 +80,6 @@ type Gateway struct {
 	lines      map[string]*line // by key, for those with a call at a host
 	spareLines []*line
 	burst      burstBucket // of extra places, which the lines share
-	tickets    []uint64    // to be returned at the next Tick
 	tallies    Tallies
 	vitals     Vitals
 	valves
@@ -108,6 +107,7 @@ type request struct {
 	pin      string        // the actor that the caller named, or that an attempt may have reached
 	host     wire.Addr     // the last that it was sent to
 	maybe    bool          // some attempt may have taken effect
+	doubts   []uint64      // the numbers of those attempts
 	doubted  uint64        // the version whose successor such an attempt may have made
 	void     uint64        // attempts up to this one did nothing and never will: their actor is dead, or has fenced them off
 	learned  *wire.Binding // newer than what the local shard last said
@@ -192,7 +192,6 @@ func (g *Gateway) submit(now time.Duration, m *wire.Request, caller *Caller, don
 	}
 	if m.IdempotencyKey == "" && m.Op != wire.Op_GET_OR_CREATE {
 		m.IdempotencyKey = wire.NewID(g.Random)
-		done = g.acknowledging(done)
 	}
 	g.start(now, m, caller, done)
 }
@@ -248,7 +247,7 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.Transmit(wire.Frame{From: g.Self, To: from, Via: via, Shard: g.Shard, Body: reply})
 		})
 	case *wire.Reply:
-		if r := g.pending.get(m.Seq >> attemptBits); r != nil && g.mayAnswer(r, f.From, m) {
+		if r := g.pending.get(m.Seq >> attemptBits); r != nil && r.mayBeAnsweredBy(f.From) {
 			if f.From.IsHost() {
 				r.correct(m)
 			}
@@ -284,7 +283,6 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.routes.age(now)
 	g.review(now)
 	g.admitQueued()
-	g.sendTickets()
 	g.sockets.Tick()
 }
 
