@@ -139,10 +139,12 @@ func (w *world) addresses(dc string) (nodes []string) {
 	return nodes
 }
 
-func (w *world) client(dc string) *client.Client {
+func (w *world) client(dc string) (c *client.Client) {
 	w.Helper()
-	c, err := client.Dial(w.ctx, client.Config{Nodes: w.addresses(dc), CAFile: w.cluster.Manifest().CA})
-	w.must(err)
+	w.untilGreeted(func() (err error) {
+		c, err = client.Dial(w.ctx, client.Config{Nodes: w.addresses(dc), CAFile: w.cluster.Manifest().CA})
+		return err
+	})
 	w.Cleanup(func() { _ = c.Close() })
 	return c
 }

@@ -42,9 +42,7 @@ func securitySaveParties(t *testing.T, partiesEach int) {
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")
-	h, err := p.rawHost(token, "evil/a/m")
-	p.must(err)
-	states := p.wake(h, token, actors)
+	h, states := p.wake(token, actors, "evil/a/m")
 	p.wantServed("before the Saves", victim)
 
 	var parties []string
@@ -87,9 +85,7 @@ func TestAHostsLoadsCannotExhaustANodesMemory(t *testing.T) {
 	victim := p.tenant("victim", "")
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")
-	h, err := p.rawHost(token, "evil/a/m")
-	p.must(err)
-	states := p.wake(h, token, actors)
+	h, states := p.wake(token, actors, "evil/a/m")
 	for _, s := range states { // two pages each, of an honest size
 		entries := []*wire.Entry{{Key: []byte("u1"), Value: make([]byte, wire.PageBytes)}, {Key: []byte("u2"), Value: []byte("x")}}
 		if !h.save(s, &wire.Save{Entries: entries, StateBytes: wire.SizeOf(entries).State}, patience) {
@@ -129,9 +125,8 @@ func securityKeepPosts(t *testing.T, goesBack bool) {
 	p := securityStart(t, 1024)
 	p.sh(fmt.Sprintf("berth namespace create evil --dir cluster --limit state_bytes=%d --limit actor_bytes=%[1]d", quotaMiB<<20))
 	token := p.token("host", "evil")
-	h, err := p.rawHost(token, "evil/a/m")
-	p.must(err)
-	s := p.wake(h, token, 1)[0]
+	h, states := p.wake(token, 1, "evil/a/m")
+	s := states[0]
 
 	noise := make([]byte, 7<<20)
 	var number uint64
@@ -153,9 +148,8 @@ func securityKeepPosts(t *testing.T, goesBack bool) {
 	time.Sleep(50 * time.Second) // a post is trimmed within 40 s
 
 	// What a move would carry, and no compaction can free, is what the store still shows. A fresh host reads it as the actor's state.
-	h, err = p.rawHost(token, "evil/a/m")
-	p.must(err)
-	s = p.wake(h, token, 1)[0]
+	h, states = p.wake(token, 1, "evil/a/m")
+	s = states[0]
 	kept := 0
 	for from := []byte{wire.PostsPrefix}; len(from) > 0 && from[0] == wire.PostsPrefix; {
 		page := h.load(s, from)
@@ -202,7 +196,7 @@ func TestATenantsHostsCannotMakeADatacenterSeemDown(t *testing.T) {
 		methods = append(methods, fmt.Sprintf("evil/%0187d/m", i))
 	}
 	for range 70 {
-		p.until("a host connects", func() bool { _, err := p.rawHost(token, methods...); return err == nil })
+		p.rawHost(token, methods...)
 	}
 	time.Sleep(3 * time.Second)
 	p.wantServed("with the hosts connected", victim)
@@ -218,8 +212,7 @@ func TestAHostCannotFillANodesLog(t *testing.T) {
 	token := p.token("host", "evil")
 	began := time.Now()
 	for range 5 {
-		h, err := p.rawHost(token, "evil/a/m")
-		p.must(err)
+		h := p.rawHost(token, "evil/a/m")
 		time.Sleep(200 * time.Millisecond)
 		h.Send(wire.Frame{Body: &wire.Welcome{Error: strings.Repeat("\x01", 15<<20)}})
 		time.Sleep(2 * time.Second)
@@ -239,9 +232,7 @@ func TestAHostCannotCrashANode(t *testing.T) {
 	p := securityStart(t, 1024)
 	p.sh("berth namespace create evil --dir cluster")
 	token := p.token("host", "evil")
-	h, err := p.rawHost(token, "evil/a/m", "evil/a/"+wire.SocketMethod)
-	p.must(err)
-	p.wake(h, token, 1)
+	h, _ := p.wake(token, 1, "evil/a/m", "evil/a/"+wire.SocketMethod)
 
 	var first *wire.Request
 	h.mu.Lock()
@@ -292,7 +283,7 @@ func TestATenantsIdleHostsCannotStopANode(t *testing.T) {
 	methods := slices.Repeat([]string{"evil/a"}, 32_000)
 	connected := 0
 	for range hosts {
-		if _, err := p.rawHost(token, methods...); err == nil {
+		if _, err := p.dialHost(token, methods...); err == nil {
 			connected++
 		}
 		time.Sleep(50 * time.Millisecond)

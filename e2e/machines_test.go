@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/bench/report"
 )
@@ -26,11 +28,16 @@ func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
 	}
 	port := runInParallel(t)
 	w, dir := &world{T: t}, t.TempDir()
+	// If one machine fails before they have met, the others would wait a quarter of an hour for it.
+	ctx, stopAll := context.WithCancel(t.Context())
+	defer stopAll()
 	berth := func(args ...string) {
-		command := exec.CommandContext(t.Context(), binary, append([]string{"bench"}, args...)...)
-		command.Dir = dir
+		command := exec.CommandContext(ctx, binary, append([]string{"bench"}, args...)...)
+		command.Dir, command.WaitDelay = dir, 10*time.Second
+		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // so that it stops its node and host
 		if text, err := command.CombinedOutput(); err != nil {
 			t.Errorf("%v: %v\n%s", args, err, text)
+			stopAll()
 		}
 	}
 	const machines = "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5"

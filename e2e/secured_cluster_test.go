@@ -5,19 +5,23 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"berth.dev/berth/client"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/pki"
 	"berth.dev/berth/internal/provision"
@@ -156,7 +160,39 @@ type securityHost struct {
 	answer func(*wire.Request) *wire.Reply // optional; it returns nil for no answer
 }
 
-func (p *securityPlant) rawHost(token string, methods ...string) (*securityHost, error) {
+// untilGreeted repeats a dial unless it is refused for good: a greeting has only 1.5 s, and a node that has stalled refuses tenants for a moment.
+func (w *world) untilGreeted(dial func() error) {
+	w.Helper()
+	w.until("a node takes a connection", func() bool {
+		err := dial()
+		if err == nil {
+			return true
+		}
+		why := &wire.Error{Code: wire.CodeUnavailable}
+		if refusal, ok := errors.AsType[*transport.Refusal](err); ok {
+			why.Code = refusal.Code
+		} else if refusal, ok := errors.AsType[*client.Error](err); ok {
+			why.Code = refusal.Code
+		}
+		if !why.Retryable() {
+			w.Fatal(err)
+		}
+		w.Logf("dialling again after: %v", err)
+		return false
+	})
+}
+
+// rawHost connects a host, which never connects again if it loses that connection.
+func (p *securityPlant) rawHost(token string, methods ...string) (h *securityHost) {
+	p.Helper()
+	p.untilGreeted(func() (err error) {
+		h, err = p.dialHost(token, methods...)
+		return err
+	})
+	return h
+}
+
+func (p *securityPlant) dialHost(token string, methods ...string) (*securityHost, error) {
 	config, err := pki.ClientTLS(p.manifest.CA)
 	p.must(err)
 	hello := &wire.Hello{Role: wire.Hello_HOST, Addr: uint64(wire.HostAddr(rand.Uint64())), Token: token}
@@ -252,28 +288,53 @@ func (h *securityHost) load(s *wire.State, from []byte) *wire.State {
 	return nil
 }
 
-// wake creates so many actors named "a" by calling them, and returns the first page that the host has had of each.
-func (p *securityPlant) wake(h *securityHost, token string, count int) (states []*wire.State) {
-	c, err := p.dial(token)
-	p.must(err)
-	securityEach(count, 32, func(i int) {
-		for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			if _, err := c.Actor("evil", "a", strconv.Itoa(i)).Call(p.ctx, "m", nil); err == nil {
-				return
-			}
-		}
+// hostOfAll returns a host on which the actors named "a" of some keys are awake, having called each, so many at a time.
+// If the machine stalls for so long that the host loses its connection, it starts again with another.
+func (p *securityPlant) hostOfAll(token string, keysFor func(shards int) []string, atOnce int, methods ...string) (*securityHost, []string) {
+	var c *client.Client
+	p.untilGreeted(func() (err error) {
+		c, err = p.dial(token)
+		return err
 	})
-	p.must(c.Close())
+	defer c.Close()
+	for range 3 {
+		h := p.rawHost(token, methods...)
+		keys := keysFor(h.shards)
+		securityEach(len(keys), atOnce, func(i int) {
+			for end := time.Now().Add(patience); h.open.Err() == nil && !p.Failed(); time.Sleep(50 * time.Millisecond) {
+				if _, err := c.Actor("evil", "a", keys[i]).Call(p.ctx, "m", nil); err == nil {
+					return
+				} else if time.Now().After(end) {
+					p.Errorf("%.20s is not answered: %v", keys[i], err)
+				}
+			}
+		})
+		if p.Failed() {
+			p.FailNow()
+		}
+		if h.open.Err() == nil {
+			return h, keys
+		}
+		p.Log("the host lost its connection while its actors were being woken")
+	}
+	p.Fatal("the host keeps losing its connection")
+	return nil, nil
+}
+
+// wake returns a new host with so many actors named "a", and the first page that it has had of each.
+func (p *securityPlant) wake(token string, count int, methods ...string) (h *securityHost, states []*wire.State) {
+	var keys []string
+	for i := range count {
+		keys = append(keys, strconv.Itoa(i))
+	}
+	h, _ = p.hostOfAll(token, func(int) []string { return keys }, 32, methods...)
 	p.until("the host has every actor", func() bool {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		states = states[:0]
-		for _, s := range h.states {
-			states = append(states, s)
-		}
+		states = slices.Collect(maps.Values(h.states))
 		return len(states) == count
 	})
-	return states
+	return h, states
 }
 
 // securityEach calls do for 0 to count-1, so many at a time.

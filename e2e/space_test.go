@@ -230,13 +230,16 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 	f.call("mover", "add?home="+usWest, "", "1")
 	defer f.keepReading()()
 
+	// The files may grow until only the reserve is free, which is 384 MiB and a sixteenth of the files.
+	// All but 56 MiB of them must be state.
+	wantState := int64((size-384)*16/17-56) << 20
 	// Writes are refused now and then while garbage is being freed, so wait until they have been for a while.
 	lastRoom := time.Now()
 	full := func() bool {
 		if gauge("berth_disk_full", f.nodes...) > 0 {
 			f.Error("a node ran out of its reserve")
 		}
-		if gauge("berth_disk_refusing", f.nodes...) < 3 || f.awaitUsage("anything", func(wire.Use) bool { return true }).StateBytes < int64(size-448)<<20 {
+		if gauge("berth_disk_refusing", f.nodes...) < 3 || f.awaitUsage("anything", func(wire.Use) bool { return true }).StateBytes < wantState {
 			lastRoom = time.Now()
 		}
 		return f.Failed() || time.Since(lastRoom) > 3*time.Second

@@ -31,35 +31,6 @@ func securityKeys(count, length, shards int) (keys []string) {
 	return keys
 }
 
-// hostOfAll returns a host on which the actors of so many keys are awake. If the machine stalls for so long that the host
-// loses its connection, it starts again with another, since this kind of host does not dial twice.
-func (p *securityPlant) hostOfAll(token string, actors, keyLength int) (*securityHost, []string) {
-	c, err := p.dial(token)
-	p.must(err)
-	for range 3 {
-		h, err := p.rawHost(token, "evil/a/m")
-		p.must(err)
-		keys := securityKeys(actors, keyLength, h.shards)
-		securityEach(actors, 64, func(i int) {
-			for end := time.Now().Add(patience); h.open.Err() == nil && !p.Failed(); time.Sleep(50 * time.Millisecond) {
-				if _, err := c.Actor("evil", "a", keys[i]).Call(p.ctx, "m", nil); err == nil {
-					return
-				} else if time.Now().After(end) {
-					p.Errorf("%.20s is not answered: %v", keys[i], err)
-				}
-			}
-		})
-		if p.Failed() {
-			p.FailNow()
-		}
-		if h.open.Err() == nil {
-			return h, keys
-		}
-	}
-	p.Fatal("the host keeps losing its connection")
-	return nil, nil
-}
-
 func (p *securityPlant) panics(node int) int {
 	log, _ := os.ReadFile(p.logOf(node))
 	return bytes.Count(log, []byte("\npanic: "))
@@ -81,7 +52,8 @@ func securityDieOwing(t *testing.T, keyLength int) {
 	const actors = 8192
 	p := securityStart(t, 2048)
 	p.sh("berth namespace create evil --dir cluster")
-	h, keys := p.hostOfAll(p.token("host", "evil"), actors, keyLength)
+	keysFor := func(shards int) []string { return securityKeys(actors, keyLength, shards) }
+	h, keys := p.hostOfAll(p.token("host", "evil"), keysFor, 64, "evil/a/m")
 
 	// Its handlers hang, as when a database that they all use has stopped.
 	var owed sync.Map
