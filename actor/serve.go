@@ -93,9 +93,11 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 	s.eachShard(func(core *host.Shard, now time.Duration) { core.Drain(now, s.grace) })
 	patience, cancel := context.WithTimeout(s.values, s.grace)
 	defer cancel()
-	s.run(patience, func() bool { return s.awake() == 0 })
+	s.run(patience, s.drained)
 	if left := s.awake(); left > 0 {
 		s.log.Warn("the grace ended before every actor had stopped", "actors", left, "grace", s.grace)
+	} else if !s.drained() {
+		s.log.Error("the grace ended before every socket that lost a late send was closed", "grace", s.grace)
 	}
 
 	s.leave()
@@ -288,6 +290,12 @@ func (s *server) eachShard(event func(core *host.Shard, now time.Duration)) {
 func (s *server) admitted() bool {
 	all := s.allShards() != nil
 	s.eachShard(func(core *host.Shard, now time.Duration) { all = all && core.Patient(now) })
+	return all
+}
+
+func (s *server) drained() bool {
+	all := true
+	s.eachShard(func(core *host.Shard, _ time.Duration) { all = all && core.Drained() })
 	return all
 }
 

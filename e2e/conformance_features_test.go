@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/coder/websocket"
@@ -194,6 +195,26 @@ func tellKept(s *story) {
 	s.expectFrom(s.first, s.call(other, "sendKept", "", ""))
 	ada.closes(1012)
 	allHear("ada left with 1012", bob)
+}
+
+// A host is told to end while it cannot report a lost send, because the actor has no other. It stays until it has.
+func tellParting(s *story) {
+	parting := s.second("BERTH_HOST_GRACE=2m")
+	s.first.stop()
+	ada := s.visit("ada", 1)
+	ada.say("keep")
+	allHear("kept", ada)
+	abroad := s.host(s.next, euWest)
+	s.serves(abroad, euWest, "k")
+	s.change("POST", "k/move", `{"home": "eu-west"}`)
+	abroad.stop()
+	s.expectFrom(parting, s.call(unique(), "sendKept", "", ""))
+	slept := parting.said("slept")
+	parting.signal(syscall.SIGTERM)
+	s.until("the host drains", func() bool { return parting.said("slept") > slept })
+	s.host(s.next, euWest)
+	ada.closes(1012)
+	s.must(parting.ended())
 }
 
 type probeSocket struct {

@@ -28,7 +28,7 @@ var stories = map[string]func(*story){
 	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries,
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
-	"overrun": tellOverrun, "late": tellLate, "kept": tellKept,
+	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "blink": tellBlink, "limit": tellLimit,
 }
 

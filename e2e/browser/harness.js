@@ -1,6 +1,7 @@
 // Opens pages in a real browser, for a test that e2e/browser_test.go runs beside a cluster.
 //
 // A test fails if its page throws, breaks its security policy, or asks anything of another machine.
+// Set a page's losesItsNode if its sockets may fail to connect.
 // With BERTH_SCREENSHOTS set to a folder, screenshot() writes there.
 
 import assert from "node:assert/strict";
@@ -44,8 +45,8 @@ export async function open(browser, test, url, options = {}) {
   page.on("pageerror", (error) => wrongs.push(error.stack));
   page.on("console", (message) => {
     // A request that fails is logged too, and under faults some must.
-    if (message.type() === "error" && !message.text().startsWith("Failed to load resource"))
-      wrongs.push(message.text());
+    const failed = page.losesItsNode ? /^(Failed to load resource|WebSocket connection to)/ : /^Failed to load resource/;
+    if (message.type() === "error" && !failed.test(message.text())) wrongs.push(message.text());
   });
   page.on("request", (request) => {
     if (!["127.0.0.1", "localhost"].includes(new URL(request.url()).hostname))

@@ -161,12 +161,13 @@ async function harbourUnderFaults(t) {
   await screenshot(bob, "whiteboard-eu-west");
 }
 
+const scribble = (page, marks) =>
+  page.evaluate((marks) => {
+    const points = (n) => Array.from({ length: 200 }, (_, i) => [200.1 + n, 300.1 + i]);
+    for (let n = 0; n < marks; n++) globalThis.board.draw("#2456d6", 4, points(n));
+  }, marks);
+
 async function bigBoard(t) {
-  const scribble = (page, marks) =>
-    page.evaluate((marks) => {
-      const points = (n) => Array.from({ length: 200 }, (_, i) => [200.1 + n, 300.1 + i]);
-      for (let n = 0; n < marks; n++) globalThis.board.draw("#2456d6", 4, points(n));
-    }, marks);
   const ann = await enter(t, "mural", "us-east");
   await scribble(ann, 300); // over three pages
   await agree("mural", ann);
@@ -183,8 +184,44 @@ async function bigBoard(t) {
   assert.deepEqual(strokesOf(await agree("mural", ann, bob)), [bob.drawn]);
 }
 
+async function boardGoesBack(t) {
+  const ann = await enter(t, "tide", "us-west");
+  const bob = await enter(t, "tide", "eu-west");
+  await draw(ann, harbour.boat);
+  await agree("tide", ann, bob);
+  const { host } = await inspect("tide");
+  await Promise.all([draw(ann, harbour.sun), fault({ do: "kill", name: host })]);
+  await Promise.all([draw(ann, harbour.sea), click(bob, "Move it here")]);
+  await see(ann, "#home", "eu-west");
+  await draw(bob, harbour.lighthouse);
+  const kept = await agree("tide", ann, bob);
+  assert.deepEqual(strokesOf(kept), [ann.drawn, bob.drawn]);
+
+  const name = "eu-west-node-1";
+  await fault({ do: "snapshot", name });
+  await Promise.all([scribble(ann, 300), scribble(bob, 20)]); // more than a page has on their way at once, and fewer
+  await agree("tide", ann, bob);
+  bob.losesItsNode = true;
+  await fault({ do: "rollback", name });
+  for (const page of [ann, bob]) page.drawn = [];
+  await state(bob, "Reconnecting");
+  await draw(bob, harbour.beams); // while its node is down
+  await fault({ do: "start", name });
+  for (const page of [ann, bob]) await until(page, (b, n) => b.state === "live" && b.marks.length < n, kept.length + 300);
+  await draw(ann, harbour.birds);
+
+  // A newcomer never saw the lost marks, so the others must have rubbed them out.
+  const marks = await agree("tide", ann, bob, await enter(t, "tide", "us-east"));
+  assert.deepEqual(marks.slice(0, kept.length), kept);
+  assert.deepEqual(new Set(strokesOf(marks.slice(kept.length))), new Set([ann.drawn, bob.drawn]));
+  for (const page of [ann, bob]) await see(page, "#people", "3 here");
+}
+
 // Only the first uses eu-west, where the faults are.
 suite("the whiteboard", { concurrency: true }, () => {
   test("no stroke is lost or doubled by a cut, a move or the death of a host", harbourUnderFaults);
   test("a newcomer gets all of a big board while it grows, and a destroyed one starts afresh", bigBoard);
 });
+
+const skip = !process.env.BERTH_SOAK && "only in a soak";
+test("pages go on drawing, and agree, after a host's death, a move and a rollback", { skip }, boardGoesBack);

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -95,7 +96,8 @@ const (
 // lossReport tells an actor's next generation, on whichever host, of a send that was lost here. It is a call, so gateways find
 // the actor and wake it. It is repeated until the close has been saved, or the actor has no connections for good.
 type lossReport struct {
-	name     string // the actor's ID, and the recipients
+	to       string
+	except   []string
 	request  *wire.Request
 	again    bool // another send has been lost since the request left, and connections may have been made in between
 	patience time.Duration
@@ -106,20 +108,24 @@ func (s *Shard) reportLoss(a *actor, to string, except []string) {
 	if s.closed || !slices.Contains(a.kind.Methods, wire.SocketMethod) {
 		return
 	}
-	name := a.id + recipientsOf(to, except)
-	if s.reportsByName[name] == nil && len(s.reports) >= maxLossReports || len(name) > wire.MaxBody/2 {
-		to, except, name = "", nil, a.id+recipientsOf("", nil)
+	own, recipients := s.reportsByActor[a.id], recipientsOf(to, except)
+	if own[recipients] == nil && len(s.reports) >= maxLossReports || len(recipients) > wire.MaxBody/2 {
+		to, except, recipients = "", nil, recipientsOf("", nil)
 	}
-	if r := s.reportsByName[name]; r != nil {
+	if r := own[recipients]; r != nil {
 		r.again = true
 		return
 	}
 	event := &wire.SocketEvent{Kind: wire.SocketEvent_LOST_SEND, Connection: to, Except: except}
-	r := &lossReport{name: name, patience: outcallPatience, request: &wire.Request{
+	r := &lossReport{to: to, except: except, patience: outcallPatience, request: &wire.Request{
 		Op: wire.Op_CALL, Key: a.key, Id: a.id, Method: wire.SocketMethod, Body: wire.Marshal(event), Chain: []string{a.id},
 	}}
 	r.timer.Fire = func() { s.sendReport(r) }
-	s.reportsByName[name] = r
+	if own == nil {
+		own = make(map[string]*lossReport)
+		s.reportsByActor[a.id] = own
+	}
+	own[recipients] = r
 	s.sendReport(r)
 }
 
@@ -140,9 +146,30 @@ func (s *Shard) onReportAnswered(r *lossReport, err *wire.Error) {
 		r.patience = outcallPatience
 		s.timers.Set(&r.timer, s.now+r.patience)
 	case err == nil, code == wire.CodeStaleActor, code == wire.CodeStateLost:
-		delete(s.reports, r.request.Seq)
-		delete(s.reportsByName, r.name)
-		s.timers.Stop(&r.timer)
+		s.endReport(r)
+	}
+}
+
+func (s *Shard) endReport(r *lossReport) {
+	own := s.reportsByActor[r.request.Id]
+	if delete(own, recipientsOf(r.to, r.except)); len(own) == 0 {
+		delete(s.reportsByActor, r.request.Id)
+	}
+	delete(s.reports, r.request.Seq)
+	s.timers.Stop(&r.timer)
+}
+
+// closeReported has a generation that has just loaded take over this host's reports to its actor.
+// They would otherwise queue behind the calls that woke it, whose sends would reach a socket past the gap.
+func (s *Shard) closeReported(a *actor) {
+	own := s.reportsByActor[a.id]
+	if own == nil || a.lost {
+		return
+	}
+	for _, recipients := range slices.Sorted(maps.Keys(own)) {
+		r := own[recipients]
+		s.closeLate(a, r.to, r.except)
+		s.endReport(r)
 	}
 }
 

@@ -46,8 +46,8 @@ type Shard struct {
 	lastOutcall uint64
 	locals      map[*actor][]*local
 
-	reports       map[uint64]*lossReport // by the seq of its last attempt
-	reportsByName map[string]*lossReport
+	reports        map[uint64]*lossReport            // by the seq of its last attempt
+	reportsByActor map[string]map[string]*lossReport // by ID, and then by recipients
 
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
@@ -74,8 +74,8 @@ func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 		runaways: make(map[string]*runaways),
 		quotas:   make(map[string]*quota),
 
-		reports:       make(map[uint64]*lossReport),
-		reportsByName: make(map[string]*lossReport),
+		reports:        make(map[uint64]*lossReport),
+		reportsByActor: make(map[string]map[string]*lossReport),
 	}
 }
 
@@ -171,8 +171,11 @@ func (s *Shard) Close(now time.Duration) {
 	s.eachActor(s.evict)
 }
 
-// Awake counts the actors that the home may take to be here. A drain is complete when it is 0.
+// Awake counts the actors that the home may take to be here.
 func (s *Shard) Awake() int { return s.awake }
+
+// Drained reports whether a drain is complete. A host that ended with a lost send unreported would leave its socket open.
+func (s *Shard) Drained() bool { return s.awake == 0 && len(s.reports) == 0 }
 
 // Busy reports whether any actor has something under way.
 func (s *Shard) Busy() bool { return len(s.busy) > 0 || s.trials.active() }

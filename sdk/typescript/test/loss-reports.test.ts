@@ -1,6 +1,6 @@
 // A late send closes its socket, though the generation that could have done that has ended.
 
-import { deepEqual } from "node:assert/strict";
+import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { actor, type Connection } from "../src/index.js";
@@ -16,6 +16,7 @@ async function connected() {
       onConnect(_, connection) {
         kept = connection;
       },
+      onMessage: (_, connection) => connection.send("later"),
     }),
   );
   await s.socket({ kind: SocketEvent_Kind.CONNECT });
@@ -39,14 +40,15 @@ test("a send that is lost after its generation is reported until its close is sa
   await answer("unavailable");
   deepEqual(await pass(4000), ["request"]);
 
-  s.generation++;
-  await s.state(entries);
-  deepEqual(await s.hear({ ...(s.requests.at(-1) as Request), generation: s.generation }), ["save 1"]);
+  const { s: next } = await connected();
+  next.generation++;
+  await next.state(entries);
+  deepEqual(await next.hear({ ...(s.requests.at(-1) as Request), generation: next.generation }), ["save 1"]);
   deepEqual(
-    s.saves.at(-1)?.outbox?.posts.map(({ code }) => code),
+    next.saves.at(-1)?.outbox?.posts.map(({ code }) => code),
     [1012],
   );
-  deepEqual(await s.saved(1), ["reply 2: "]);
+  deepEqual(await next.saved(1), ["reply 2: "]);
   await answer();
   deepEqual(await pass(60_000), []);
 });
@@ -58,4 +60,32 @@ test("a late close outlives a generation that ends before it is saved", async ()
   deepEqual(await s.order(Order_Kind.EVICT), ["request"]);
   await answer("stale_actor");
   deepEqual(await pass(60_000), []);
+});
+
+test("a lost send is closed ahead of what the next generation here sends", async () => {
+  const { s, sendLate } = await connected();
+  const entries = s.saves[0]?.entries;
+  await s.order(Order_Kind.EVICT);
+  sendLate();
+  s.generation++;
+  await s.state(entries);
+  await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n });
+  deepEqual(
+    s.saves[1]?.outbox?.posts.map(({ code }) => code),
+    [1012],
+  );
+
+  // The report has been left to that generation, which ends before it has saved the close.
+  await s.order(Order_Kind.EVICT);
+  equal(s.requests.length, 2);
+});
+
+test("a drain waits for the report of a lost send", async () => {
+  const { s, answer, sendLate } = await connected();
+  await s.order(Order_Kind.EVICT);
+  sendLate();
+  s.shard.drain(60_000);
+  equal(s.shard.drained, false);
+  await answer();
+  equal(s.shard.drained, true);
 });

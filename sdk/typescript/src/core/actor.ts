@@ -10,7 +10,7 @@ import { Question } from "./question.js";
 import { Runner } from "./runner.js";
 import type { Shard } from "./shard.js";
 import { decodeSlot } from "./slots.js";
-import { reportUnsavedCloses } from "./sockets.js";
+import { closeReported, reportUnsavedCloses } from "./sockets.js";
 import { Storage } from "./storage.js";
 import { Table } from "./table.js";
 import { Suspect } from "./trials.js";
@@ -94,6 +94,7 @@ export class Actor implements Generation {
         this.phase = "serving";
         // With no hook for lost state, it goes on with older state, or with none, if an operator has accepted that.
         if (page.accepted && this.storage.lost && !this.kind?.hooks.has("$restore")) this.storage.settleLoss();
+        closeReported(this);
         this.calls.lastUsed = this.shard.host.now();
         this.doubtUntil = this.calls.lastUsed + ATTEMPT_LIFE;
         if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);

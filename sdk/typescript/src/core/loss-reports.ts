@@ -17,9 +17,10 @@ export interface Recipients {
   readonly except: string[];
 }
 
+const nameOf = ({ to, except }: Recipients) => [to, ...except].join("\0");
+
 interface Report {
-  /** The actor's ID, and the recipients. */
-  readonly name: string;
+  readonly recipients: Recipients;
   request: Request;
   /** Another send has been lost since the request left, and connections may have been made in between. */
   again: boolean;
@@ -32,7 +33,8 @@ interface Report {
  */
 export class LossReports {
   readonly #shard: Shard;
-  readonly #byName = new Map<string, Report>();
+  /** By ID, and then by the name of the recipients. */
+  readonly #byActor = new Map<string, Map<string, Report>>();
   /** By the seq of the last attempt. */
   readonly #bySeq = new Map<bigint, Report>();
 
@@ -40,12 +42,18 @@ export class LossReports {
     this.#shard = shard;
   }
 
+  get empty(): boolean {
+    return this.#bySeq.size === 0;
+  }
+
   add(actor: Actor, { to, except }: Recipients): void {
     const { key, id, kind } = actor;
     if (this.#shard.closed || !kind?.methods.has(SOCKET_METHOD)) return;
-    const name = [id, to, ...except].join("\0");
-    const earlier = this.#byName.get(name);
-    const tooMuch = this.#byName.size >= MAX_REPORTS || name.length > MAX_BODY / 2;
+    const recipients = { to, except };
+    const name = nameOf(recipients);
+    const own = this.#byActor.get(id) ?? new Map<string, Report>();
+    const earlier = own.get(name);
+    const tooMuch = this.#bySeq.size >= MAX_REPORTS || name.length > MAX_BODY / 2;
     if (earlier) {
       earlier.again = true;
     } else if (tooMuch && (to !== "" || except.length > 0)) {
@@ -54,8 +62,8 @@ export class LossReports {
       const event = create(SocketEventSchema, { kind: SocketEvent_Kind.LOST_SEND, connection: to, except });
       const body = toBinary(SocketEventSchema, event);
       const request = create(RequestSchema, { op: Op.CALL, key, id, method: SOCKET_METHOD, body, chain: [id] });
-      const report = { name, request, again: false, patience: PATIENCE };
-      this.#byName.set(name, report);
+      const report = { recipients, request, again: false, patience: PATIENCE };
+      this.#byActor.set(id, own.set(name, report));
       this.#send(report);
     }
   }
@@ -66,9 +74,22 @@ export class LossReports {
     if (!error && report.again) {
       report.patience = PATIENCE;
     } else if (!error || error.code === "stale_actor" || error.code === "state_lost") {
-      this.#bySeq.delete(seq);
-      this.#byName.delete(report.name);
+      this.#end(report);
     }
+  }
+
+  /** Ends the reports to an actor, and returns their recipients, which the caller must close. */
+  take(id: string): Recipients[] {
+    const reports = [...(this.#byActor.get(id)?.values() ?? [])];
+    for (const report of reports) this.#end(report);
+    return reports.map(({ recipients }) => recipients);
+  }
+
+  #end({ recipients, request }: Report): void {
+    const own = this.#byActor.get(request.id);
+    own?.delete(nameOf(recipients));
+    if (own?.size === 0) this.#byActor.delete(request.id);
+    this.#bySeq.delete(request.seq);
   }
 
   #send(report: Report): void {

@@ -71,9 +71,14 @@ export class Shard {
     return this.#leasedUntil - this.host.now();
   }
 
-  /** How many actors the home may take to be here. A drain is complete when it is 0. */
+  /** How many actors the home may take to be here. */
   get awake(): number {
     return this.#awake;
+  }
+
+  /** Whether a drain is complete. A host that ended with a lost send unreported would leave its socket open. */
+  get drained(): boolean {
+    return this.#awake === 0 && this.lossReports.empty;
   }
 
   /** With those that are over, and still remembered. */

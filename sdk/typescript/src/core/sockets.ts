@@ -179,6 +179,15 @@ function closeLate(storage: Storage, { to, except }: Recipients): boolean {
   return storage.commitLateClose(create(wire.PostSchema, { to, except, code: CLOSE_LOST, reason: LATE_REASON }));
 }
 
+/**
+ * Has a generation that has just loaded take over this host's reports to its actor.
+ * They would otherwise queue behind the calls that woke it, whose sends would reach a socket past the gap.
+ */
+export function closeReported({ id, shard, storage }: Actor): void {
+  if (storage.lost || storage.garbled) return;
+  for (const recipients of shard.lossReports.take(id)) closeLate(storage, recipients);
+}
+
 /** Sees that the closes for late sends outlive a generation that ends before it has saved them. */
 export function reportUnsavedCloses(actor: Actor): void {
   for (const post of actor.storage.unsavedPosts) {

@@ -116,8 +116,10 @@ class Server implements Host {
     this.#sendBeat(false);
     const { grace, log } = this.#settings;
     for (const shard of this.#shards) shard.drain(grace);
-    for (const limit = now() + grace; this.#awake > 0 && now() < limit; ) await sleep(10);
+    const drained = () => this.#shards.every((shard) => shard.drained);
+    for (const limit = now() + grace; !drained() && now() < limit; ) await sleep(10);
     if (this.#awake > 0) log.warn(`berth: the grace of ${grace} ms ended before ${this.#awake} actors had stopped`);
+    else if (!drained()) log.error("berth: the grace ended before every socket that lost a late send was closed");
 
     // The leases are given up before it says so, since the home then need not wait for them to lapse.
     for (const shard of this.#shards) shard.close();
