@@ -253,3 +253,30 @@ func TestServeSaysWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+// A reply waits for earlier writes to be saved, and the next handlers run meanwhile.
+func TestAReplyIsWhatItsHandlerReturnedThoughTheBufferIsUsedAgain(t *testing.T) {
+	buffer, goOn, ran := make([]byte, 1), make(chan struct{}), make(chan struct{}, 2)
+	d := start(t, tallies(actor.Methods[tally]{
+		"write": func(_ *actor.Context, t *tally, _ []byte) ([]byte, error) {
+			<-goOn
+			t.N++
+			return nil, nil
+		},
+		"echo": func(_ *actor.Context, _ *tally, body []byte) ([]byte, error) {
+			copy(buffer, body)
+			ran <- struct{}{}
+			return buffer, nil
+		},
+	}))
+	d.want(d.send("k", "add", "1"), "1")
+	d.send("k", "write", "")
+	a, b := d.send("k", "echo", "a"), d.send("k", "echo", "b")
+	d.do(func() { // the home answers no Save meanwhile
+		close(goOn)
+		<-ran
+		<-ran
+	})
+	d.want(a, "a")
+	d.want(b, "b")
+}

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"bytes"
 	"errors"
 	"runtime/debug"
 	"strings"
@@ -84,7 +85,7 @@ func (c *Context) handle() {
 		s.log.Warn("hook failed", "key", request.Key, "hook", request.Method, "error", err)
 	}
 	returned = true
-	c.finish(span, reply, problem)
+	c.finish(span, bytes.Clone(reply), problem) // the next handler may use its buffer again while it waits for a Save
 }
 
 func (c *Context) finish(span trace.Span, reply []byte, err *wire.Error) {

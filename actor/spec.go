@@ -87,7 +87,7 @@ type NoState = struct{}
 // Methods are a kind's methods, by name.
 type Methods[S any] map[string]Method[S]
 
-// Method handles a call, taking and returning raw bytes. It must not change the reply after returning it.
+// Method handles a call, taking and returning raw bytes. The reply is copied once it has returned.
 // Its caller sees an error's text under the code actor_error, unless the error wraps [ErrBadRequest].
 type Method[S any] func(ctx *Context, state *S, body []byte) (reply []byte, err error)
 

@@ -183,3 +183,28 @@ func TestNoAttemptAtAConnectCreates(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASocketRefusesATextThatANodeWouldTakeForAToken(t *testing.T) {
+	d, heard := newDatacenter(t, 1, exists), make(chan string, 1)
+	d.script(func(k knock) {
+		if conn, err := websocket.Accept(k.w, k.Request, nil); err == nil {
+			_, data, _ := conn.Read(t.Context())
+			heard <- string(data)
+			_ = conn.CloseNow()
+		}
+	})
+	socket, err := d.dial(t).Actor("default", "doc", "k").Connect(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = socket.Close() }() // the node has hung up
+	if err := socket.Send(t.Context(), client.Message{Data: []byte(wire.RefreshPrefix + "text"), Text: true}); !errors.Is(err, client.ErrBadRequest) {
+		t.Fatalf("a message that would never reach the actor gets %v", err)
+	}
+	if err := socket.Send(t.Context(), client.Message{Data: []byte(wire.RefreshPrefix + "bytes")}); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-heard; got != wire.RefreshPrefix+"bytes" {
+		t.Errorf("the node heard %q", got)
+	}
+}

@@ -278,7 +278,7 @@ func (r *request) abandon(code, detail string, cause error) {
 	r.finish(r.plan.Abandon(code, detail))
 }
 
-// finish leaves the result final, since a caller whose context has ended reads it without waiting for report.
+// finish leaves the result final, since it is read without the lock.
 func (r *request) finish(result *wire.Reply) {
 	if err := result.Error; err.Retryable() && !r.client.anyHealthy() {
 		if refusal := r.client.refusal.Load(); refusal != nil && refusal.Code != "" { // which is why there was no node to ask

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -75,9 +76,13 @@ func (c *Client) newSocket(ctx context.Context, conn *websocket.Conn, node *pres
 }
 
 // Send sends a message. It waits only while the actor is far behind. If ctx ends meanwhile, the Socket closes.
+// It refuses, with [ErrBadRequest], a text that starts with a zero byte and "berth-token ".
 func (s *Socket) Send(ctx context.Context, m Message) error {
 	kind := websocket.MessageBinary
 	if m.Text {
+		if bytes.HasPrefix(m.Data, []byte(wire.RefreshPrefix)) {
+			return &Error{Code: wire.CodeBadRequest, Detail: "a node would take this message for a token, and not pass it on"}
+		}
 		kind = websocket.MessageText
 	}
 	return closeError(ctx, s.conn.Write(ctx, kind, m.Data))

@@ -223,6 +223,9 @@ func tellFail(s *story) {
 	}
 	s.fails("fail", `"large"`, "too_large")
 	s.fails("fail", `"large, then drain"`, "too_large")
+	if a := s.ask("POST", "k/call/fail", `"unsavable"`, unique()); a.Status != http.StatusInternalServerError {
+		s.Fatalf("a handler whose state would not read back gets %d %s", a.Status, a.Body)
+	}
 	s.fails("fail", `{not json`, "bad_request")
 	s.fails("missing", "", "unknown_method")
 	s.until("a handler is cut off by its caller's timeout", func() bool {
@@ -254,6 +257,24 @@ func (s *story) failed(method, body, code string, headers ...string) answer {
 	s.call("k", "scan", `""`, `""`)
 	s.call("k", "get", "", `{"count":0,"log":""}`)
 	return a
+}
+
+// A program that is rolled back keeps the field that it does not know, through a read and a write.
+func tellFields(s *story) {
+	running := s.first
+	deploy := func(env ...string) {
+		next := s.second(env...)
+		running.stop()
+		running = next
+	}
+	deploy("PROBE_NEWER=1")
+	s.serves(running, s.dc, "k")
+	s.call("k", "extend", `"new"`, "")
+	deploy()
+	s.call("k", "get", "", "")
+	s.call("k", "add", "", "1")
+	deploy("PROBE_NEWER=1")
+	s.call("k", "get", "", `{"count":1,"log":"","added":"new"}`)
 }
 
 // Keys sort by their UTF-8, which UTF-16 does not, and a state of many pages loads whole.

@@ -31,6 +31,21 @@ func tellHang(s *story) {
 	})
 }
 
+// A handler that outlives its generation still sees its actor, and not an empty one.
+func tellLinger(s *story) {
+	s.call("k", "add", "", "1")
+	s.call("k", "put", `{"a": "x"}`, "")
+	s.until("a handler lingers", func() bool {
+		s.try("k", "linger", "", "Berth-Timeout-Ms", "300")
+		return s.first.said("holding") > 0
+	})
+	generation := s.call("k", "nap", "", "").generation()
+	s.first.await("slept")
+	s.until("the generation has ended", func() bool { return s.call("k", "get", "", "").generation() > generation })
+	s.first.signal(syscall.SIGUSR2)
+	s.first.await("sees 1 a=1;")
+}
+
 // A host stands still in the middle of a handler, for longer than its kind's limit.
 func tellBlink(s *story) {
 	s.first.stop()

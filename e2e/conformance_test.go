@@ -25,11 +25,11 @@ import (
 // So each language meets every fault, and must read all that the other saved.
 var stories = map[string]func(*story){
 	"kill": tellKill, "freeze": tellFreeze, "block": tellBlock, "pause": tellPause, "drain": tellDrain, "deploy": tellDeploy, "reschedule": tellReschedule, "move": tellMove,
-	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries,
+	"repeat": tellRepeat, "fail": tellFail, "entries": tellEntries, "fields": tellFields,
 	"abandon": tellAbandon, "reuse": tellReuse, "fence": tellFence,
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
-	"hang": tellHang, "blink": tellBlink, "limit": tellLimit,
+	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
 }
 
 func TestConformance(t *testing.T) {

@@ -26,6 +26,19 @@ type state struct {
 	Log   string `json:"log"`
 }
 
+// newerKind is a later deploy, whose state has one more field.
+func newerKind() actor.Kind {
+	type newer struct {
+		Count int    `json:"count"`
+		Log   string `json:"log"`
+		Added string `json:"added,omitempty"`
+	}
+	return actor.Spec[newer]{Name: os.Args[1], Methods: actor.Methods[newer]{
+		"get":    actor.JSON(func(_ *actor.Context, s *newer, _ none) (*newer, error) { return s, nil }),
+		"extend": actor.JSON(func(_ *actor.Context, s *newer, text string) (none, error) { s.Added = text; return none{}, nil }),
+	}}
+}
+
 type none = struct{}
 
 func main() {
@@ -38,7 +51,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	err = actor.Serve(ctx, actor.Config{}, actor.Spec[state]{
+	var kind actor.Kind = actor.Spec[state]{
 		Name:        os.Args[1],
 		CallTimeout: callTimeout,
 		Methods: actor.Methods[state]{
@@ -47,7 +60,7 @@ func main() {
 			"who":  actor.JSON(func(c *actor.Context, _ *state, _ none) (string, error) { return c.Subject(), nil }),
 			"pad":  actor.JSON(func(c *actor.Context, s *state, n int) (string, error) { s.add(c); return strings.Repeat("x", n), nil }),
 			"hold": actor.JSON(addAndHold), "block": actor.JSON(block), "fail": actor.JSON(fail),
-			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap,
+			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap, "linger": actor.JSON(linger),
 			"hang": hang, "crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray), "sendKept": actor.JSON(sendKept),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
 			"note": actor.JSON(note), "tell": actor.JSON(tell),
@@ -62,8 +75,11 @@ func main() {
 		},
 		OnStateLost: lost,
 		OnAlarm:     onAlarm, OnConnect: onConnect, OnMessage: onMessage, OnClose: onClose,
-	})
-	if err != nil {
+	}
+	if os.Getenv("PROBE_NEWER") != "" {
+		kind = newerKind()
+	}
+	if err := actor.Serve(ctx, actor.Config{}, kind); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -129,6 +145,8 @@ func fail(c *actor.Context, s *state, how string) (_ none, err error) {
 		for _, left := c.Get("failed"); left; _, left = c.Get("failed") {
 			c.Delete("failed")
 		}
+	case "unsavable":
+		s.Log = "\xff"
 	case "panic":
 		panic("a bug")
 	default:
@@ -140,6 +158,17 @@ func fail(c *actor.Context, s *state, how string) (_ none, err error) {
 func hang(*actor.Context, *state, []byte) ([]byte, error) {
 	fmt.Println("hanging")
 	select {}
+}
+
+// linger outlives its turn until SIGUSR2, and then says what it sees.
+func linger(c *actor.Context, s *state, _ none) (none, error) {
+	released, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR2)
+	defer stop()
+	fmt.Println("holding")
+	<-released.Done()
+	entries, err := scan(c, s, "")
+	fmt.Println("sees", s.Count, entries)
+	return none{}, err
 }
 
 // exitIf ends the host, as a fatal error would. Version 2 of the program is the one with the fix.

@@ -56,7 +56,7 @@ func (s *Session) send(ctx context.Context, a Action, method, suffix string, bod
 	}
 	header, body, err := s.do(ctx, request{method, "/v1" + a.path() + suffix, header, body})
 	if p, ok := errors.AsType[*Problem](err); ok && p.inDoubt() {
-		p.IdempotencyKey, p.ID = a.IdempotencyKey, cmp.Or(p.ID, a.ID)
+		p.ofActor, p.IdempotencyKey, p.ID = true, a.IdempotencyKey, cmp.Or(p.ID, a.ID)
 	}
 	generation, _ := strconv.ParseUint(header.Get("Berth-Generation"), 10, 64) // not every answer has one
 	return outcome{ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host"), Generation: generation}, body, err

@@ -42,7 +42,8 @@ type Problem struct {
 	ID             string `json:"id,omitempty"`
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 
-	cause error
+	ofActor bool // the request was an Action
+	cause   error
 }
 
 func problemIn(node string, response *http.Response, body []byte) error {
@@ -70,11 +71,13 @@ func (p *Problem) Error() string {
 	if !p.inDoubt() {
 		return text
 	}
-	if p.IdempotencyKey == "" { // it was not about an actor
-		return text + "\nIt may have taken effect, or may yet."
+	if text += "\nIt may have taken effect, or may yet."; !p.ofActor {
+		return text
 	}
-	return fmt.Sprintf("%s\nIt may have taken effect, or may yet. To repeat it safely, add --idempotency-key %s --id %s",
-		text, p.IdempotencyKey, cmp.Or(p.ID, "ID, with the ID that the actor had"))
+	if text += " To repeat it safely, add"; p.IdempotencyKey != "" {
+		text += " --idempotency-key " + p.IdempotencyKey
+	}
+	return text + " --id " + cmp.Or(p.ID, "ID, with the ID that the actor had")
 }
 
 // ExitCode is what the process should exit with.

@@ -30,6 +30,10 @@ function add(c: C): number {
   return ++c.state.count;
 }
 
+function scan(c: C, prefix: string): string {
+  return Array.from(c.kv.bytes.scan({ prefix }), ([key, value]) => `${key}=${value.length};`).join("");
+}
+
 async function hold(c: C, host: string | undefined): Promise<void> {
   if (host !== c.host) return;
   await new Promise((resolve) => {
@@ -91,6 +95,7 @@ const probe = actor({
     fail(c, how: string) {
       add(c);
       c.kv.put("failed", "");
+      if (how === "unsavable") return void Object.assign(c.state, { count: Number.NaN });
       if (!how.startsWith("large")) throw how === "panic" ? new TypeError("a bug") : new Error("no");
       c.kv.put("large", "x".repeat(3 << 20));
       while (how === "large, then drain" && c.kv.get("failed") !== undefined) c.kv.delete("failed");
@@ -98,6 +103,13 @@ const probe = actor({
     hang() {
       console.log("hanging");
       return new Promise<void>(() => {});
+    },
+    async linger(c) {
+      const released = once(process, "SIGUSR2");
+      console.log("holding");
+      await released;
+      const entries = scan(c, "");
+      console.log(`sees ${c.state.count} ${entries}`);
     },
     sendKept: () => kept?.send("late"),
     crash: () => exitIf(true),
@@ -115,8 +127,7 @@ const probe = actor({
         else c.kv.bytes.put(key, Buffer.from(value));
       }
     },
-    scan: (c, prefix: string) =>
-      Array.from(c.kv.bytes.scan({ prefix }), ([key, value]) => `${key}=${value.length};`).join(""),
+    scan,
     nap: (c) => c.sleepAfter(1),
     async *count(c, to: number) {
       const count = add(c);
@@ -206,4 +217,16 @@ const probe = actor({
   onClose: (c, connection, { code }) => c.broadcast(`${connection.attachment} left with ${code}`),
 });
 
-await serve([probe]);
+/** A later deploy, whose state has one more field. */
+const newer = actor({
+  name,
+  state: { count: 0, log: "" } as State & { added?: string },
+  methods: {
+    get: (c) => c.state,
+    extend(c, text: string) {
+      c.state.added = text;
+    },
+  },
+});
+
+await serve([process.env.PROBE_NEWER ? newer : probe]);
