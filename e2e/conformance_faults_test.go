@@ -223,7 +223,7 @@ func tellFail(s *story) {
 	}
 	s.fails("fail", `"large"`, "too_large")
 	s.fails("fail", `"large, then drain"`, "too_large")
-	if a := s.ask("POST", "k/call/fail", `"unsavable"`, unique()); a.Status != http.StatusInternalServerError {
+	if a := s.ask("POST", "k/call/fail", `"unsavable"`, unique()); a.Code != "actor_error" && a.Code != "actor_panic" {
 		s.Fatalf("a handler whose state would not read back gets %d %s", a.Status, a.Body)
 	}
 	s.fails("fail", `{not json`, "bad_request")

@@ -212,9 +212,16 @@ func tellParting(s *story) {
 	slept := parting.said("slept")
 	parting.signal(syscall.SIGTERM)
 	s.until("the host drains", func() bool { return parting.said("slept") > slept })
+	ended := make(chan error, 1)
+	go func() { ended <- parting.ended() }()
+	select {
+	case <-ended:
+		s.Fatal("the host has ended, though the close cannot have been saved")
+	case <-time.After(time.Second):
+	}
 	s.host(s.next, euWest)
 	ada.closes(1012)
-	s.must(parting.ended())
+	s.must(<-ended)
 }
 
 type probeSocket struct {

@@ -7,6 +7,11 @@ A caller whose context ended at that moment read the result meanwhile, and could
 
 **Fix.** The reason is put in as the result is set, under the lock (`client/pending.go: finish`).
 
-**Test.** Only that one, under the race detector, and only by chance. No test forces the order.
+**Test.** `TestAnErrorIsFinalBeforeItsLockIsReleased`, with a mutant.
 
 **Cost.** None.
+
+**A second race.** The same caller went on while another goroutine, which had just ended the request, still read its result to report it. A stream then wrote its own end into that result, so its span could get the wrong error.
+A caller now always waits for the report (`client/request.go: await`). `TestACallerGetsItsRequestOnlyOnceNobodyElseReadsIt` forces that order, and has a mutant.
+
+We read the rest of the client, and all that a Go handler reads without its shard's lock, for the same mistake. That found [one more](bug-host-reuses-reply-buffer.md).

@@ -9,3 +9,6 @@
 **Tests.** `examples/yjs/large-edit.test.ts`, and `whiteboard-page.test.ts` in the SDK's tests.
 
 **Cost.** A Yjs document that is near its limit is compacted more often.
+
+**In a browser.** The last test in `e2e/browser/whiteboard.test.js` has two people draw through a killed host, a move, and a rollback that loses 320 marks. Both pages must go on drawing, and show the same pixels as a newcomer's.
+It found nothing more. It runs in a soak: `BERTH_SOAK=1 go test ./e2e -run TestWhiteboard`.

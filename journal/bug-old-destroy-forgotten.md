@@ -18,3 +18,5 @@ An entry takes about 50 bytes, so such a key's binding grows to about 6.5 KB, un
 
 **What a review found.** A tenant that filled its key's list also had an operator's `berth actor destroy` refused, since the command makes up an idempotency key. If its user gave none, the command now
 repeats a destroy that was refused as `overloaded` without one (`TestADestroyWorksThoughItsKeyCanRememberNoMore`, and a mutant). The console still sends one, and shows the refusal.
+
+When `berth actor destroy` fell back to sending no idempotency key, and was then left in doubt, it did not say how to repeat safely. It now prints the `--id` (`TestADestroyWithNoKeyThatIsLeftInDoubtSaysHowToRepeatIt`, with a mutant).

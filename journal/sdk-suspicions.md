@@ -13,3 +13,31 @@ Saving at the first read lost for that reason, and a `Proxy` because `structured
 Go has no initial state but the zero value, which no deploy changes. Defaults that a type's own `UnmarshalJSON` sets are that program's to keep.
 
 **Named properties of an array are dropped silently.** That was fixed with [state-does-not-read-back](bug-state-does-not-read-back.md): the call fails. "An array with named properties is refused", in `storable.test.ts`, shows it.
+
+## Later doubts
+
+**The text of a library's own class of error reaches callers, in TypeScript.** It does, and stays so. Throwing an `Error` is the documented way to say no, as returning one is in Go, and `exceptions.test.ts` requires that of a program's own subclass.
+Libraries also throw plain errors, so the class tells nothing. A stack that starts in `node_modules` would, but not in a bundle, and a program that is itself installed there would lose all its messages. The SDK's README says to catch such errors.
+
+**With its own TLS configuration, the Go SDK does not watch its roots.** There is nothing to watch: it has no file, and a configuration in use must not change. A new connection would trust the same roots as the old one.
+The option `ca` in TypeScript is the same. `Config.TLS` and [the steps for replacing an authority](../docs/operations/certificates.md) say to restart.
+
+**A text that a node takes for a token is dropped, with its socket left open.** Both clients now [refuse to send one](bug-socket-drops-silently.md).
+
+## Where both SDKs are held to a fix
+
+| Fix | Story of `TestConformance` |
+|---|---|
+| inner-call-wrong-receipt | `resend`, `flush` |
+| answered-call-writes-later | `fence` |
+| ignored-writes-spin, exception-text-leaks, state-does-not-read-back | `fail` |
+| read-erases-fields | `fields` |
+| evicted-handler-sees-nothing | `linger` |
+| hung-handlers, pause-counts-as-overrun, call-timeout-ignored | `hang`, `blink`, `limit` |
+| socket-drops-silently | `late`, `kept`, `parting` |
+| lost-alarm-wakes-nobody | `loss` |
+
+One difference remains in `fail`: a state that would not read back is an `actor_error` in Go, and an `actor_panic` in TypeScript. Neither saves anything.
+
+That suite runs hosts. The two clients' retries are compared in `e2e/typescript_plan_test.go`, and a withdrawn root has `TestHostsAndClientsLeaveANodeWhoseRootIsWithdrawn`.
+An inner call's inquest, a reused buffer, and a close that precedes a wake on the same host have tests in each SDK instead, since they need an order of frames that real processes cannot be made to keep.
