@@ -6,6 +6,6 @@
 
 **Fix.** The reply is copied when its handler returns (`actor/shard.go: handle`).
 
-**Test.** `TestAReplyIsWhatItsHandlerReturnedThoughTheBufferIsUsedAgain` in `actor`, with a mutant.
+**Test.** `TestAReplyIsWhatItsHandlerReturnedThoughTheBufferIsUsedAgain` in `actor`, with a mutant. `reply-buffer.test.ts` holds TypeScript to the same.
 
 **Cost.** One copy of each reply.

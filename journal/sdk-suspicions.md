@@ -40,4 +40,5 @@ The option `ca` in TypeScript is the same. `Config.TLS` and [the steps for repla
 One difference remains in `fail`: a state that would not read back is an `actor_error` in Go, and an `actor_panic` in TypeScript. Neither saves anything.
 
 That suite runs hosts. The two clients' retries are compared in `e2e/typescript_plan_test.go`, and a withdrawn root has `TestHostsAndClientsLeaveANodeWhoseRootIsWithdrawn`.
-An inner call's inquest, a reused buffer, and a close that precedes a wake on the same host have tests in each SDK instead, since they need an order of frames that real processes cannot be made to keep.
+A reused buffer, and a close that precedes a wake on the same host, have a test in each SDK instead, since they need an order of frames that real processes do not keep.
+For that reason an inner call's inquest has no story either: it has `inner-call.test.ts`, and a Go host uses the Go client's own plan.

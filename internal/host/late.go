@@ -146,30 +146,25 @@ func (s *Shard) onReportAnswered(r *lossReport, err *wire.Error) {
 		r.patience = outcallPatience
 		s.timers.Set(&r.timer, s.now+r.patience)
 	case err == nil, code == wire.CodeStaleActor, code == wire.CodeStateLost:
-		s.endReport(r)
+		own := s.reportsByActor[r.request.Id]
+		if delete(own, recipientsOf(r.to, r.except)); len(own) == 0 {
+			delete(s.reportsByActor, r.request.Id)
+		}
+		delete(s.reports, r.request.Seq)
+		s.timers.Stop(&r.timer)
 	}
 }
 
-func (s *Shard) endReport(r *lossReport) {
-	own := s.reportsByActor[r.request.Id]
-	if delete(own, recipientsOf(r.to, r.except)); len(own) == 0 {
-		delete(s.reportsByActor, r.request.Id)
-	}
-	delete(s.reports, r.request.Seq)
-	s.timers.Stop(&r.timer)
-}
-
-// closeReported has a generation that has just loaded take over this host's reports to its actor.
-// They would otherwise queue behind the calls that woke it, whose sends would reach a socket past the gap.
+// closeReported has a generation that has just loaded post the closes that this host is reporting to its actor.
+// The reports may queue behind the calls that woke it, whose sends would reach a socket past the gap.
+// They go on all the same: if each eviction began a new one, a home that refused the Save would be asked again with no pause.
 func (s *Shard) closeReported(a *actor) {
 	own := s.reportsByActor[a.id]
 	if own == nil || a.lost {
 		return
 	}
 	for _, recipients := range slices.Sorted(maps.Keys(own)) {
-		r := own[recipients]
-		s.closeLate(a, r.to, r.except)
-		s.endReport(r)
+		s.closeLate(a, own[recipients].to, own[recipients].except)
 	}
 }
 

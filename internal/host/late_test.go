@@ -65,11 +65,14 @@ func TestALostSendIsClosedAheadOfWhatTheNextGenerationHereSends(t *testing.T) {
 		t.Fatalf("it first posts %v", posts)
 	}
 
-	// The report has been left to that generation, which ends before it has saved the close.
+	// That generation ends before it has saved the close. The report goes on, at its own pace.
 	s.inner = nil
-	if s.order(wire.Order_EVICT); s.inner.GetMethod() != wire.SocketMethod {
-		t.Fatalf("it reports %v", s.inner)
+	if s.order(wire.Order_EVICT); s.inner != nil {
+		t.Fatalf("it reports %v at once", s.inner)
 	}
+	s.skip()
+	s.pass(outcallPatience)
+	s.want("CALL " + testKey)
 }
 
 func TestADrainWaitsForTheReportOfALostSend(t *testing.T) {

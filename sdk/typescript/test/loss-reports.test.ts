@@ -63,7 +63,7 @@ test("a late close outlives a generation that ends before it is saved", async ()
 });
 
 test("a lost send is closed ahead of what the next generation here sends", async () => {
-  const { s, sendLate } = await connected();
+  const { s, pass, sendLate } = await connected();
   const entries = s.saves[0]?.entries;
   await s.order(Order_Kind.EVICT);
   sendLate();
@@ -75,9 +75,10 @@ test("a lost send is closed ahead of what the next generation here sends", async
     [1012],
   );
 
-  // The report has been left to that generation, which ends before it has saved the close.
+  // That generation ends before it has saved the close. The report goes on, at its own pace.
   await s.order(Order_Kind.EVICT);
-  equal(s.requests.length, 2);
+  equal(s.requests.length, 1);
+  deepEqual(await pass(4000), ["request"]);
 });
 
 test("a drain waits for the report of a lost send", async () => {

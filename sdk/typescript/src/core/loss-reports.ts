@@ -74,22 +74,16 @@ export class LossReports {
     if (!error && report.again) {
       report.patience = PATIENCE;
     } else if (!error || error.code === "stale_actor" || error.code === "state_lost") {
-      this.#end(report);
+      const own = this.#byActor.get(report.request.id);
+      own?.delete(nameOf(report.recipients));
+      if (own?.size === 0) this.#byActor.delete(report.request.id);
+      this.#bySeq.delete(seq);
     }
   }
 
-  /** Ends the reports to an actor, and returns their recipients, which the caller must close. */
-  take(id: string): Recipients[] {
-    const reports = [...(this.#byActor.get(id)?.values() ?? [])];
-    for (const report of reports) this.#end(report);
-    return reports.map(({ recipients }) => recipients);
-  }
-
-  #end({ recipients, request }: Report): void {
-    const own = this.#byActor.get(request.id);
-    own?.delete(nameOf(recipients));
-    if (own?.size === 0) this.#byActor.delete(request.id);
-    this.#bySeq.delete(request.seq);
+  /** Returns the recipients of each report to an actor. */
+  to(id: string): Recipients[] {
+    return Array.from(this.#byActor.get(id)?.values() ?? [], ({ recipients }) => recipients);
   }
 
   #send(report: Report): void {

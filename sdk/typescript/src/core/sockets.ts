@@ -180,12 +180,13 @@ function closeLate(storage: Storage, { to, except }: Recipients): boolean {
 }
 
 /**
- * Has a generation that has just loaded take over this host's reports to its actor.
- * They would otherwise queue behind the calls that woke it, whose sends would reach a socket past the gap.
+ * Has a generation that has just loaded post the closes that this host is reporting to its actor.
+ * The reports may queue behind the calls that woke it, whose sends would reach a socket past the gap.
+ * They go on all the same: if each eviction began a new one, a home that refused the Save would be asked again with no pause.
  */
 export function closeReported({ id, shard, storage }: Actor): void {
   if (storage.lost || storage.garbled) return;
-  for (const recipients of shard.lossReports.take(id)) closeLate(storage, recipients);
+  for (const recipients of shard.lossReports.to(id)) closeLate(storage, recipients);
 }
 
 /** Sees that the closes for late sends outlive a generation that ends before it has saved them. */
