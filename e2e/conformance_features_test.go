@@ -215,8 +215,8 @@ func tellParting(s *story) {
 	ended := make(chan error, 1)
 	go func() { ended <- parting.ended() }()
 	select {
-	case <-ended:
-		s.Fatal("the host has ended, though the close cannot have been saved")
+	case err := <-ended:
+		s.Fatalf("the host has ended (%v), though the close cannot have been saved", err)
 	case <-time.After(time.Second):
 	}
 	s.host(s.next, euWest)

@@ -45,7 +45,9 @@ export async function open(browser, test, url, options = {}) {
   page.on("pageerror", (error) => wrongs.push(error.stack));
   page.on("console", (message) => {
     // A request that fails is logged too, and under faults some must.
-    const failed = page.losesItsNode ? /^(Failed to load resource|WebSocket connection to)/ : /^Failed to load resource/;
+    const failed = page.losesItsNode
+      ? /^(Failed to load resource|WebSocket connection to)/
+      : /^Failed to load resource/;
     if (message.type() === "error" && !failed.test(message.text())) wrongs.push(message.text());
   });
   page.on("request", (request) => {

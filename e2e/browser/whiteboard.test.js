@@ -207,7 +207,8 @@ async function boardGoesBack(t) {
   await state(bob, "Reconnecting");
   await draw(bob, harbour.beams); // while its node is down
   await fault({ do: "start", name });
-  for (const page of [ann, bob]) await until(page, (b, n) => b.state === "live" && b.marks.length < n, kept.length + 300);
+  for (const page of [ann, bob])
+    await until(page, (b, n) => b.state === "live" && b.marks.length < n, kept.length + 300);
   await draw(ann, harbour.birds);
 
   // A newcomer never saw the lost marks, so the others must have rubbed them out.
