@@ -201,6 +201,7 @@ func tellKept(s *story) {
 func tellParting(s *story) {
 	parting := s.second("BERTH_HOST_GRACE=2m")
 	s.first.stop()
+	s.serves(parting, s.dc, "k")
 	ada := s.visit("ada", 1)
 	ada.say("keep")
 	allHear("kept", ada)
