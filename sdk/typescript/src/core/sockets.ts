@@ -179,6 +179,16 @@ function closeLate(storage: Storage, { to, except }: Recipients): boolean {
   return storage.commitLateClose(create(wire.PostSchema, { to, except, code: CLOSE_LOST, reason: LATE_REASON }));
 }
 
+/**
+ * Has a generation that has just loaded post the closes that this host is reporting to its actor.
+ * The reports may queue behind the calls that woke it, whose sends would reach a socket past the gap.
+ * They go on all the same: if each eviction began a new one, a home that refused the Save would be asked again with no pause.
+ */
+export function closeReported({ id, shard, storage }: Actor): void {
+  if (storage.lost || storage.garbled) return;
+  for (const recipients of shard.lossReports.to(id)) closeLate(storage, recipients);
+}
+
 /** Sees that the closes for late sends outlive a generation that ends before it has saved them. */
 export function reportUnsavedCloses(actor: Actor): void {
   for (const post of actor.storage.unsavedPosts) {
