@@ -10,12 +10,11 @@ A host whose methods did not fit has them tried again every 5 s, so it need not 
 
 **Tests.** `TestANamespaceCanAddAMethodAfterABadHostHasGone` and `TestARunningHostGetsItsMethodsListedOnceThereIsRoom`, in `internal/shard`.
 
-**Cost.** 16 bytes for each method of each session. In a namespace whose list is full, a method whose hosts are all down may be removed. For a day after a namespace's list was last full in a datacenter, a mistyped name or method fails there as `no_host`, after the request's whole time.
+**Cost.** 16 bytes for each method of each session. In a namespace whose list is full, a method whose hosts are all down may be removed. Once a namespace's list has been full in a datacenter, a mistyped name or method fails there as `no_host` for good, after the request's whole time.
 
 **What a review found.** A create, or a move, for a method that had been removed or left out got a final error, though its hosts were only down, or even running. The list now keeps a mark for a namespace that it has had no room for
 (`directory/catalog.go: overflowMark`), which is stored and sent to other datacenters as a method is. What is missing under a mark is refused as retryable. Calls, alarms and destroys of actors that exist go by sessions, and an orphan already got `no_host`.
 `TestAMethodThatHasMadeRoomIsNotRefusedForGood` shows it. `TestARunningHostGetsItsMethodsListedOnceThereIsRoom` demanded the final error, and now demands the retryable one.
 
-That mark never left, so the namespace's mistyped names stayed retryable for good. It now holds the shard's age at which a method last lacked room, and leaves a day later.
-A running host renews it, so a method that is still missing then has had no host for a day. It is refused as one that was never deployed, until a host brings it back.
-To remember exactly which methods were removed would take the room that they were removed to make. `TestAMistypedNameIsRefusedAgainADayAfterTheListWasLastFull` shows it, with a mutant.
+**Why the mark never leaves.** A mark that left a day after the list was last full was built, and not kept. A method that had been removed, and whose hosts were still down, then got a final error that was untrue.
+A slow, retryable answer to a mistyped name is the lesser harm. To remember exactly which methods were removed would take the room that they were removed to make.

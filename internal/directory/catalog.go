@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"berth.dev/berth/internal/kv"
 	"berth.dev/berth/internal/lead"
@@ -27,48 +26,12 @@ const (
 )
 
 // overflowMark is the entry that says that the catalog has had no room for some method of a namespace. It is stored and sent
-// as a method is. What is missing there may exist, so it is not refused with a final error.
+// as a method is, and never leaves. What is missing there may exist, so it is not refused with a final error.
 func overflowMark(namespace string) string { return namespace + "//" }
-
-func isOverflowMark(method string) bool { return method == overflowMark(wire.NamespaceOf(method)) }
-
-// A mark leaves once no method of its namespace has lacked room for overflowLife. A running host offers its methods
-// every few seconds, so one that is still missing has had no host for all that time.
-const overflowLife, renewOverflowEvery = 24 * time.Hour, time.Minute
-
-// renewOverflowMark stores a mark that is in the catalog, or is being added.
-func (d *Directory) renewOverflowMark(mark string) {
-	if last, ok := d.overflowed[mark]; !ok || d.t.Age() >= last+renewOverflowEvery {
-		d.overflowed[mark] = d.t.Age()
-		d.t.Write(kv.Put, lead.Catalog, mark, nil, binary.BigEndian.AppendUint64(nil, uint64(d.t.Age())))
-	}
-}
-
-func (d *Directory) sweepOverflowMarks() {
-	expired := map[string]bool{}
-	for _, mark := range slices.Sorted(maps.Keys(d.overflowed)) {
-		if d.t.Age() >= d.overflowed[mark]+renewOverflowEvery+overflowLife {
-			expired[mark] = true
-			delete(d.overflowed, mark)
-			d.catalogSize.remove(mark)
-			d.t.Write(kv.Delete, lead.Catalog, mark, nil, nil)
-		}
-	}
-	if len(expired) > 0 {
-		d.methods = slices.DeleteFunc(slices.Clone(d.methods), func(method string) bool { return expired[method] }) // the old list may be in a Renew
-		d.methodsSum = checksum(d.methods)
-	}
-}
 
 func (d *Directory) loadCatalog() {
 	d.catalogSize = catalogSize{byNamespace: map[string]int{}, users: map[string]int{}, inUse: map[string]int{}}
-	d.overflowed = map[string]time.Duration{}
-	d.t.Scan(lead.Catalog, "", nil, func(method, value []byte) bool {
-		if len(value) == 8 {
-			d.overflowed[string(method)] = time.Duration(binary.BigEndian.Uint64(value))
-		} else if isOverflowMark(string(method)) { // it was stored with no age
-			d.overflowed[string(method)] = d.t.Age()
-		}
+	d.t.Scan(lead.Catalog, "", nil, func(method, _ []byte) bool {
 		d.methods = append(d.methods, string(method))
 		d.catalogSize.add(string(method))
 		return true
@@ -117,11 +80,7 @@ func (d *Directory) Announce(methods []string) (rebuiltBytes int) {
 	add := func(method string) {
 		d.catalogSize.add(method)
 		added = append(added, method)
-		if isOverflowMark(method) { // a rejoin gets marks back among the methods
-			d.renewOverflowMark(method)
-		} else {
-			d.t.Write(kv.Put, lead.Catalog, method, nil, nil)
-		}
+		d.t.Write(kv.Put, lead.Catalog, method, nil, nil)
 	}
 	for _, method := range unknown {
 		if d.catalogSize.fits(method) {
@@ -135,9 +94,7 @@ func (d *Directory) Announce(methods []string) (rebuiltBytes int) {
 	}
 	fitted := added // sorted
 	for _, mark := range slices.Compact(marks) {
-		if has(d.methods, mark) || has(fitted, mark) {
-			d.renewOverflowMark(mark)
-		} else if d.catalogSize.total < maxCatalogBytes {
+		if !has(d.methods, mark) && !has(fitted, mark) && d.catalogSize.total < maxCatalogBytes {
 			add(mark)
 		}
 	}
@@ -186,12 +143,11 @@ func (d *Directory) MakeRoom(methods []string) (rebuiltBytes int) {
 		if fits() || c.inUse[namespace] == c.byNamespace[namespace] {
 			continue
 		}
-		mark := overflowMark(namespace)
-		if !has(d.methods, mark) { // it is shorter than any method that leaves
+		if mark := overflowMark(namespace); !has(d.methods, mark) { // it is shorter than any method that leaves
 			c.add(mark)
 			marks = append(marks, mark)
+			d.t.Write(kv.Put, lead.Catalog, mark, nil, nil)
 		}
-		d.renewOverflowMark(mark)
 		for _, method := range d.unused(namespace) {
 			if fits() {
 				break
@@ -268,16 +224,13 @@ func (c *catalogSize) use(method string, users int) {
 func (c *catalogSize) remove(method string) {
 	c.byNamespace[wire.NamespaceOf(method)] -= len(method)
 	c.total -= len(method) + methodOverhead
-	if isOverflowMark(method) {
-		c.use(method, -1)
-	}
 }
 
 func (c *catalogSize) add(method string) {
 	namespace, _, _ := wire.SplitKey(method)
 	c.byNamespace[namespace] += len(method)
 	c.total += len(method) + methodOverhead
-	if isOverflowMark(method) {
+	if method == overflowMark(namespace) {
 		c.use(method, 1)
 	}
 }
@@ -305,7 +258,7 @@ func (d *Directory) NeedMethod(dc wire.DC, key, method string) *wire.Error {
 	case named:
 		return wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", kind, method)
 	}
-	return wire.Errorf(wire.CodeUnknownName, "no host in %s is known to have run %s", d.name(dc), kind)
+	return wire.Errorf(wire.CodeUnknownName, "no host in %s has ever run %s", d.name(dc), kind)
 }
 
 // NeedHostVersion returns an error unless another datacenter has lately had a host for the key of that version or higher.

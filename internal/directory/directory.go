@@ -74,7 +74,6 @@ type Directory struct {
 	methods     []string // the catalog: what hosts of this datacenter have announced, sorted
 	methodsSum  uint64
 	catalogSize catalogSize
-	overflowed  map[string]time.Duration // by overflowMark: the shard's age when it was last renewed
 	namespaces  namespaces
 	hold        *wire.Binding // under holdKey, or nil; replaced and never changed
 }
@@ -121,7 +120,6 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	d.t.Every(renewEvery, d.surveyAfterLosses)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
-	d.t.Every(trimEvery, d.sweepOverflowMarks)
 }
 
 // Serving reports whether the shard may vote. If not, it is rejoining.

@@ -15,7 +15,7 @@ type Table byte
 const (
 	States     Table = 'a' // ID, generation of the copy, the actor's own key → its value
 	Bindings   Table = 'b' // key → Record: its last decided version
-	Catalog    Table = 'c' // "namespace/name/method" → nothing, and "namespace//" → the Age at which it last had no room
+	Catalog    Table = 'c' // "namespace/name/method" → nothing
 	Feed       Table = 'f' // position → Binding: what other datacenters must hear of
 	Progress   Table = 'g' // one Progress: how this shard stands with the other datacenters. See also Term.Beat and Term.SkipBeats
 	Arrivals   Table = 'i' // key → Arrival: a move to here that is not yet decided

@@ -300,37 +300,3 @@ func TestAMethodThatHasMadeRoomIsNotRefusedForGood(t *testing.T) {
 	s.run(3 * time.Second)
 	check("under the next leader")
 }
-
-func TestAMistypedNameIsRefusedAgainADayAfterTheListWasLastFull(t *testing.T) {
-	s := newBackupStage(t)
-	s.onRing = func(*host, *wire.Ring) {}
-	overflow := func(host uint64) {
-		var junk []string
-		for i := range 2800 {
-			junk = append(junk, fmt.Sprintf("default/junk/%s%d%04d", strings.Repeat("x", 79), host, i))
-		}
-		s.deliver(wire.Frame{From: wire.HostAddr(1000 + host), To: wire.LeaderAddr(0), Body: &wire.Heartbeat{Methods: junk, AskedAt: int64(s.now)}}, tick)
-		s.run(20 * time.Second)
-	}
-	after := func(wait time.Duration, want string) {
-		t.Helper()
-		s.now += wait
-		s.run(20 * time.Second)
-		for range 2 {
-			for _, asked := range []wire.DC{dcA, dcB} {
-				if err := s.leaders[asked].dir.NeedMethod(dcA, "default/mistyped/k", ""); err.GetCode() != want {
-					t.Fatalf("%v later, a mistyped name gets %v; want %s", wait, err, want)
-				}
-			}
-			s.changeLeader(dcA)
-			s.run(10 * time.Second)
-		}
-	}
-	overflow(0)
-	after(23*time.Hour, wire.CodeNoHost)
-	overflow(1)
-	after(23*time.Hour, wire.CodeNoHost)
-	after(2*time.Hour, wire.CodeUnknownName)
-	overflow(2)
-	after(0, wire.CodeNoHost)
-}
