@@ -132,6 +132,7 @@ func drawReply(random *rand.Rand) *wire.Reply {
 		if code == wire.CodeUnavailable {
 			reply.Error.Fence = drawOne[uint64](random, 0, 0, 7, 1<<60+1)
 		}
+		reply.Error.EndsDoubt = code == wire.CodeDiskFull && !reply.Error.Maybe && reply.Generation != 0
 	}
 	return reply
 }

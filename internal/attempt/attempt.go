@@ -141,7 +141,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	req.Id, req.Home, req.Method, req.Body = p.pin, in.Home, in.Method, in.Body
 	req.IdempotencyKey, req.KeepReceipt, req.NoCreate = in.IdempotencyKey, in.KeepReceipt, in.NoCreate
 	req.Version, req.Stream = p.version, in.Stream
-	req.Repeat, req.Fence = p.op == wire.Op_CALL && (p.maybe || in.Repeat), p.fence
+	req.Repeat, req.Fence = (p.op == wire.Op_CALL || p.op == wire.Op_GET_OR_CREATE) && (p.maybe || in.Repeat), p.fence
 }
 
 // Answered takes the gateway's reply to the last attempt. If the gateway is

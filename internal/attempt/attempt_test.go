@@ -26,6 +26,8 @@ func replyOf(text string) *wire.Reply {
 		switch word {
 		case "maybe":
 			reply.Error.Maybe = true
+		case "certain":
+			reply.Error.EndsDoubt = true
 		case "settled":
 			reply.SettledMs = math.MaxUint32
 		case "receipt":
@@ -85,6 +87,16 @@ func TestStories(t *testing.T) {
 			CALL: no_host
 			CALL: ok A
 			ok A`},
+		"a refusal behind a fence ends the doubt": {call, `
+			CALL: timeout maybe A
+			CALL A: disk_full
+			CALL A: disk_full certain
+			disk_full A`},
+		"but not if it refuses only the search for the actor": {call, `
+			CALL: lost
+			GET_OR_CREATE: disk_full certain
+			GET_OR_CREATE: abandoned
+			timeout maybe`},
 		"an actor's error is final": {call, `
 			CALL: actor_error A
 			actor_error A`},
@@ -351,5 +363,25 @@ func TestAFullDiskIsReportedWithinASecond(t *testing.T) {
 	}
 	if len(at) != 3 || at[2] > time.Second || textOf(step.Result) != wire.CodeDiskFull {
 		t.Errorf("tried at %v and ended with %v", at, step.Result)
+	}
+}
+
+func TestARequestInDoubtIsNeverSaidToBeRefusedForAFullDisk(t *testing.T) {
+	p := New(Intent{Op: wire.Op_GET_OR_CREATE}, 0, time.Hour, rand.Uint64)
+	var (
+		now time.Duration
+		req wire.Request
+	)
+	p.Next(&req, now)
+	step := conclude(&p, "lost", now)
+	for step.Result == nil {
+		now += step.Wait
+		if p.Next(&req, now); !req.Repeat {
+			t.Fatal("it does not say that it is a repeat")
+		}
+		step = conclude(&p, "disk_full", now)
+	}
+	if got := textOf(step.Result); got != "unavailable maybe" {
+		t.Errorf("gave up with %s", got)
 	}
 }

@@ -20,6 +20,10 @@ func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 	if p.op == wire.Op_DESTROY && p.intent.Pin == "" && err.Code == wire.CodeKeyReused && reply.Id != "" && reply.Id != p.pin {
 		return Step{Result: &wire.Reply{Id: reply.Id}} // it has been done, to an earlier actor than the one that we found
 	}
+	if err.EndsDoubt && p.maybe {
+		p.maybe = false
+		return p.fail(err)
+	}
 	p.maybe, p.doubted = p.maybe || err.Maybe, p.doubted || err.Maybe
 	p.fence = cmp.Or(err.Fence, p.fence)
 	wasPinned := p.pin != ""
@@ -145,6 +149,9 @@ func (p *Plan) fail(err *wire.Error) Step {
 	final := &wire.Error{Code: err.Code, Detail: err.Detail, Maybe: p.maybe || err.Maybe && p.op == p.intent.Op}
 	if err.Code == wire.CodeConfirmActor || err.Code == wire.CodeStaleRoute {
 		final.Code = wire.CodeUnavailable // users never see those two
+	}
+	if final.Maybe {
+		final.Code = wire.CodeInDoubt(final.Code)
 	}
 	return Step{Result: &wire.Reply{Error: final, Id: p.pin}}
 }

@@ -59,6 +59,7 @@ type Directory struct {
 	deadVotes bool                // some have been deleted since the last sweep
 	reads     map[uint64]*read
 	readSeq   uint64
+	fences    createFences
 
 	marks      []*mark
 	remind     timer.Timer // sends them to the holders of leases again
@@ -97,6 +98,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadLosses()
 	d.hold = d.Binding(holdKey)
 	d.loadNamespaces()
+	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {
 		d.startRejoin()
 	} else {

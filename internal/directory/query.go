@@ -35,6 +35,8 @@ type Query struct {
 	Create bool
 	Home   wire.DC
 	Method string
+	// Repeat says that an earlier attempt at the same create may be on its way.
+	Repeat bool
 	// Done is called at most once, and perhaps not at all after Expires. The binding
 	// may not be durable yet, so nothing about it may leave before its record has committed.
 	Done    func(Result)
@@ -120,10 +122,10 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // claim proposes a new actor for a key that has none. The query waits for the decision, and is answered with whichever claim
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
-	if err := cmp.Or(d.mayClaim(q.Key, q.Home, q.Method), d.needRoom(q.Key, record.Binding)); err != nil {
+	if err := cmp.Or(d.mayClaim(q.Key, q.Home, q.Method), d.needRoom(q.Key, record.Binding), d.needNoFence(q.Key)); err != nil {
 		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
 		if q.verified {
-			q.fail(err)
+			d.refuseCreate(q, record, err)
 		} else {
 			d.read(q)
 		}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -69,13 +68,48 @@ func TestOnlyWhoeverWaitsTakesACallPastAFence(t *testing.T) {
 	})
 }
 
-// The first attempt is still on its way, and could save if room came back. Only a fence behind the refusal could rule that out.
+func diskFull(endsDoubt bool) *wire.Error {
+	return &wire.Error{Code: wire.CodeDiskFull, EndsDoubt: endsDoubt}
+}
+
+// The first attempt is still on its way, and could save if room came back. Only a fence behind the refusal rules that out.
 func TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
-	knownbug.Expect(t, "full-disk-leaves-doubt")
+	t.Run("with a fence", func(t *testing.T) {
+		s := newStage(t)
+		_, second := s.repeats(call())
+		s.hears(second, &wire.Reply{Error: diskFull(true)})
+		s.callerGets(outcome{code: wire.CodeDiskFull})
+	})
+	t.Run("without one, it is not said to be refused", func(t *testing.T) {
+		s := newStage(t)
+		_, second := s.repeats(call())
+		s.hears(second, &wire.Reply{Error: diskFull(false)})
+		s.callerGets(outcome{code: wire.CodeUnavailable, id: x, maybe: true})
+	})
+	t.Run("a later attempt may have passed that fence", func(t *testing.T) {
+		s := newStage(t)
+		first, _ := s.repeats(call())
+		s.hears(first, &wire.Reply{Error: diskFull(true)})
+		s.callerWaits()
+	})
+	t.Run("its client is told", func(t *testing.T) {
+		s, m := newStage(t), call()
+		m.FailsOver, m.Repeat, m.Id = true, true, x
+		s.submit(m)
+		s.leaderAnswers(runs(x, host1, 1))
+		if s.hostReplies(host1, diskFull(true)); !s.replies[0].Error.EndsDoubt {
+			t.Errorf("the client got %v", s.replies[0].Error)
+		}
+	})
+}
+
+func TestARepeatedCreateThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
 	s := newStage(t)
-	_, second := s.repeats(call())
-	s.hears(second, &wire.Reply{Error: wire.Errorf(wire.CodeDiskFull, "the disk is full")})
-	if len(s.replies) == 1 && s.replies[0].Error.GetMaybe() {
-		t.Fatalf("the caller got %v", s.replies[0].Error)
+	s.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key})
+	first := takeSent[*wire.Ask](s, leader)
+	s.wait(AskPatience)
+	if second := s.leaderAnswers(&wire.Answer{Error: diskFull(true)}); first.Repeat || !second.Repeat {
+		t.Errorf("asked %v, and then %v", first, second)
 	}
+	s.callerGets(outcome{code: wire.CodeDiskFull})
 }

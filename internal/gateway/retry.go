@@ -172,6 +172,12 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	if err.Maybe && r.acts {
 		r.mayHaveActed()
 	}
+	if err.EndsDoubt {
+		g.Note("refused a repeat for certain")
+		r.maybe = false
+		g.fail(r, err)
+		return
+	}
 	// Whoever sent the request may have had its answer by another way, so only the sender may take it past a fence.
 	if err.Quarantined || err.Fence != 0 && (r.FailsOver || r.forwarded()) {
 		g.fail(r, err)
@@ -235,7 +241,7 @@ func (g *Gateway) reachable(r *request, dc wire.DC) bool {
 func (g *Gateway) fail(r *request, err *wire.Error) {
 	final := &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Quarantined: err.Quarantined}
 	if r.FailsOver || r.forwarded() {
-		final.Fence = err.Fence
+		final.Fence, final.EndsDoubt = err.Fence, err.EndsDoubt && r.Repeat
 	}
 	g.finish(r, &wire.Reply{Error: final})
 }
@@ -253,7 +259,7 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 		stream.Unopened(reply)
 	}
 	if reply.Error != nil && (r.maybe || r.inDoubt()) {
-		reply.Error.Maybe, reply.Id = true, r.pin
+		reply.Error.Code, reply.Error.Maybe, reply.Id = wire.CodeInDoubt(reply.Error.Code), true, r.pin
 	}
 	g.account(r.Request, r.span, reply)
 	r.done(reply)

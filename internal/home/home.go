@@ -104,6 +104,7 @@ type actor struct {
 	overrun    int64     // how much this generation has grown past the quota for one actor
 
 	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
+	creditFullAt time.Duration // when it will have all of fenceBurst again
 }
 
 // gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.

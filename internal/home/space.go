@@ -1,6 +1,7 @@
 package home
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -31,6 +32,10 @@ const (
 	smallSave = 16 << 10
 	// shrinkCredit is the bytes that a Save may write at no cost for each that it frees. A delete has a receipt to write.
 	shrinkCredit = 4
+	// A repeated read must save a fence, and no rate for a whole namespace covers the reads of any number of actors. So each
+	// actor that is awake may save fenceRate bytes of receipts a second at no cost, and fenceBurst at once. That is about
+	// what the home itself writes for an actor that sleeps and wakes as often.
+	fenceRate, fenceBurst = 32, 512
 )
 
 // spaceUse is one namespace's use of a shard's disk space.
@@ -70,10 +75,15 @@ func (h *Home) diskLimit(use *spaceUse) *wire.DiskLimit {
 	if excess == 0 && !space.RefusesGrowth() {
 		return nil
 	}
-	return &wire.DiskLimit{
+	limit := &wire.DiskLimit{
 		NoGrowth: space.RefusesGrowth(), NoWrites: space.RefusesWrites(),
 		Pause: int64(excess / rate * float64(time.Second)), Detail: space.Refusal().Detail,
 	}
+	if tolerance := h.tolerance(space); int64(excess) > tolerance {
+		limit.HookPause = int64((excess - float64(tolerance)) / rate * float64(time.Second))
+		limit.HookWrites = roomWithin(tolerance, int64(excess))
+	}
+	return limit
 }
 
 // hasSpace reports whether to take a Save that gives an actor a new size. It refuses only what is far past the limits that
@@ -90,7 +100,7 @@ func (h *Home) hasSpace(a *actor, m *wire.Save, size wire.Size) bool {
 	tolerance, growth := h.tolerance(space), refusedGrowth(space, a.size, size)
 	overGrown := growth > roomToGrow(tolerance, use.grown, a.size, size)
 	excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards)))
-	overWritten := excess > tolerance && spaceCost(m, a.size, size) > roomWithin(tolerance, excess)
+	overWritten := excess > tolerance && spaceCost(m, a.size, size)-h.fenceCredit(a, m) > roomWithin(tolerance, excess)
 	if overGrown || overWritten {
 		h.t.Note("refused a Save for lack of disk space")
 		return false
@@ -120,10 +130,23 @@ func roomToGrow(tolerance, used int64, before, after wire.Size) int64 {
 // chargeSpace counts a Save that is being taken.
 func (h *Home) chargeSpace(a *actor, m *wire.Save, size wire.Size) {
 	if space := h.t.DiskSpace(); space != nil {
-		use := &a.tenant.space
-		use.debt += float64(spaceCost(m, a.size, size))
+		use, cost := &a.tenant.space, spaceCost(m, a.size, size)
+		if credit := min(cost, h.fenceCredit(a, m)); credit > 0 {
+			cost -= credit
+			a.creditFullAt = max(a.creditFullAt, h.t.Now) + time.Duration(credit)*time.Second/fenceRate
+		}
+		use.debt += float64(cost)
 		use.grown = max(0, use.grown+refusedGrowth(space, a.size, size))
 	}
+}
+
+// fenceCredit returns how many bytes of a Save its namespace need not pay for. One that changes the actor's state gets none.
+func (h *Home) fenceCredit(a *actor, m *wire.Save) int64 {
+	isState := func(e *wire.Entry) bool { return e.Key[0] != wire.ReceiptPrefix && e.Key[0] != wire.AgeKey }
+	if m.Outbox != nil || slices.ContainsFunc(m.Entries, isState) {
+		return 0
+	}
+	return fenceBurst - int64(max(0, a.creditFullAt-h.t.Now)*fenceRate/time.Second)
 }
 
 // spaceCost returns the bytes that a Save writes, less a credit for shrinking its actor, so that deletes cost nothing.

@@ -36,6 +36,7 @@ type actor struct {
 	saved      uint64    // the last Save acknowledged
 	lastSave   []byte    // the home's name for that, or for the last of the state that was loaded
 	changedIn  uint64    // see wire.ChangedKey
+	waking     need      // of its hook for waking
 
 	lastUsed   time.Duration
 	sleepAfter time.Duration
@@ -47,6 +48,7 @@ type actor struct {
 	phase    phase
 	restored bool // while lost: its state is from a backup
 	lost     bool // its state was lost, and no hook has dealt with that
+	onceLost bool // its state was lost, however long ago
 	garbled  bool // some of its state cannot be read, so it runs nothing
 	woken    bool // it has run a handler, or its hook for waking
 	tidy     bool // its receipts were put in order for sleep, and it has had no call since
@@ -279,6 +281,9 @@ func (s *Shard) onTimer(a *actor) {
 	switch {
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
+	case a.sleepAfter != 0 && s.couldNotWake(a): // one whose host needs its memory still sleeps
+		a.due = s.now + stayAwakeFor
+		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:
 		s.tidyUp(a) // while it still takes calls; the timer fires again once that is saved
 	default:

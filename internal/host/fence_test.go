@@ -205,3 +205,61 @@ func TestAnAttemptThatJoinsASavedFenceDoesNotKnowItsNumber(t *testing.T) {
 	s.again("a", met)
 	s.want("#3 unavailable")
 }
+
+func TestNoAttemptWritesAfterARepeatHasFoundTheDiskFull(t *testing.T) {
+	for _, inMemory := range []bool{false, true} {
+		s := awakeStory(t)
+		if s.limitDisk(&wire.DiskLimit{NoGrowth: true}); inMemory {
+			s.fenceOff("other", 0)
+		}
+		s.again("a", 0)
+		if s.finish("ok", "k=v"); !inMemory {
+			s.want("run a", "save 1 in term 1: slot0")
+			s.ack()
+		}
+		if err := s.reply.Error; err.GetCode() != wire.CodeDiskFull || !err.EndsDoubt || err.Maybe {
+			t.Fatalf("the repeat got %v", s.reply)
+		}
+		s.skip()
+		s.limitDisk(nil)
+		s.refusal("a", 0)
+		s.restart()
+		s.again("a", s.refusal("a", 0))
+		s.want("run a")
+	}
+}
+
+// Its first attempt may have been saved, and seen by others, before the loss took its receipt.
+func TestARefusalEndsNoDoubtOnceItsActorHasLostState(t *testing.T) {
+	s := leasedStory(t)
+	s.disk["uk"] = []byte("v")
+	page := s.state()
+	page.Lost = true
+	s.hear(s.leader, page)
+	s.limitDisk(&wire.DiskLimit{NoGrowth: true})
+	s.again("a", 0)
+	s.finish("ok", "more=v")
+	if s.want("run a", "#1 disk_full"); s.reply.Error.EndsDoubt {
+		t.Error("it says that no attempt has taken effect")
+	}
+}
+
+// The call for which the hook was started has run out of time, so the hook fails the next, which has a receipt.
+func TestARefusedHookEndsNoDoubtOfACallThatWasSaved(t *testing.T) {
+	s := awakeStory(t)
+	s.call("a")
+	s.finish("ok", "k=v")
+	s.ack()
+	s.kind.Wakes = true
+	s.restart()
+	s.shard.learnQuotas(&wire.Quota{Namespace: "default", Disk: &wire.DiskLimit{NoGrowth: true}, LimitsHooks: true})
+	s.call("b")
+	s.again("a", 0)
+	a := s.running.actor
+	s.shard.forget(a.work.queued.pop())
+	s.skip()
+	s.finish("", "woken=1")
+	if s.want("#3 disk_full"); s.reply.Error.EndsDoubt {
+		t.Error("it says that no attempt has taken effect")
+	}
+}

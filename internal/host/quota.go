@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -14,7 +15,14 @@ type quota struct {
 	pausedUntil                  time.Duration
 	limitsHooks                  bool
 	hookRoom                     int64
+	hooksPausedUntil             time.Duration
 }
+
+// need is the room that a handler's writes take.
+type need struct{ growth, written int32 }
+
+// stayAwakeFor is how long an actor that could not wake again puts off its sleep, before it looks again.
+const stayAwakeFor = 5 * time.Second
 
 func (s *Shard) learnQuotas(all ...*wire.Quota) {
 	for _, m := range all {
@@ -26,19 +34,29 @@ func (s *Shard) learnQuotas(all ...*wire.Quota) {
 			q = new(quota)
 			s.quotas[m.Namespace] = q
 		}
-		*q = quota{m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()), m.LimitsHooks, m.HookRoom}
+		*q = quota{
+			m.ActorBytes, m.StateBytes, m.Room, m.ReceiptsFull, m.Disk, s.now + time.Duration(m.Disk.GetPause()),
+			m.LimitsHooks, m.HookRoom, s.now + time.Duration(m.Disk.GetHookPause()),
+		}
 	}
 }
 
 // chargeGrowth adds the writes of a handler that has succeeded to its actor's size, or returns the quota that refuses them.
 func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
+	a, waking := c.actor, c.Hook && c.Request.Method == HookWake
+	if waking && s.hooksNeedRoom(a) {
+		c.writes = c.writes.changing(a.state) // one that puts back what is there then needs no room
+	}
 	if !c.wrote() {
 		return nil
 	}
-	a := c.actor
 	growth := c.writes.growthOver(a.state)
 	if c.alarms != nil {
 		growth += c.alarms.writes.growthOver(s.alarms[a])
+	}
+	needs := need{int32(max(growth, -1)), int32(c.written())}
+	if waking {
+		a.waking = needs
 	}
 	namespace := wire.NamespaceOf(a.key)
 	if q := s.quotas[namespace]; q != nil {
@@ -49,7 +67,7 @@ func (s *Shard) chargeGrowth(c *Call, reply []byte) *wire.Error {
 		case c.Hook && a.work.parting && (cramped || tooFast || a.work.unsaved):
 			a.work.unsaved = true
 			return nil
-		case cramped && q.disk != nil:
+		case cramped && q.disk != nil, c.Hook && q.pausesHook(s.now, needs):
 			return &wire.Error{Code: wire.CodeDiskFull, Detail: q.disk.Detail}
 		case cramped && c.exempt():
 			return wire.QuotaExceeded(namespace, "state_bytes", q.stateBytes)
@@ -88,10 +106,38 @@ func (q *quota) lacksSpace(now time.Duration, growth int64) bool {
 	return q.disk.NoWrites || now < q.pausedUntil || growth > 0 && q.disk.NoGrowth
 }
 
+// pausesHook reports whether the home would refuse a hook's Save for its rate, and so end the generation.
+func (q *quota) pausesHook(now time.Duration, n need) bool {
+	return now < q.hooksPausedUntil && n.growth >= 0 && int64(n.written) > q.disk.HookWrites
+}
+
+// hooksNeedRoom reports whether what an actor's hooks write draws on a tolerance.
+func (s *Shard) hooksNeedRoom(a *actor) bool {
+	q := s.quotas[wire.NamespaceOf(a.key)]
+	return q != nil && (q.limitsHooks || q.disk != nil)
+}
+
+// couldNotWake reports whether an actor's hook for waking would be refused, if it wrote what it did last time.
+// Asleep, that actor could not even be read.
+func (s *Shard) couldNotWake(a *actor) bool {
+	q := s.quotas[wire.NamespaceOf(a.key)]
+	return q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(s.now, a.waking))
+}
+
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned
 // up, but one that has no state yet has nothing to read. If that is being destroyed, its hook for the destroy must still run.
 func (c *Call) exempt() bool {
 	return c.Hook && (c.Request.Method != HookWake || c.actor.size.State > 0 || c.actor.work.parting)
+}
+
+// changing returns those of the writes that would change a table.
+func (w *writes) changing(under *table) (changes writes) {
+	for key, value := range w.all() {
+		if old, ok := under.get(key); ok != (value != nil) || !bytes.Equal(old, value) {
+			changes.set(key, value)
+		}
+	}
+	return changes
 }
 
 // growthOver returns how much larger a table would be with these writes.

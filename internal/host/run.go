@@ -254,6 +254,9 @@ func (s *Shard) release(a *actor) {
 		s.releaseStream(c)
 		for _, at := range c.attempts {
 			reply := s.answer(at, c.Request, c.reply, c.err)
+			if c.err != nil {
+				reply.Error.EndsDoubt = c.fenced
+			}
 			if reply.Unsaved = c.err == nil && !c.effect && !c.fenced; c.saves {
 				reply.SavingUs = wire.Microseconds(s.now - c.ready)
 			}

@@ -64,6 +64,7 @@ type problem struct {
 	Executed  string `json:"executed"`
 	CutOff    bool   `json:"cut_off,omitempty"`
 	Fence     uint64 `json:"fence,omitempty,string"`
+	EndsDoubt bool   `json:"ends_doubt,omitempty"`
 	Tombstone uint64 `json:"tombstone,omitempty,string"`
 	// StreamOpened tells a client that a retry would be a second run of a stream's handler.
 	StreamOpened bool `json:"stream_opened,omitempty"`
@@ -135,6 +136,7 @@ func problemOf(err *wire.Error) problem {
 		Executed:  executed,
 		CutOff:    err.CutOff,
 		Fence:     err.Fence,
+		EndsDoubt: err.EndsDoubt,
 	}
 }
 

@@ -64,7 +64,7 @@ func (a *ask) resolve() {
 func (a *ask) query(need directory.Need, done func(directory.Result)) {
 	q := &directory.Query{
 		Key: a.Key, Need: need, ID: a.Id, Version: a.Version,
-		Create: a.Create, Home: a.Home, Method: a.Method,
+		Create: a.Create, Home: a.Home, Method: a.Method, Repeat: a.Repeat,
 		Done: done, Expires: a.expires,
 	}
 	if a.WantsCandidates {

@@ -137,6 +137,7 @@ func TestAFullDiskAnswersActorsWhoseHooksForWakingGrow(t *testing.T) {
 	var err *wire.Error
 	for i := 0; i < 10 && err == nil; i++ {
 		err = s.invoke("large", "get")
+		s.core.SleepIdle(s.now, 0) // as a host does that is short of memory
 		s.run(3 * time.Second)
 	}
 	if err.GetCode() != wire.CodeDiskFull {
@@ -153,9 +154,8 @@ func TestAFullDiskAnswersActorsWhoseHooksForWakingGrow(t *testing.T) {
 	}
 }
 
-// "Reads, deletes and destroys go on", whatever an actor's hook for waking writes.
+// The actor stays awake once it could not wake again, and sleeps when there is room.
 func TestAReadWorksThoughItsHookForWakingHasNoRoom(t *testing.T) {
-	knownbug.Expect(t, "wake-hook-needs-room")
 	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true})
 	space := s.homeLimit(new(int64(wire.Unlimited)))
 	s.handle = func(c *hosting.Call) []byte {
@@ -171,6 +171,68 @@ func TestAReadWorksThoughItsHookForWakingHasNoRoom(t *testing.T) {
 			t.Fatalf("read %d fails: %v", i, err)
 		}
 		s.run(3 * time.Second)
+	}
+	awake := s.route("k").Generation
+	space.GrowRoom = 100 << 30
+	if s.run(10 * time.Second); s.route("k").Generation == awake {
+		t.Error("it stays awake though there is room")
+	}
+}
+
+// readSleepers reads each of some actors that were asleep when the disk filled. Their hook for waking puts what write returns.
+func readSleepers(t *testing.T, write func(*hosting.Call) (key string, value []byte)) (errs []*wire.Error, hooks int) {
+	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true})
+	space := s.homeLimit(new(int64(wire.Unlimited)))
+	s.handle = func(c *hosting.Call) []byte {
+		if c.Request.Method == hosting.HookWake {
+			hooks++
+			c.Put(write(c))
+		}
+		return nil
+	}
+	for i := range homeActors {
+		s.invoke(fmt.Sprint(i), "get")
+	}
+	s.run(3 * time.Second)
+	space.GrowRoom, space.WriteRoom, hooks = 0, 1, 0
+	for i := range homeActors {
+		if err := s.invoke(fmt.Sprint(i), "get"); err != nil {
+			errs = append(errs, err)
+		}
+	}
+	return errs, hooks
+}
+
+// "Reads, deletes and destroys go on", whatever an actor's hook for waking writes. These hooks need more than any tolerance.
+func TestReadsOfSleepersWorkThoughTheirHooksForWakingHaveNoRoom(t *testing.T) {
+	knownbug.Expect(t, "wake-hook-needs-room")
+	errs, _ := readSleepers(t, func(c *hosting.Call) (string, []byte) {
+		return fmt.Sprint("wake", c.Request.Generation), make([]byte, 1<<20)
+	})
+	if len(errs) > 0 {
+		t.Fatalf("%d reads fail: %v", len(errs), errs[0])
+	}
+}
+
+func TestAHookForWakingThatChangesNothingNeedsNoRoom(t *testing.T) {
+	errs, _ := readSleepers(t, func(*hosting.Call) (string, []byte) { return "index", make([]byte, 1<<20) })
+	if len(errs) > 0 {
+		t.Fatalf("%d reads fail: %v", len(errs), errs[0])
+	}
+}
+
+// If the home refused the hook's Save, each attempt would wake another generation, and run the hook again.
+func TestAHookForWakingThatIsOverTheRateIsRefusedOnce(t *testing.T) {
+	errs, hooks := readSleepers(t, func(c *hosting.Call) (string, []byte) {
+		return "index", bytes.Repeat([]byte{byte(c.Request.Generation)}, 1<<20)
+	})
+	if len(errs) == 0 || len(errs) > homeActors-4 || hooks != homeActors {
+		t.Errorf("%d reads ran %d hooks, and %d failed", homeActors, hooks, len(errs))
+	}
+	for _, err := range errs {
+		if err.Code != wire.CodeDiskFull || err.Maybe {
+			t.Fatalf("a read gets {%v}", err)
+		}
 	}
 }
 
@@ -192,10 +254,9 @@ func TestRepeatedReadsWorkOnAFullDiskHoweverMany(t *testing.T) {
 	}
 }
 
-// Each actor that is read saves a fence and a notice every 10 s. So many of them exceed the least rate that a home allows.
+// Each actor that is read saves a fence and a notice every 10 s. Together that is more than the least rate that a home allows.
 func TestRepeatedReadsOfManyActorsWorkOnAFullDisk(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "many-readers-need-room")
 	readManyOnAFullDisk(t, 8000)
 }
 
@@ -250,10 +311,9 @@ func (s *homeStage) wantRepeatedReads(routes []*wire.Answer, began time.Duration
 	clear(s.replies)
 }
 
-// The hook replaces one entry, so the actor does not grow. Hosts do not limit hooks by their rate, and the home does.
+// The hook replaces one entry, so the actor does not grow. But the home limits its rate too.
 func TestAReadWorksThoughItsHookForWakingIsOverTheRate(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "wake-hook-needs-room")
 	s := newHomeStage(t, &hosting.Kind{Methods: []string{"get"}, SleepAfter: time.Second, Wakes: true})
 	space := s.homeLimit(new(int64(wire.Unlimited)))
 	s.handle = func(c *hosting.Call) []byte {

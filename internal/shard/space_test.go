@@ -132,3 +132,24 @@ func TestFencesHaveRoomThatHooksCannotTake(t *testing.T) {
 		t.Fatalf("the home took %d slots of 8 KiB", fences)
 	}
 }
+
+// Each Save has only a receipt, as a fence does, and overwrites the last.
+func TestAHostCannotWriteWithoutLimitByWayOfFences(t *testing.T) {
+	s := newSpaceStage(t)
+	h := s.call(0)
+	s.setSpace(0, 0, 0)
+	began, entry := s.now, &wire.Entry{Key: binary.BigEndian.AppendUint64([]byte{wire.ReceiptPrefix}, 0), Value: make([]byte, 400)}
+	for range 1000 {
+		h.saves++
+		s.say(h, &wire.Save{
+			Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
+			Entries: []*wire.Entry{entry}, ReceiptBytes: wire.EntrySize(8, 400),
+		})
+		s.run(tick)
+	}
+	const leastRate = 32 << 10
+	elapsed := s.now - began
+	if pause := time.Duration(s.wakeAgain(0).Quota.GetDisk().GetPause()); pause < 1000*400*time.Second/leastRate-elapsed-2*time.Second {
+		t.Fatalf("after %v, hosts are told to pause for only %v", elapsed, pause)
+	}
+}

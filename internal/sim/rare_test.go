@@ -48,6 +48,8 @@ var rareBranches = map[string]direction{
 			}
 		})
 	}},
+	"refused a repeat for certain":               {spaceSeeds, fillDisksAmidFaults},
+	"fenced a key against creates":               {spaceSeeds, fillDisksAmidFaults},
 	"quarantined an actor":                       {0, loseHostsInTrials},
 	"cleared an actor that had been quarantined": {0, loseHostsInTrials},
 	"stopped counting a host that came back":     {0, loseHostsInTrials},
@@ -71,6 +73,13 @@ func onlyFaults(w *world, gap time.Duration, names ...string) {
 	if p.faultGap = gap; len(names) > 0 {
 		p.faults = named(names...)
 	}
+}
+
+// fillDisksAmidFaults has room come and go while attempts are held up.
+func fillDisksAmidFaults(w *world) {
+	onlyFaults(w, 500*time.Millisecond, "pause", "pause", "depose", "kill")
+	w.planFullDisks()
+	w.plan.keys, w.plan.ops = 40, []wire.Op{wire.Op_CALL, wire.Op_CALL, wire.Op_GET_OR_CREATE}
 }
 
 // loseHostsInTrials kills or pauses whichever host has just begun a handler, again and again.

@@ -157,6 +157,7 @@ type Request struct {
 	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Of a call: an earlier attempt may have gone unanswered. That one may yet arrive, so this one succeeds only once
 	// a receipt or a fence is saved. It may also be what killed a host: see Trial.
+	// A get-or-create says so too, for the sake of Error.ends_doubt.
 	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Of a call: the fence that it may pass, from Error.fence.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -694,7 +695,9 @@ type Error struct {
 	Quarantined bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Beside "unavailable": another attempt at this call has succeeded without writing, and its reply may have reached the caller.
 	// Only whoever waits for the call's result knows that it has not. That one repeats the call with this in Request.fence.
-	Fence         uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Beside "disk_full", for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
+	EndsDoubt     bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +781,13 @@ func (x *Error) GetFence() uint64 {
 	return 0
 }
 
+func (x *Error) GetEndsDoubt() bool {
+	if x != nil {
+		return x.EndsDoubt
+	}
+	return false
+}
+
 // Ask goes from a gateway to the leader of the key's shard. For CALL, the answer is a route.
 // DESTROY, RESCHEDULE and MOVE are only resolved unless they name a version; then they are carried out by the home.
 type Ask struct {
@@ -808,7 +818,9 @@ type Ask struct {
 	// Of a call that creates: the gateway wants to hear of candidates while it waits. See Answer.candidate.
 	WantsCandidates bool `protobuf:"varint,90,opt,name=wants_candidates,json=wantsCandidates,proto3" json:"wants_candidates,omitempty"`
 	// As in Request.
-	FirstLife     uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	FirstLife uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// Of a get-or-create: an earlier attempt at it may be on its way.
+	Repeat        bool `protobuf:"varint,160,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +972,13 @@ func (x *Ask) GetFirstLife() uint32 {
 		return x.FirstLife
 	}
 	return 0
+}
+
+func (x *Ask) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 type Answer struct {
@@ -1180,7 +1199,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\x12\x19\n" +
 	"\aunsaved\x18\x93\x01 \x01(\bR\aunsaved\"'\n" +
 	"\vAcknowledge\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x06R\atickets\"\xb2\x01\n" +
+	"\atickets\x18\x01 \x03(\x06R\atickets\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1188,7 +1207,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
 	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
 	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\x12\x15\n" +
-	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\"\xee\x03\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1e\n" +
+	"\n" +
+	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"\x87\x04\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1209,7 +1230,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vunreachable\x18P \x01(\x04R\vunreachable\x12)\n" +
 	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\x12\x1d\n" +
 	"\n" +
-	"first_life\x18n \x01(\rR\tfirstLife\"\x9d\x03\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\x12\x17\n" +
+	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\"\x9d\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

@@ -437,7 +437,10 @@ type DiskLimit struct {
 	// Refuse all for this many nanoseconds from now.
 	Pause int64 `protobuf:"varint,3,opt,name=pause,proto3" json:"pause,omitempty"`
 	// The detail of the error.
-	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For this many nanoseconds from now, also refuse a hook that writes more than `hook_writes` bytes and does not shrink its actor.
+	HookPause     int64 `protobuf:"varint,160,opt,name=hook_pause,json=hookPause,proto3" json:"hook_pause,omitempty"`
+	HookWrites    int64 `protobuf:"varint,161,opt,name=hook_writes,json=hookWrites,proto3" json:"hook_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +501,20 @@ func (x *DiskLimit) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *DiskLimit) GetHookPause() int64 {
+	if x != nil {
+		return x.HookPause
+	}
+	return 0
+}
+
+func (x *DiskLimit) GetHookWrites() int64 {
+	if x != nil {
+		return x.HookWrites
+	}
+	return 0
 }
 
 // Order is a home's word about one generation of one actor.
@@ -1636,12 +1653,16 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\rreceipts_full\x18\x05 \x01(\bR\freceiptsFull\x12'\n" +
 	"\x04disk\x18A \x01(\v2\x13.berth.v1.DiskLimitR\x04disk\x12!\n" +
 	"\flimits_hooks\x18M \x01(\bR\vlimitsHooks\x12\x1b\n" +
-	"\thook_room\x18N \x01(\x03R\bhookRoom\"s\n" +
+	"\thook_room\x18N \x01(\x03R\bhookRoom\"\xb5\x01\n" +
 	"\tDiskLimit\x12\x1b\n" +
 	"\tno_growth\x18\x01 \x01(\bR\bnoGrowth\x12\x1b\n" +
 	"\tno_writes\x18\x02 \x01(\bR\bnoWrites\x12\x14\n" +
 	"\x05pause\x18\x03 \x01(\x03R\x05pause\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe0\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1e\n" +
+	"\n" +
+	"hook_pause\x18\xa0\x01 \x01(\x03R\thookPause\x12 \n" +
+	"\vhook_writes\x18\xa1\x01 \x01(\x03R\n" +
+	"hookWrites\"\xe0\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.berth.v1.Order.KindR\x04kind\x12\x10\n" +

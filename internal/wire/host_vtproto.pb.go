@@ -118,6 +118,8 @@ func (m *DiskLimit) CloneVT() *DiskLimit {
 	r.NoWrites = m.NoWrites
 	r.Pause = m.Pause
 	r.Detail = m.Detail
+	r.HookPause = m.HookPause
+	r.HookWrites = m.HookWrites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -800,6 +802,20 @@ func (m *DiskLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HookWrites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HookWrites))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.HookPause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HookPause))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Detail) > 0 {
 		i -= len(m.Detail)
@@ -1948,6 +1964,12 @@ func (m *DiskLimit) SizeVT() (n int) {
 	l = len(m.Detail)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HookPause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HookPause))
+	}
+	if m.HookWrites != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HookWrites))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3224,6 +3246,44 @@ func (m *DiskLimit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Detail = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HookPause", wireType)
+			}
+			m.HookPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HookPause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HookWrites", wireType)
+			}
+			m.HookWrites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HookWrites |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -883,7 +883,9 @@ type Progress struct {
 	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
 	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
-	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
+	LongHorizon bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
+	// A leader may have promised not to create some keys for a while. See internal/directory/createfence.go.
+	CreatesFenced bool `protobuf:"varint,160,opt,name=creates_fenced,json=createsFenced,proto3" json:"creates_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1098,13 @@ func (x *Progress) GetEmptyUntilLife() uint32 {
 func (x *Progress) GetLongHorizon() bool {
 	if x != nil {
 		return x.LongHorizon
+	}
+	return false
+}
+
+func (x *Progress) GetCreatesFenced() bool {
+	if x != nil {
+		return x.CreatesFenced
 	}
 	return false
 }
@@ -1574,7 +1583,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\x87\a\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xaf\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1602,7 +1611,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
 	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
-	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"2\n" +
+	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12&\n" +
+	"\x0ecreates_fenced\x18\xa0\x01 \x01(\bR\rcreatesFenced\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +

@@ -258,6 +258,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.Founded = m.Founded
 	r.EmptyUntilLife = m.EmptyUntilLife
 	r.LongHorizon = m.LongHorizon
+	r.CreatesFenced = m.CreatesFenced
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -1137,6 +1138,18 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatesFenced {
+		i--
+		if m.CreatesFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.EmptyUntilLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyUntilLife))
@@ -2064,6 +2077,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.EmptyUntilLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyUntilLife))
+	}
+	if m.CreatesFenced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4586,6 +4602,26 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatesFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CreatesFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

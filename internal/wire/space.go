@@ -31,3 +31,12 @@ func (s *Space) Refusal() *Error {
 	}
 	return Errorf(CodeDiskFull, "the disk of %s %s; destroy actors, delete state, or add disk space or nodes", s.Node, consequence)
 }
+
+// CodeInDoubt returns the code with which to report an error, if its request may have taken effect. "disk_full" says that a
+// request was refused, which is not known of one that has an attempt in doubt.
+func CodeInDoubt(code string) string {
+	if code == CodeDiskFull {
+		return CodeUnavailable
+	}
+	return code
+}

@@ -57,6 +57,8 @@ export interface BerthErrorOptions {
   readonly streamOpened?: boolean;
   /** @internal */
   readonly fence?: bigint;
+  /** @internal */
+  readonly endsDoubt?: boolean;
   readonly cause?: unknown;
 }
 
@@ -77,6 +79,8 @@ export class BerthError extends Error {
   readonly streamOpened: boolean;
   /** @internal The fence that refused an attempt at a call, which the next must name. */
   declare readonly fence?: bigint;
+  /** @internal No attempt at the request has taken effect, and a fence stops all that have been made. */
+  declare readonly endsDoubt?: boolean;
 
   constructor(code: ErrorCode, detail: string, options: BerthErrorOptions = {}) {
     super(`${code}: ${detail}`, options.cause === undefined ? {} : { cause: options.cause });
@@ -89,6 +93,7 @@ export class BerthError extends Error {
     this.streamOpened = options.streamOpened || code === "stream_broken";
     // JSON.stringify would throw at a bigint that it could see.
     if (options.fence) Object.defineProperty(this, "fence", { value: options.fence });
+    if (options.endsDoubt) Object.defineProperty(this, "endsDoubt", { value: true });
   }
 }
 

@@ -139,7 +139,7 @@ export class Nodes {
       return await Promise.race([counted, second]);
     } catch (error) {
       // It speaks for one of the two.
-      throw flights.length > 1 && attempt.method !== "GET"
+      throw flights.length > 1 && attempt.method !== "GET" && !(error as BerthError).endsDoubt
         ? Object.assign(error as BerthError, { executed: "maybe" })
         : error;
     } finally {
@@ -213,9 +213,11 @@ function traceHeaders(): Record<string, string> | undefined {
 /** Reads a node's account of an error. Anything else is a proxy's, which may have passed the request on. */
 export function problem(text: string, otherwise: string, status = 500, streams = false): BerthError {
   try {
-    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened, fence } = JSON.parse(text);
+    const said = JSON.parse(text);
+    const { code, detail, retryable, executed, cut_off: cutOff, stream_opened: streamOpened } = said;
     if (typeof code === "string" && (executed === "no" || executed === "maybe")) {
-      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened, fence: BigInt(fence ?? 0) });
+      const [fence, endsDoubt] = [BigInt(said.fence ?? 0), said.ends_doubt === true];
+      return new BerthError(code, detail, { retryable, executed, cutOff, streamOpened, fence, endsDoubt });
     }
   } catch {
     // It is not even JSON.

@@ -7,6 +7,7 @@ import { garbled } from "./garbled.js";
 import { ATTEMPT_LIFE, assert, type Kind } from "./host.js";
 import type { Locals } from "./locals.js";
 import { Question } from "./question.js";
+import type { Need } from "./quota.js";
 import { Runner } from "./runner.js";
 import type { Shard } from "./shard.js";
 import { decodeSlot } from "./slots.js";
@@ -27,6 +28,8 @@ export interface Generation {
 
 /** How often an idle actor frees its expired receipts. */
 const SWEEP_EVERY = 30_000;
+/** How long an actor that could not wake again puts off its sleep, before it looks again. */
+const STAY_AWAKE_FOR = 5000;
 
 /** One generation of an actor. */
 export class Actor implements Generation {
@@ -48,6 +51,8 @@ export class Actor implements Generation {
   encodedState: Bytes | undefined;
   /** Looks for a late change to what the last handler put into the state. */
   watch: (() => void) | undefined;
+  /** What its hook for waking needed, if that wrote. */
+  waking: Need | undefined;
 
   readonly #runner = new Runner(this);
   readonly #question = new Question(this);
@@ -55,6 +60,7 @@ export class Actor implements Generation {
   #destroying = false;
   /** Its receipts were put in order for the sleep that is due at this time. */
   #tidyFor = 0;
+  #awakeUntil = Number.NEGATIVE_INFINITY;
   #timerDue = Number.POSITIVE_INFINITY;
 
   /** With no kind, it cannot run here and only says so. */
@@ -216,7 +222,8 @@ export class Actor implements Generation {
   }
 
   get #sleepAt(): number {
-    return this.calls.lastUsed + this.sleepAfter;
+    const due = this.calls.lastUsed + this.sleepAfter;
+    return this.sleepAfter === 0 ? due : Math.max(due, this.#awakeUntil);
   }
 
   /** It never postpones the timer, so that a call seldom sets one. */
@@ -236,6 +243,9 @@ export class Actor implements Generation {
     receipts?.expire(now);
     if (this.shard.busy.has(this) || now < this.#sleepAt) {
       this.advance();
+    } else if (this.sleepAfter !== 0 && this.shard.quotas.couldNotWake(this)) {
+      this.#awakeUntil = now + STAY_AWAKE_FOR; // one whose host needs its memory still sleeps
+      this.#setTimer();
     } else if (receipts?.hasSlots && this.#tidyFor !== this.#sleepAt) {
       // Without its age saved, an actor that is never awake for long would keep every receipt.
       if (receipts.nearlyTidy) this.#tidyFor = this.#sleepAt;

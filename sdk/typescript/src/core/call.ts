@@ -34,6 +34,8 @@ export class Call {
   fence: bigint;
   /** It has its own fence, or will have before its outcome leaves. */
   fenced = false;
+  /** It is refused for lack of disk space, and no attempt at it can have been saved. */
+  canEndDoubt = false;
   /** The host is done with it. */
   answered = false;
   /** The reply to its first attempt is in the Save in flight. */
@@ -54,13 +56,12 @@ export class Call {
   }
 
   /**
-   * A success that wrote nothing leaves no receipt, so another attempt could arrive after it and write.
+   * A success that wrote nothing leaves no receipt, so another attempt could arrive after it and write. Nor does a refusal.
    * This is asked as the outcome is about to leave, since a repeat may join until then.
    */
   get needsFence(): boolean {
-    return (
-      this.repeat && !(this.outcome instanceof Failure) && !this.wrote && !this.fenced && this.idempotencyKey !== ""
-    );
+    const failed = this.outcome instanceof Failure;
+    return this.repeat && (!failed || this.canEndDoubt) && !this.wrote && !this.fenced && this.idempotencyKey !== "";
   }
 
   /** What a slot holds for it: its receipt, or its fence. */

@@ -109,6 +109,13 @@ export class Calls {
   hold(call: Call, outcome: Outcome): void {
     const { storage } = this.#actor;
     call.outcome = outcome;
+    // A receipt may have been lost with its actor's state. And a call that fails with its actor's hook may not have looked for one.
+    call.canEndDoubt =
+      outcome instanceof Failure &&
+      outcome.code === "disk_full" &&
+      !call.request.stream &&
+      !storage.onceLost &&
+      !storage.receipts?.find(call.idempotencyKey, this.#now());
     call.awaits = storage.latest;
     if (call.awaits > storage.saved) call.savingSince = this.#now();
     this.#heldBytes += call.reply.length;
@@ -242,6 +249,7 @@ export class Calls {
     const reply = answer(shard.host, this.#actor, attempt, outcome, maybe);
     if (released?.savingSince !== undefined) reply.savingUs = microseconds(this.#now() - released.savingSince);
     if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
+    if (released && reply.error) reply.error.endsDoubt = released.fenced;
     shard.send(attempt.node, reply);
   }
 

@@ -64,7 +64,7 @@ export class Outgoing {
   onReply(reply: Reply): void {
     const pending = this.#bySeq.get(reply.seq);
     if (!pending) return;
-    if (reply.error && pending.sends > 1) reply.error.maybe = true; // it speaks for one copy only
+    if (reply.error && pending.sends > 1 && !reply.error.endsDoubt) reply.error.maybe = true; // it speaks for one copy only
     // A run that left nothing behind is no answer once there is a second copy, which may run again and write.
     if (!reply.unsaved || pending.sends === 1) this.#finish(pending, reply);
   }

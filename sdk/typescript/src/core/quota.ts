@@ -2,6 +2,7 @@
 
 import { fromBinary } from "@bufbuild/protobuf";
 import { AlarmSchema, type Quota, SocketEvent_Kind } from "../wire/messages.js";
+import type { Actor } from "./actor.js";
 import { ALARM } from "./alarms.js";
 import { type Bytes, toArray } from "./bytes.js";
 import { Failure } from "./host.js";
@@ -49,14 +50,40 @@ function deletes(turn: Turn, growth: number, replyBytes: number): boolean {
 const closesSocket = ({ task: { job } }: Turn): boolean =>
   job.type === "socket" && job.event.kind >= SocketEvent_Kind.CLOSE;
 
+/** The room that a turn's writes take. */
+export interface Need {
+  readonly growth: number;
+  readonly written: number;
+}
+
+interface Known {
+  readonly quota: Quota;
+  room: number;
+  readonly pausedUntil: number;
+  readonly hooksPausedUntil: number;
+}
+
+/** Whether the home would refuse a hook's Save for its rate, and so end the generation. */
+const pausesHook = ({ quota, hooksPausedUntil }: Known, { growth, written }: Need, now: number): boolean =>
+  now < hooksPausedUntil && growth >= 0 && written > (quota.disk?.hookWrites ?? 0n);
+
 /** One shard's last word about each namespace, less what its actors here have grown by since. */
 export class Quotas {
-  readonly #byNamespace = new Map<string, { quota: Quota; room: number; pausedUntil: number }>();
+  readonly #byNamespace = new Map<string, Known>();
 
   learn(quota: Quota | undefined, now: number): void {
     if (!quota) return;
     const pausedUntil = now + Number(quota.disk?.pause ?? 0n) / 1e6;
-    this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room), pausedUntil });
+    const hooksPausedUntil = now + Number(quota.disk?.hookPause ?? 0n) / 1e6;
+    this.#byNamespace.set(quota.namespace, { quota, room: Number(quota.room), pausedUntil, hooksPausedUntil });
+  }
+
+  /** Whether an actor's hook for waking would be refused, if it wrote what it did last time. Asleep, it could not even be read. */
+  couldNotWake({ key, waking, shard }: Actor): boolean {
+    const known = waking && this.#byNamespace.get(key.slice(0, key.indexOf("/")));
+    if (!known) return false;
+    const { limitsHooks, hookRoom } = known.quota;
+    return (limitsHooks && waking.growth > hookRoom) || pausesHook(known, waking, shard.host.now());
   }
 
   /** Whether an actor's namespace has little room for receipts. */
@@ -71,16 +98,24 @@ export class Quotas {
     const known = turn.wrote && this.#byNamespace.get(key.slice(0, key.indexOf("/")));
     if (!known) return undefined;
     const { quota, room } = known;
-    const growth = storage.growth(turn);
     const { disk } = quota;
+    const { job } = turn.task;
+    const waking = job.type === "hook" && job.name === "$wake";
+    if (waking && (quota.limitsHooks || disk)) turn.dropUnchanged(); // one that puts back what is there then needs no room
+    if (!turn.wrote) return undefined;
+    const growth = storage.growth(turn);
+    const need = { growth, written: (turn.draft.writes?.bytes ?? 0) + turn.posts.bytes };
+    if (waking) turn.actor.waking = need;
+    const now = turn.actor.shard.host.now();
     const cramped = quota.limitsHooks && growth > quota.hookRoom;
-    const paused = turn.actor.shard.host.now() < known.pausedUntil;
+    const paused = now < known.pausedUntil;
     // The home may refuse even an overwrite then, and a destroy would run its hook again and again.
     const tooFast = quota.limitsHooks && paused;
     if (parts(turn) && (cramped || tooFast || storage.unsaved)) {
       storage.unsaved = true;
       return undefined;
     }
+    if (disk && job.type === "hook" && pausesHook(known, need, now)) return new Failure("disk_full", disk.detail);
     if (cramped && disk) return new Failure("disk_full", disk.detail);
     if (cramped && exempt(turn)) return exceeded(quota, "state_bytes", quota.stateBytes);
     if (disk && turn.task.job.type !== "hook" && !closesSocket(turn) && !deletes(turn, growth, replyBytes)) {

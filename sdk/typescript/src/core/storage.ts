@@ -56,6 +56,8 @@ export class Storage {
   receipts: Receipts | undefined;
   /** Its state was lost, and no hook has dealt with that. */
   lost = false;
+  /** Its state was lost, however long ago. */
+  onceLost = false;
   /** Some of its state cannot be read, so it runs nothing. */
   garbled = false;
   /** While it is lost: the time up to which its state is complete, if it has any. */
@@ -125,6 +127,7 @@ export class Storage {
 
     this.restored = page.restored;
     this.lost = this.stateAsOf !== undefined || (page.lost && this.entries.size === 0 && own.length === 0);
+    this.onceLost = this.lost || page.lost;
     if (own.length > 0) this.receipts = new Receipts(this.#host.receipts, this.#host.now(), own);
     const notice = this.receipts?.find(fenceKey(NO_BYTES), this.#host.now());
     if (notice) this.#fencesInMemory().inherit(hashText(`${this.#of.id}/${notice.savedAt}`), notice.expires);

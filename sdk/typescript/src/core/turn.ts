@@ -137,6 +137,15 @@ export class Turn {
     this.failure ??= tooLarge(what, size, limit);
   }
 
+  /** Drops the writes that would change nothing. */
+  dropUnchanged(): void {
+    const [{ writes }, { entries }] = [this.draft, this.actor.storage];
+    this.draft = new Draft(entries);
+    for (const [key, value] of writes ?? []) {
+      if ((entries.get(key) ?? null) !== value) this.draft.set(key, value);
+    }
+  }
+
   /** Drops all that it has written. */
   discard(): void {
     this.draft = new Draft(this.actor.storage.entries);

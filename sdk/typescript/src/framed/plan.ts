@@ -151,7 +151,7 @@ export class Plan {
     request.id = this.#pin;
     request.noCreate = intent.noCreate;
     request.version = this.#version;
-    request.repeat = op === Op.CALL && this.#maybe;
+    request.repeat = (op === Op.CALL || op === Op.GET_OR_CREATE) && this.#maybe;
     request.fence = this.#fence;
     return request;
   }
@@ -205,6 +205,10 @@ export class Plan {
       reply.id !== this.#pin
     ) {
       return create(ReplySchema, { id: reply.id }); // it has been done, to an earlier actor than the one that we found
+    }
+    if (error.endsDoubt && this.#maybe) {
+      this.#maybe = false;
+      return this.#fail(error);
     }
     this.#maybe ||= error.maybe;
     this.#doubted ||= error.maybe;
@@ -309,7 +313,9 @@ export class Plan {
   #fail({ code, detail, maybe, cutOff }: Failure): Reply {
     const internal = code === "confirm_actor" || code === "stale_route";
     const inDoubt = this.#maybe || (maybe && this.#op === this.#intent.op);
-    const error = { code: internal ? "unavailable" : code, detail, maybe: inDoubt, cutOff };
+    // "disk_full" says that a request was refused, which is not known of one that has an attempt in doubt.
+    const unknown = inDoubt && code === "disk_full";
+    const error = { code: internal || unknown ? "unavailable" : code, detail, maybe: inDoubt, cutOff };
     return create(ReplySchema, { error, id: this.#pin });
   }
 }

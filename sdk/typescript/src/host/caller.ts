@@ -119,7 +119,8 @@ export class Caller {
 
 function succeeded(reply: Reply): Reply {
   if (!reply.error) return reply;
-  const { code, detail, maybe, cutOff, fence } = reply.error;
+  const { code, detail, maybe, cutOff, fence, endsDoubt } = reply.error;
   const internal = code === "confirm_actor" || code === "stale_route";
-  throw new BerthError(internal ? "unavailable" : code, detail, { executed: maybe ? "maybe" : "no", cutOff, fence });
+  const executed = maybe ? "maybe" : "no";
+  throw new BerthError(internal ? "unavailable" : code, detail, { executed, cutOff, fence, endsDoubt });
 }

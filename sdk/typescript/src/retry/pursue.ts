@@ -92,6 +92,7 @@ export class Pursuer {
       } catch (thrown) {
         const error = thrown instanceof Final ? thrown.error : thrown;
         if (!(error instanceof BerthError)) throw error;
+        if (error.endsDoubt && past.executed) throw error;
         if (error.executed === "maybe") past = { executed: "maybe", actorId: error.actorId };
         let wait =
           failures === 0 && error.code === "stale_actor" ? 0 : backoff(failures, FIRST_BACKOFF, LONGEST_BACKOFF);
@@ -115,7 +116,7 @@ export class Pursuer {
         const again = error === thrown && error.retryable && inTime;
         // A request in doubt is worth settling, however loaded the cluster is.
         const affordable = () => error.code !== "overloaded" || past.executed || this.#budget.spend();
-        if (!again || !affordable()) throw amend(error, past);
+        if (!again || !affordable()) throw conclude(amend(error, past));
         await pause(wait, signal);
       }
     }
@@ -135,6 +136,13 @@ export class Pursuer {
 /** Ends the attempts, though the error is retryable for whoever asked. */
 class Final {
   constructor(readonly error: BerthError) {}
+}
+
+/** "disk_full" says that a request was refused, which is not known of one that has an attempt in doubt. */
+function conclude(error: BerthError): BerthError {
+  const { code, detail, executed, actorId, streamOpened } = error;
+  if (code !== "disk_full" || executed === "no") return error;
+  return new BerthError("unavailable", detail, { executed, actorId, streamOpened });
 }
 
 function amend(error: BerthError, news: Partial<Pick<BerthError, "executed" | "actorId">>): BerthError {

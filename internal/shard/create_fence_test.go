@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// attemptLife is how long after a request began an attempt at it may arrive.
+const attemptLife = wire.MaxTimeout + wire.MaxFrameAge
+
+func (s *quotaStage) tryCreate(key string, repeat bool) *wire.Error {
+	version := s.leaders[0].dir.Binding(kind + key).GetVersion()
+	return s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + key, Create: true, Version: version, Repeat: repeat}).(*wire.Answer).Error
+}
+
+func TestNoAttemptCreatesAfterARepeatHasFoundTheDiskFull(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		s := newSpaceStage(t)
+		s.setSpace(0, 0, 0)
+		if err := s.tryCreate("first", false); err.GetCode() != wire.CodeDiskFull || err.EndsDoubt {
+			t.Fatalf("a first attempt got {%v}", err)
+		}
+		if err := s.tryCreate("k", true); err.GetCode() != wire.CodeDiskFull || !err.EndsDoubt {
+			t.Fatalf("the repeat got {%v}", err)
+		}
+		if s.setSpace(0, 1<<30, 1<<30); newLeader {
+			s.leadOn(t, 0, s.disk(0), false)
+		} else if err := s.tryCreate("first", false); err != nil {
+			t.Fatalf("another key gets {%v}", err)
+		}
+		s.run(attemptLife - time.Second)
+		for _, repeat := range []bool{false, true} { // with room, not even a repeat makes the fence last longer
+			if err := s.tryCreate("k", repeat); err.GetCode() != wire.CodeDiskFull || err.EndsDoubt {
+				t.Fatalf("a late attempt got {%v}", err)
+			}
+		}
+		s.run(3 * time.Second)
+		if err := s.tryCreate("k", false); err != nil || s.leaders[0].t.Progress.CreatesFenced {
+			t.Fatalf("the fence outlasts every attempt: {%v}", err)
+		}
+	}
+}
+
+// An earlier attempt may have created the actor that has just ended.
+func TestARefusedCreateEndsNoDoubtJustAfterADestroy(t *testing.T) {
+	s := newSpaceStage(t)
+	s.call(0)
+	s.change(wire.Op_DESTROY)
+	s.setSpace(0, 0, 0)
+	for _, want := range []bool{false, true} {
+		if err := s.tryCreate(savedKey[len(kind):], true); err.GetCode() != wire.CodeDiskFull || err.EndsDoubt != want {
+			t.Fatalf("the repeat got {%v}", err)
+		}
+		s.run(attemptLife + 2*time.Second)
+	}
+}
