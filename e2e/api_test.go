@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -212,5 +213,18 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		return status == 200
 	})
 	w.each(w.Resume, slow)
+
+	// A repeat that finds the disks full. They are the smallest, and a file with no data in it takes their room.
+	counter := fetch("GET", node+listing+"/counter/k", "").ID
+	nodes := w.processes("node", usEast)[:3]
+	w.limitDisks(nodes, 448, 448, 448)
+	for _, n := range nodes {
+		ballast := filepath.Join(n.Data, "store", "state", "ballast")
+		w.must(errors.Join(os.WriteFile(ballast, nil, 0o600), os.Truncate(ballast, 200<<20)))
+	}
+	w.until("a refusal ends the doubt", func() bool {
+		_, text := a.try(node, "POST "+listing+"/counter/k/call/add", "", "Idempotency-Key", unique(), "Berth-Actor-Id", counter, "Berth-Attempt", "repeat")
+		return strings.Contains(string(text), `"executed":"no","ends_doubt":true`)
+	})
 	a.allSeen()
 }

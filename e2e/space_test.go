@@ -41,11 +41,9 @@ type filled struct {
 
 const fillEntryBytes = 128 << 10
 
-// newFilling gives the nodes of a datacenter disks of some sizes, in MiB, and starts a host in each language.
-func newFilling(t *testing.T, diskMB ...int) *filling {
-	w := start(t, 3)
-	f := &filling{story: &story{world: w, kind: "filling", dc: usEast}, nodes: w.processes("node", usEast)}
-	for i, node := range f.nodes {
+// limitDisks restarts nodes with disks of some sizes, in MiB.
+func (w *world) limitDisks(nodes []dev.Process, diskMB ...int) {
+	for i, node := range nodes {
 		path := filepath.Join(node.Data, "..", "node.json")
 		text, err := os.ReadFile(path)
 		w.must(err)
@@ -54,6 +52,13 @@ func newFilling(t *testing.T, diskMB ...int) *filling {
 		w.each(w.Start, node)
 		w.ready(node)
 	}
+}
+
+// newFilling gives the nodes of a datacenter disks of some sizes, in MiB, and starts a host in each language.
+func newFilling(t *testing.T, diskMB ...int) *filling {
+	w := start(t, 3)
+	f := &filling{story: &story{world: w, kind: "filling", dc: usEast}, nodes: w.processes("node", usEast)}
+	w.limitDisks(f.nodes, diskMB...)
 	probe := filepath.Join(t.TempDir(), "probe")
 	run(t, ".", "go", append(append([]string{"build"}, buildFlags...), "-o", probe, "./probe")...)
 	f.first = f.host(language{"go", []string{probe}}, usEast)
@@ -280,8 +285,8 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 	f.until("creates have resumed", func() bool { return f.send("PUT", "after", "").Status/100 == 2 })
 	f.change("POST", "mover/move", `{"home": "`+usEast+`"}`)
 	f.verify()
-	if doubtful := f.doubtful.Load(); doubtful > int64(writers) {
-		t.Errorf("%d refusals said maybe, although the one kill cut off at most %d writes", doubtful, writers)
+	if doubtful := f.doubtful.Load(); doubtful > 0 {
+		t.Errorf("%d refusals said maybe", doubtful)
 	}
 }
 

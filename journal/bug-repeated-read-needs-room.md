@@ -20,4 +20,4 @@ A second check found [one bug in the fix](bug-inherited-fence-never-passed.md).
 
 **The cost.** For 30 s of its awake time after a notice, each call to an actor's later generations takes one more attempt, and now and then two. The host protocol has one more rule, and no new field.
 What is saved now grows with the actors that are read, and not with the reads: about 100 bytes for each in 10 s. The least rate that a home allows, 32 KiB a second, covers about 3,000 such actors in each shard of a namespace.
-Beyond that, once the tolerance is used up, a Save is still refused, and its read fails as retryable. That is [many-readers-need-room](bug-many-readers-need-room.md).
+Beyond that, once the tolerance was used up, a Save was still refused, and its read failed as retryable. That was [many-readers-need-room](bug-many-readers-need-room.md).

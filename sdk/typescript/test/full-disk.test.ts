@@ -85,6 +85,7 @@ test("an actor that could not wake again stays awake until it could", async () =
   story.shard.quotas.learn(create(QuotaSchema, { ...quota, ...full(10n) }), story.time);
   deepEqual(await story.wait(2000), []);
   story.shard.quotas.learn(create(QuotaSchema, quota), story.time);
+  await story.lease(story.time + 6000);
   deepEqual(await story.wait(6000), ["stopped"]);
 });
 
