@@ -264,7 +264,6 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 		return strings.Contains(status, "fail with `disk_full`: the disk of "+usEast) && f.send("PUT", unique(), "").Code == wire.CodeDiskFull
 	})
 
-	writers := len(f.actors)
 	f.each(f.Kill, f.nodes[0])
 	f.each(f.Start, f.nodes[0])
 	f.writeUntil("a node has restarted", func() bool { return fetch("GET", f.nodes[0].URL+"/readyz", "").Status == http.StatusOK })
