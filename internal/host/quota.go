@@ -117,11 +117,11 @@ func (s *Shard) hooksNeedRoom(a *actor) bool {
 	return q != nil && (q.limitsHooks || q.disk != nil)
 }
 
-// couldNotWake reports whether an actor's hook for waking would be refused, if it wrote what it did last time.
+// couldNotWake reports whether an actor has woken, and its hook for waking would now be refused, if it wrote what it did last time.
 // Asleep, that actor could not even be read.
 func (s *Shard) couldNotWake(a *actor) bool {
 	q := s.quotas[wire.NamespaceOf(a.key)]
-	return q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(s.now, a.waking))
+	return a.woken && q != nil && (q.limitsHooks && int64(a.waking.growth) > q.hookRoom || q.pausesHook(s.now, a.waking))
 }
 
 // exempt reports whether a call may grow past a quota. An actor whose hook was refused could be neither read nor cleaned

@@ -51,7 +51,7 @@ export class Actor implements Generation {
   encodedState: Bytes | undefined;
   /** Looks for a late change to what the last handler put into the state. */
   watch: (() => void) | undefined;
-  /** What its hook for waking needed, if that wrote. */
+  /** What its hook for waking needed, if that wrote and succeeded. */
   waking: Need | undefined;
 
   readonly #runner = new Runner(this);

@@ -273,6 +273,7 @@ export class Runner {
 
   #afterHook(hook: Hook, failure: Failure | undefined, parting: boolean): void {
     const { storage, calls } = this.#actor;
+    if (failure && hook === "$wake") this.#actor.waking = undefined; // it has nothing to stay awake for
     if (failure && parting) {
       this.#farewell = undefined;
     } else if (failure) {
