@@ -20,13 +20,14 @@ type Shard struct {
 	driver Driver
 	now    time.Duration
 
-	term        uint64
-	leader      wire.Addr
-	session     uint64
-	leasedUntil time.Duration
-	beat, seal  uint64 // the highest in any Saved
-	drain       *drain // nil unless it is draining
-	closed      bool
+	term                     uint64
+	leader                   wire.Addr
+	session                  uint64
+	leasedUntil              time.Duration
+	beat, seal               uint64 // the highest that it has been sent
+	earlierBeat, earlierSeal uint64 // and the highest when this session began
+	drain                    *drain // nil unless it is draining
+	closed                   bool
 
 	actors map[string]*actor // by ID
 	awake  int               // those that are not over
@@ -105,6 +106,9 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		}
 	case *wire.State:
 		if s.heed(f.From, m.Term) {
+			if m.Session == s.session { // or its beat would pass for one of the session before
+				s.witness(m.Beat, m.Seal)
+			}
 			s.learnQuotas(m.Quota)
 			s.onState(m)
 		}
@@ -121,7 +125,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Trial:
 		s.onTrial(m)
 	case *wire.Witness:
-		s.send(f.From, &wire.Witness{Beat: s.beat, Seal: s.seal})
+		s.onWitness(f.From, m)
 	}
 	if s.term > term {
 		s.driver.Heartbeat()
@@ -134,6 +138,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 func (s *Shard) Tick(now time.Duration) {
 	s.setTime(now)
 	s.eachBusy(s.expire)
+	s.dropHungState()
 	if s.drain != nil {
 		s.stopDue()
 	}
@@ -198,12 +203,23 @@ func (s *Shard) witness(beat, seal uint64) {
 	}
 }
 
+// onWitness tells a shard the highest beat, or takes one from a leader that waits to show a write.
+func (s *Shard) onWitness(from wire.Addr, m *wire.Witness) {
+	if m.Beat == 0 {
+		s.send(from, &wire.Witness{Beat: s.beat, Seal: s.seal, EarlierBeat: s.earlierBeat, EarlierSeal: s.earlierSeal})
+		return
+	}
+	s.witness(m.Beat, m.Seal)
+	s.send(from, &wire.Witness{Kept: m.Beat})
+}
+
 func (s *Shard) onLease(m *wire.Lease) {
 	if m.Session < s.session {
 		return
 	}
 	if m.Session > s.session {
 		s.session, s.leasedUntil = m.Session, 0
+		s.earlierBeat, s.earlierSeal = s.beat, s.seal
 		s.eachActor(s.disown)
 	}
 	if lapsed := !s.leased(); m.Duration > 0 {
