@@ -198,3 +198,11 @@ Other work kept the machine's load average between 104 and 229, so the latencies
 | `unread-streams` | 1 of 31 | 0 of 13 |
 | `unread-responses` | 2 of 30 | 2 of 13 |
 | `slow-headers` | 1 of 28 | 1 of 12 |
+
+## Every attack again
+
+One run of each, on `1471becb`, with `-cores 27,28 -other-cores 29-31`. Other work kept the load average between 42 and 69.
+
+- **None of the victim's writes failed,** in 36 runs. Its p99 was between 8 and 87 ms, and over 25 ms in 9 of them. The node's peak was 796 MiB.
+- **Two new callers and two health checks failed,** all under `slow-headers`, and it did much the same in two more runs. The slowest took just over 5 s, which is when a node closes a connection that still waits for its handshake.
+  That is [an open bug](bug-handshake-flood-shuts-out-newcomers.md), and it fits the failures of the section above.

@@ -15,6 +15,7 @@ And a gateway repeats a call each second, after which it took any failure for a 
 A host now refuses a call that is still behind others with a quarter of its time left, or with less than its actor's handlers have lately needed (`host/pace.go`, `core/pace.ts`).
 A gateway remembers which attempts are in doubt, and says "no" once each has been refused (`gateway/retry.go: onLateRefusal`).
 `TestABusyActorRefusesTheCallsThatItCannotServeInTime`, `pace.test.ts` and `TestACallIsInDoubtUntilEachOfItsAttemptsHasBeenRefused` show those.
+With the scenario's handler slowed from 10 to 14 ms, 378 calls were not refused as they should be without the host's rule. With it there were none, on Go hosts or on TypeScript ones.
 Calls behind one handler that does not end still time out, as does a call whose own handler or Save takes longer than was kept for it.
 
 **New HTTP connections were left to time out.** Each request that waits makes its caller open another connection, and a crowded node admits those slowly, the newest first. The oldest waited for 10 s, and were then closed with no answer.
@@ -31,4 +32,21 @@ The 6,827 timeouts of the benchmark were all at one node, in a run that froze on
 `surge.json` ran three times over HTTP at scale 0.016, with a surge of 20 s and no frozen node. The surging datacenter's nodes shared one core. Of about 7,600 requests a second, a third to two thirds were refused, all as `overloaded`, and none timed out.
 The slowest refusals took 9.3, 6.4 and 5.6 s. Nothing failed later than a second after the surge, and no node took more than 769 MiB.
 
-Both were on `c4ea28aa`, on a quiet machine. No surge before the fix got as far as its report, and `agents.json` failed nothing before it either, so these do not show how much it helped. Neither workload was run at full length, or under TLS.
+Both were on `c4ea28aa`, on a quiet machine. No surge before the fix got as far as its report, and `agents.json` failed nothing before it either, so these do not show how much it helped. Neither was at full length.
+
+### At full length
+
+Each ran once, held to five cores of a machine whose load average was 60 to 100, with 1 GiB for each node. All promises that `berth bench` checks held, and neither sweep had a failure. Neither was under TLS.
+
+| | `surge.json --http --scale 0.016` | `agents.json --scale 0.06` |
+|---|---|---|
+| Saturation | The surging datacenter's three nodes shared one core. They were sent about 6,900 requests a second, and answered 1,224. | 4.5 of the five cores were in use, and the median call waited 99 ms. |
+| Refused | 332,793, all as `overloaded`, in 5.8 s at p99 | None of 1.76 million |
+| Timed out | 6,870 at the node that was frozen, and 1 at another | None; the slowest took 1.8 s |
+| Afterwards | The last failure came 2 s after the surge | |
+| Largest node | 547 MiB | 503 MiB |
+
+The frozen node's timeouts are about three seconds of its share, which is how long it takes to fail two checks of `/servingz`.
+In the surge the generator itself ran up to 3.7 s late, and that counts in each wait. We did not trace the one other timeout. `agents.json` was close to its limit, but not past it.
+
+[A crowd of large calls on a starved machine](bug-large-calls-crowd-out-work.md) still times out.
