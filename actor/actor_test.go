@@ -2,11 +2,13 @@ package actor_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -252,4 +254,58 @@ func TestServeSaysWhatIsWrong(t *testing.T) {
 			t.Errorf("got %v, want an error with %s", err, want)
 		}
 	}
+}
+
+// loaded is decoded as another value each time.
+type loaded struct {
+	N     int
+	count int64
+}
+
+var loads atomic.Int64
+
+func (l loaded) MarshalJSON() ([]byte, error) { return json.Marshal(l.N) }
+
+func (l *loaded) UnmarshalJSON(data []byte) error {
+	l.count = loads.Add(1)
+	return json.Unmarshal(data, &l.N)
+}
+
+func TestAStateWhoseDecoderDoesNotRepeatItselfCanBeReadAndWritten(t *testing.T) {
+	d := start(t, actor.Spec[loaded]{Name: "test", Methods: actor.Methods[loaded]{
+		"add": actor.JSON(func(_ *actor.Context, l *loaded, by int) (int, error) {
+			l.N += by
+			return l.N, nil
+		}),
+	}})
+	d.want(d.send("a", "add", "0"), "0")
+	d.want(d.send("a", "add", "2"), "2")
+	d.want(d.send("a", "add", "0"), "2")
+}
+
+// A reply waits for earlier writes to be saved, and the next handlers run meanwhile.
+func TestAReplyIsWhatItsHandlerReturnedThoughTheBufferIsUsedAgain(t *testing.T) {
+	buffer, goOn, ran := make([]byte, 1), make(chan struct{}), make(chan struct{}, 2)
+	d := start(t, tallies(actor.Methods[tally]{
+		"write": func(_ *actor.Context, t *tally, _ []byte) ([]byte, error) {
+			<-goOn
+			t.N++
+			return nil, nil
+		},
+		"echo": func(_ *actor.Context, _ *tally, body []byte) ([]byte, error) {
+			copy(buffer, body)
+			ran <- struct{}{}
+			return buffer, nil
+		},
+	}))
+	d.want(d.send("k", "add", "1"), "1")
+	d.send("k", "write", "")
+	a, b := d.send("k", "echo", "a"), d.send("k", "echo", "b")
+	d.do(func() { // the home answers no Save meanwhile
+		close(goOn)
+		<-ran
+		<-ran
+	})
+	d.want(a, "a")
+	d.want(b, "b")
 }

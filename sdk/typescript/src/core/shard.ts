@@ -7,6 +7,7 @@ import {
   Order_Kind,
   type Request,
   StoppedSchema,
+  type Witness,
   WitnessSchema,
 } from "../wire/messages.js";
 import { Actor, type Generation } from "./actor.js";
@@ -51,7 +52,8 @@ export class Shard {
   readonly #actors = new Map<string, Actor>(); // by ID
   #awake = 0;
   #leasedUntil = 0;
-  #witnessed = { beat: 0n, seal: 0n }; // the highest in any Saved or Lease
+  #witnessed = { beat: 0n, seal: 0n }; // the highest that it has been sent
+  #earlier = this.#witnessed; // and the highest when this session began
   #stage: "serving" | "draining" | "closed" = "serving";
   #drain: Drain | undefined;
 
@@ -71,9 +73,14 @@ export class Shard {
     return this.#leasedUntil - this.host.now();
   }
 
-  /** How many actors the home may take to be here. A drain is complete when it is 0. */
+  /** How many actors the home may take to be here. */
   get awake(): number {
     return this.#awake;
+  }
+
+  /** Whether a drain is complete. A host that ended with a lost send unreported would leave its socket open. */
+  get drained(): boolean {
+    return this.#awake === 0 && this.lossReports.empty;
   }
 
   /** With those that are over, and still remembered. */
@@ -118,6 +125,7 @@ export class Shard {
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */
   tick(): void {
     for (const actor of [...this.busy]) actor.expire();
+    this.runaways.dropState();
     this.#drain?.stopDue();
     // Without a lease, an outage would leave every actor asking to sleep, over and over.
     if (this.leased) this.timers.run(this.host.now());
@@ -154,11 +162,12 @@ export class Shard {
         this.#onOrder(m);
         break;
       case "berth.v1.State":
+        if (m.session === this.session) this.#witness(m); // or its beat would pass for one of the session before
         this.quotas.learn(m.quota, this.host.now());
         this.#meet(m)?.onState(m);
         break;
       case "berth.v1.Saved":
-        if (m.beat > this.#witnessed.beat) this.#witnessed = m;
+        this.#witness(m);
         this.quotas.learn(m.quota, this.host.now());
         this.#find(m)?.onSaved(m);
         break;
@@ -179,9 +188,22 @@ export class Shard {
         this.host.trials?.onEcho(m);
         break;
       case "berth.v1.Witness":
-        this.send(from, create(WitnessSchema, { beat: this.#witnessed.beat, seal: this.#witnessed.seal }));
+        this.#onWitness(from, m);
         break;
     }
+  }
+
+  /** Tells a shard the highest beats, or takes one from a leader that waits to show a write. */
+  #onWitness(from: number, m: Witness): void {
+    this.#witness(m);
+    const { beat: earlierBeat, seal: earlierSeal } = this.#earlier;
+    const answer = m.beat === 0n ? { ...this.#witnessed, earlierBeat, earlierSeal } : { kept: m.beat };
+    this.send(from, create(WitnessSchema, answer));
+  }
+
+  /** Keeps the highest beat, by which the shard can find out that its disks have gone back in time. */
+  #witness({ beat, seal }: { beat: bigint; seal: bigint }): void {
+    if (beat > this.#witnessed.beat) this.#witnessed = { beat, seal };
   }
 
   #onRequest(attempt: Attempt, m: Request): void {
@@ -196,6 +218,7 @@ export class Shard {
     if (m.session > this.session) {
       // The host was declared dead. An actor that is loading may belong to either session,
       // and can stay: only State of the new one will let it run.
+      this.#earlier = this.#witnessed;
       this.session = m.session;
       this.#leasedUntil = 0;
       for (const actor of this.#actors.values()) {
