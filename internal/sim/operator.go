@@ -23,7 +23,8 @@ const aRound = 100 * 365 * 24 * time.Hour
 // operator is a reckless one: it restores any backup anywhere at any time, many at once, and walks away from some.
 // It holds and releases at random. backups.go has the checks.
 type operator struct {
-	files [][]byte
+	files     [][]byte
+	lastTaken uint64
 
 	counts   map[backedUp]uint32
 	restored map[string]bool // by ID
@@ -143,8 +144,13 @@ func (o *admin) takes(m wire.Message) bool {
 }
 
 func (w *world) backUp(dc *datacenter) {
+	taken := wire.Millis(genesis.Add(w.now))
+	if taken == w.operator.lastTaken { // the checks tell backups apart by their times
+		return
+	}
+	w.operator.lastTaken = taken
 	var file bytes.Buffer
-	taker, inspect := backup.NewTaker(&file, uint64(w.now), backup.Options{Round: aRound}), w.expectBackup(dc) // no two have the same time
+	taker, inspect := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.expectBackup(dc)
 	var step func(m *wire.Backup, tries int)
 	step = func(m *wire.Backup, tries int) {
 		switch {
@@ -187,7 +193,7 @@ func (w *world) readFile(file []byte) (_ *wire.BackupHeader, bundles []*wire.Bun
 func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done func(ok bool)) {
 	header, bundles := w.readFile(file)
 	token := w.Uint64() | 1
-	w.logf("the operator restores the backup of %v in %s", time.Duration(header.Taken), dc.name)
+	w.logf("the operator restores the backup of %v in %s", time.UnixMilli(int64(header.Taken)).Sub(genesis), dc.name)
 	var step func(*backup.Offer)
 	next := func() {
 		if len(bundles) == 0 {
