@@ -21,7 +21,7 @@ Two foundings draw the same epoch once in 131,072 times, as two takeovers do.
 **Found in review.** The six changed tests were checked independently, and are as strict as before. Three gaps were closed:
 
 - A founder that restarted after it had begun the epoch, and before the others had joined, no longer counted as one. The new shard was then Suspect, and began as if from lost disks.
-  A founder now stays one until it hears of an entry (`TestAFoundingOutlivesTheRestartOfAnyOneNode`). A power cut between a shard's first entry and its first write still makes it Suspect, as it always has.
+  A founder now stays one until it hears of an entry (`TestAFoundingOutlivesTheRestartOfAnyOneNode`). A power cut between a shard's first entry and its first write [still makes it Suspect](bug-founding-interrupted.md), as it always has.
 - With all three replicas off, the nodes that hold none took the shard for a new one, and no `--off` could start it (`TestNodesThatHoldNoReplicaDoNotTakeALostShardForANewOne`).
 - Two empty logs that had heard only of an unacknowledged entry could begin a complete epoch, which passed for a founding (`TestOnlyFoundersBeginACompleteEpochFromAnEmptyLog`).
 

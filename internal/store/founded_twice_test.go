@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/wire"
 )
@@ -93,6 +94,17 @@ func TestAFoundingOutlivesTheRestartOfAnyOneNode(t *testing.T) {
 				s.powerOff(a, b, c)
 			}
 		})
+	}
+}
+
+// The shard has its first leader's empty entry, and no write. Its next leader takes it for one that has lost everything.
+func TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite(t *testing.T) {
+	knownbug.Expect(t, "founding-interrupted")
+	s := newSim(t, 1, 3, 1)
+	s.until("the shard has a leader", func() bool { return s.ledgers[0].elections > 0 })
+	s.powerOff(a, b, c)
+	if s.converge(); s.ledgers[0].suspects > 0 {
+		t.Error("the new shard is Suspect")
 	}
 }
 

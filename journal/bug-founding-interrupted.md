@@ -1,0 +1,18 @@
+# A power cut just as a shard is founded passes for a loss
+
+**Open.** It can happen only before the shard has served anybody, so nothing is lost.
+
+**How it shows.** Two or three of a new shard's replicas restart after its first leader's empty entry, and before its first write. That is a window of about two commits.
+With one replica, any restart before the first write does it. The next leader is Suspect and finds no data, just as after empty disks.
+
+- If that happens in a minority of datacenters, each rejoins and serves. It reports a loss, and shows a hold that covers no actor, until `berth restore release`.
+- If it happens to one shard in most datacenters, that shard never serves, and says that a new cluster must be created. The cluster must then be created again.
+
+**Cause.** A replica counts as a founder only until it hears of an entry. After that a restart of most replicas needs a takeover, and a takeover's epoch is Suspect.
+
+**Tried.** One line in `store/epoch.go: suspect` ends it: a leader is not Suspect if its disk is a founder's, and its history has no write. The store's tests pass with that, and it was not kept.
+The same is true of a founder that was off from the start, once the other two disks have been emptied. That shard has lost everything, and the store would no longer say so.
+The directory's check of a founding would still find the loss, but by reading, as one of old disks: its actors would not be held for a restore. That would be worse than this bug.
+A sound fix needs every node to say that its disk is a founder's and has never held a write, and a kind of epoch that records that.
+
+**Test.** `TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite` in `internal/store`.
