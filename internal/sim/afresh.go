@@ -48,6 +48,12 @@ func (w *world) startedAfresh(m *wire.Request, stored []byte) bool {
 	return len(stored) == 0 && since != 0 && since <= m.Generation
 }
 
+// stillEmpty reports whether such an actor has saved no entry of its program's since.
+func (w *world) stillEmpty(g *group, prefix string) bool {
+	own := func(e entry) bool { return e.key[1+len(prefix)] == wire.UserPrefix }
+	return w.admin.emptiedIn[prefix[:wire.IDLength]] != 0 && !slices.ContainsFunc(g.data.state(prefix), own)
+}
+
 // awaitRejoins comes before the last release, which covers only the losses that have shown.
 func (w *world) awaitRejoins(alive []*datacenter) {
 	w.await(recoveryTime, "no progress", func() string {
