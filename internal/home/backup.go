@@ -19,7 +19,8 @@ import (
 // the actors that have left during the round of backups, and those that may be arriving. The leader says where they
 // are, and the command reads them from their homes. journal/moves-between-backups.md shows why that leaves no gap.
 const (
-	maxReadings = 4
+	// Every datacenter's backup may be reading a large actor here at once.
+	maxReadings = 8
 	// A reading of which nobody asks for more is dropped after between one and two of these.
 	readingLife = wire.MaxTimeout
 )
@@ -91,6 +92,7 @@ func (h *Home) resumeReading(m *wire.Backup) *reading {
 		return nil
 	}
 	r.idle = false
+	h.readings = append(slices.Delete(h.readings, i, i+1), r)
 	return r
 }
 
@@ -127,11 +129,13 @@ func (r *reading) readPart(part uint32) {
 // state that is newer than its last backup.
 func (r *reading) hasNothing() bool { return r.note.Afresh && unchanged(&r.note) }
 
-// keepReading makes room for a reading by dropping the oldest.
+// keepReading makes room for a reading by dropping one that is finished, or else the one that has been left longest.
+// A backup that loses its place reads the actor again, and fails if that keeps happening.
 func (h *Home) keepReading(r *reading) {
 	if len(h.readings) == maxReadings {
-		h.readings[0].cursor.Close()
-		h.readings = slices.Delete(h.readings, 0, 1)
+		i := max(0, slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More }))
+		h.readings[i].cursor.Close()
+		h.readings = slices.Delete(h.readings, i, i+1)
 	}
 	h.readings = append(h.readings, r)
 }

@@ -293,3 +293,26 @@ func TestALargeActorIsBackedUpAndRestoredAPageAtATime(t *testing.T) {
 		}
 	}
 }
+
+// Each datacenter's backup may read a large actor that has moved here. One is slow, and many others finish between two of its questions.
+func TestBackupsSideBySideKeepTheirPlaces(t *testing.T) {
+	s := newBackupStage(t)
+	next := func(last *wire.BackedUp, part uint32) *wire.BackedUp {
+		answer := s.ask(0, &wire.Backup{Reading: last.Reading, Part: part}).(*wire.BackedUp)
+		var bundle wire.Bundle
+		if err := bundle.UnmarshalVT(answer.Data); err != nil || bundle.Actors[0].Part != part {
+			t.Fatalf("a backup lost its place at part %d (%v)", part, err)
+		}
+		return answer
+	}
+	var begun []*wire.BackedUp
+	for range 6 {
+		begun = append(begun, next(new(wire.BackedUp), 0))
+	}
+	for range 10 {
+		s.backUp(0, func() {})
+	}
+	for _, answer := range begun {
+		next(answer, 1)
+	}
+}
