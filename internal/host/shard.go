@@ -20,13 +20,14 @@ type Shard struct {
 	driver Driver
 	now    time.Duration
 
-	term        uint64
-	leader      wire.Addr
-	session     uint64
-	leasedUntil time.Duration
-	beat, seal  uint64 // the highest in any Saved
-	drain       *drain // nil unless it is draining
-	closed      bool
+	term                     uint64
+	leader                   wire.Addr
+	session                  uint64
+	leasedUntil              time.Duration
+	beat, seal               uint64 // the highest that it has been sent
+	earlierBeat, earlierSeal uint64 // and the highest when this session began
+	drain                    *drain // nil unless it is draining
+	closed                   bool
 
 	actors map[string]*actor // by ID
 	awake  int               // those that are not over
@@ -46,8 +47,8 @@ type Shard struct {
 	lastOutcall uint64
 	locals      map[*actor][]*local
 
-	reports       map[uint64]*lossReport // by the seq of its last attempt
-	reportsByName map[string]*lossReport
+	reports        map[uint64]*lossReport            // by the seq of its last attempt
+	reportsByActor map[string]map[string]*lossReport // by ID, and then by recipients
 
 	alarms    map[*actor]alarms // with every finished call's writes; here, so that an actor with none pays nothing
 	alarmsSet uint64
@@ -74,8 +75,8 @@ func NewShard(cfg *Config, index wire.Shard, driver Driver) *Shard {
 		runaways: make(map[string]*runaways),
 		quotas:   make(map[string]*quota),
 
-		reports:       make(map[uint64]*lossReport),
-		reportsByName: make(map[string]*lossReport),
+		reports:        make(map[uint64]*lossReport),
+		reportsByActor: make(map[string]map[string]*lossReport),
 	}
 }
 
@@ -105,6 +106,9 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 		}
 	case *wire.State:
 		if s.heed(f.From, m.Term) {
+			if m.Session == s.session { // or its beat would pass for one of the session before
+				s.witness(m.Beat, m.Seal)
+			}
 			s.learnQuotas(m.Quota)
 			s.onState(m)
 		}
@@ -121,7 +125,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 	case *wire.Trial:
 		s.onTrial(m)
 	case *wire.Witness:
-		s.send(f.From, &wire.Witness{Beat: s.beat, Seal: s.seal})
+		s.onWitness(f.From, m)
 	}
 	if s.term > term {
 		s.driver.Heartbeat()
@@ -134,6 +138,7 @@ func (s *Shard) Receive(now time.Duration, f wire.Frame) {
 func (s *Shard) Tick(now time.Duration) {
 	s.setTime(now)
 	s.eachBusy(s.expire)
+	s.dropHungState()
 	if s.drain != nil {
 		s.stopDue()
 	}
@@ -171,8 +176,11 @@ func (s *Shard) Close(now time.Duration) {
 	s.eachActor(s.evict)
 }
 
-// Awake counts the actors that the home may take to be here. A drain is complete when it is 0.
+// Awake counts the actors that the home may take to be here.
 func (s *Shard) Awake() int { return s.awake }
+
+// Drained reports whether a drain is complete. A host that ended with a lost send unreported would leave its socket open.
+func (s *Shard) Drained() bool { return s.awake == 0 && len(s.reports) == 0 }
 
 // Busy reports whether any actor has something under way.
 func (s *Shard) Busy() bool { return len(s.busy) > 0 || s.trials.active() }
@@ -198,12 +206,23 @@ func (s *Shard) witness(beat, seal uint64) {
 	}
 }
 
+// onWitness tells a shard the highest beat, or takes one from a leader that waits to show a write.
+func (s *Shard) onWitness(from wire.Addr, m *wire.Witness) {
+	if m.Beat == 0 {
+		s.send(from, &wire.Witness{Beat: s.beat, Seal: s.seal, EarlierBeat: s.earlierBeat, EarlierSeal: s.earlierSeal})
+		return
+	}
+	s.witness(m.Beat, m.Seal)
+	s.send(from, &wire.Witness{Kept: m.Beat})
+}
+
 func (s *Shard) onLease(m *wire.Lease) {
 	if m.Session < s.session {
 		return
 	}
 	if m.Session > s.session {
 		s.session, s.leasedUntil = m.Session, 0
+		s.earlierBeat, s.earlierSeal = s.beat, s.seal
 		s.eachActor(s.disown)
 	}
 	if lapsed := !s.leased(); m.Duration > 0 {
