@@ -28,3 +28,7 @@ Two foundings draw the same epoch once in 131,072 times, as two takeovers do.
 **A lost change of members.** With the new founding, soak seed 110 of `TestTheOnlyCopyOutlivesPowerCutsWhileItIsSetAside` also lost a second shard's change of members, and the test wanted the first shard's lines in that copy.
 The test now allows such a copy only if the shard did lose a change, and wants exactly that shard's lines in it.
 The loss is reported though the witness has no lost write, and that is deliberate: it takes an old disk and an operator's word, and the change may be the only sign of commits on a node that the takeover did not count (`TestALostChangeOfMembersIsReported`).
+
+**Disks from before the first entry.** Soak seed 194 of `TestOldDisksAreNeverServedAsCurrent` put back three disks that had been copied before the shard's first entry was durable, and the shard was founded again, not Suspect.
+Those disks are the same as a new cluster's, so no store can tell, and [the other datacenters do](founders.md). The test now begins its ledger again at just that moment: every node is running on a founder's disk that has heard of no entry.
+Its faults and seeds are unchanged (`forgetErasedShards`, `TestDisksFromBeforeTheFoundingBeginAnotherHistory`).

@@ -19,7 +19,8 @@ import (
 // the actors that have left during the round of backups, and those that may be arriving. The leader says where they
 // are, and the command reads them from their homes. journal/moves-between-backups.md shows why that leaves no gap.
 const (
-	maxReadings = 4
+	// Every datacenter's backup may be reading a large actor here at once.
+	maxReadings = 8
 	// A reading of which nobody asks for more is dropped after between one and two of these.
 	readingLife = wire.MaxTimeout
 	// One that has been asked for nothing for this long gives way to a new one.

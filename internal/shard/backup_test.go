@@ -253,7 +253,7 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
 	s := newBackupStage(t)
 	var takers []*backup.Taker
-	for range 6 {
+	for range 10 {
 		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
 	}
 	for len(takers) > 0 {
