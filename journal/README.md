@@ -98,11 +98,13 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
-- [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk can leave its call in doubt
+- [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
+- [handshake-flood-shuts-out-newcomers](bug-handshake-flood-shuts-out-newcomers.md): A flood of handshakes shuts out newcomers that have its address
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
-- [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep their actor's state in memory
+- [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep memory
+- [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
+- [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors make some fail
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -111,9 +113,11 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 **Bugs that are fixed**
 
+- [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
+- [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
 - [blocking-handler-never-overruns](bug-blocking-handler-never-overruns.md): A TypeScript handler that kept blocking never overran
 - [busy-replacement-unnoticed](bug-busy-replacement-unnoticed.md): A replaced machine opened its store if its replacement was slow to answer
@@ -132,8 +136,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
 - [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` was taken for an empty one
 - [deposed-leader-state](bug-deposed-leader-state.md): A deposed leader gave a host old state
+- [destroy-blocks-restore](bug-destroy-blocks-restore.md): A destroy kept a restore out
 - [destroy-skips-hook](bug-destroy-skips-hook.md): Destroys skipped their hook
 - [dropped-save-hangs](bug-dropped-save-hangs.md): A home dropped an honest host's Save for ever
+- [dropped-save-starves](bug-dropped-save-starves.md): A dropped Save could wait for as long as others kept saving
 - [empty-backup-replaces-good](bug-empty-backup-replaces-good.md): The next scheduled backup replaced the only good file
 - [evicted-handler-sees-nothing](bug-evicted-handler-sees-nothing.md): A TypeScript handler that outlived its generation saw an empty actor
 - [examples-lose-edits](bug-examples-lose-edits.md): The examples lost edits
@@ -144,10 +150,12 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
+- [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk could leave its call in doubt
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
 - [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
 - [host-fills-log](bug-host-fills-log.md): A host filled a node's log
+- [host-reuses-reply-buffer](bug-host-reuses-reply-buffer.md): A Go host answered with other bytes than its handler returned
 - [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor
 - [ignored-writes-spin](bug-ignored-writes-spin.md): A loop that empties a queue can hang its host
 - [inherited-fence-never-passed](bug-inherited-fence-never-passed.md): After a full disk, an actor that sleeps quickly refused every call
@@ -164,11 +172,13 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
+- [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
+- [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
 - [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
 - [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
 - [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard took a datacenter out of its load balancer
@@ -203,6 +213,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
+- [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
+- [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
