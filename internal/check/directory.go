@@ -75,11 +75,13 @@ func (k *key) step(a action, id ID, home DC, op *Op) step {
 
 // creations is when an actor may have been created: during any operation that would create one, whichever
 // actor it ended up with, and at any time after one that failed, since anyone may finish its claim.
-// One that succeeded creates nothing afterwards, however many attempts it took.
+// One that succeeded creates nothing afterwards, however many attempts it took. A get-or-create that was told
+// "no" creates nothing at all, but a call's "no" speaks only of the call.
 func (k *key) creations() spans {
 	var s spans
 	for _, op := range k.ops {
-		if op.creates() || op.Kind == setUp {
+		refused := op.Kind == GetOrCreate && op.Code != OK && !op.pending()
+		if op.creates() && !refused || op.Kind == setUp {
 			s.add(op.Sent, k.effectiveUntil(op, op.Code != OK))
 		}
 	}

@@ -100,7 +100,7 @@ func (m *model) one(now time.Duration) {
 	case !m.chance(m.failures):
 		m.perform(&op, now)
 	case m.chance(0.5):
-		if op.creates() && m.actor.ID == 0 && m.chance(0.5) {
+		if op.Kind == Call && op.creates() && m.actor.ID == 0 && m.chance(0.5) {
 			m.create(op.Origin)
 		}
 		op.Code = Overloaded

@@ -19,7 +19,9 @@ func TestP1(t *testing.T) {
 	script{get(1, a), do(2, Lookup, 0).fails(NotFound)}.holds(t, "a routine lookup lags")
 	script{get(1, a), do(2, Lookup, b)}.breaks(t, "a routine lookup invents an ID", P1)
 	script{do(1, LookupAuth, a), get(2, a)}.breaks(t, "an actor from nowhere", P1)
-	script{get(0, 0).fails(NoMajority), none(1), do(2, LookupAuth, a)}.holds(t, "a refused create is finished later")
+	script{get(0, 0).fails(NoMajority).with(Maybe), none(1), do(2, LookupAuth, a)}.holds(t, "a create in doubt is finished later")
+	script{get(0, 0).fails(DiskFull), none(1), do(2, LookupAuth, a)}.breaks(t, "a refused create takes effect", P1)
+	script{read(0, 0, 0).fails(DiskFull), none(1), do(2, LookupAuth, a)}.holds(t, "a refused call has created its actor")
 
 	live := script{Actor{ID: a}}
 	destroy := do(1, Destroy, a)

@@ -4,44 +4,36 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
 )
 
 // A repeated create that finds the disk full may have an earlier attempt on its way, which could arrive once there is room.
-// So before the shard says that none has created or will, it fences the key: it creates no actor for it while any attempt
-// can live. All of a request's attempts come to one datacenter, so no other need know.
+// So before the shard says that none has created or will, it fences the key: no get-or-create makes its actor while any attempt
+// can live. No other datacenter knows of that, so a client that has tried another must stay in doubt.
 //
-// A full disk has no room for the keys. They stay in memory, and Progress says only that there are some. A leader that
-// finds that fences every key.
+// A full disk has no room for the keys. They stay in memory, and Progress says only when the last fence ends. A later leader
+// fences every key until then. Times are ages of the shard, so that a change of leader does not start them again.
 
 // maxCreateFences is how many keys are told apart. Beyond that, every key is fenced.
 const maxCreateFences = 4 << 10
 
-// createLife is how long after a request began an attempt at it may still make a claim.
-var createLife = clock.Outlast(wire.MaxTimeout + wire.MaxFrameAge)
+// createLife is how long after a request began an attempt at it may still make a claim. A deadline may not count the time
+// that its frame took, so the attempt may be held up on its way to a gateway, on its way here, and in a read.
+var createLife = clock.Outlast(wire.MaxTimeout + 3*wire.MaxFrameAge)
 
 type createFences struct {
 	until    map[uint64]time.Duration // by the hash of the key
 	allUntil time.Duration
-	lift     timer.Timer // when the last is over
 }
 
 func (d *Directory) loadCreateFences() {
-	f := &d.fences
-	f.lift.Fire = func() {
-		f.until, d.t.Progress.CreatesFenced = nil, false
-		d.t.SaveProgress()
-	}
-	if d.t.Progress.CreatesFenced {
-		f.allUntil = d.t.Now + createLife
-		d.t.Timers.Set(&f.lift, f.allUntil)
-	}
+	d.fences.allUntil = time.Duration(d.t.Progress.CreatesFencedUntil)
 }
 
-func (d *Directory) needNoFence(key string) *wire.Error {
-	if f := &d.fences; d.t.Progress.CreatesFenced && d.t.Now < max(f.allUntil, f.until[wire.HashKey(key)]) {
-		return wire.Errorf(wire.CodeDiskFull, "a disk of the key's shard was full a moment ago, and creates resume within %.0f s", createLife.Seconds())
+// needNoFence lets a call's query through, since that is no attempt at a get-or-create.
+func (d *Directory) needNoFence(q *Query) *wire.Error {
+	if f := &d.fences; q.Need != Routable && d.t.Age() < max(f.allUntil, f.until[wire.HashKey(q.Key)]) {
+		return wire.Errorf(wire.CodeDiskFull, "a disk of the key's shard was full a moment ago, and creates resume within about %.0f s", createLife.Seconds())
 	}
 	return nil
 }
@@ -63,17 +55,17 @@ func (d *Directory) refuseCreate(q *Query, record *wire.Record, err *wire.Error)
 }
 
 func (d *Directory) fenceCreates(key string) {
-	f, until := &d.fences, d.t.Now+createLife
-	if len(f.until) >= maxCreateFences {
-		f.until, f.allUntil = nil, until
+	f, until := &d.fences, d.t.Age()+createLife
+	saved := time.Duration(d.t.Progress.CreatesFencedUntil)
+	if len(f.until) >= maxCreateFences && d.t.Age() < saved {
+		f.allUntil = until
 	}
-	if f.until == nil {
+	if f.until == nil || len(f.until) >= maxCreateFences || d.t.Age() >= saved {
 		f.until = map[uint64]time.Duration{}
 	}
 	f.until[wire.HashKey(key)] = until
-	d.t.Timers.Set(&f.lift, until)
-	if !d.t.Progress.CreatesFenced {
-		d.t.Progress.CreatesFenced = true
+	if saved < until {
+		d.t.Progress.CreatesFencedUntil = int64(until + time.Second) // so that a flood of refusals writes only once a second
 		d.t.SaveProgress()
 	}
 }

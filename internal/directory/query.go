@@ -122,7 +122,7 @@ func (d *Directory) suffices(q *Query, b *wire.Binding) bool {
 // claim proposes a new actor for a key that has none. The query waits for the decision, and is answered with whichever claim
 // wins.
 func (d *Directory) claim(q *Query, record *wire.Record) {
-	if err := cmp.Or(d.mayClaim(q.Key, q.Home, q.Method), d.needRoom(q.Key, record.Binding), d.needNoFence(q.Key)); err != nil {
+	if err := cmp.Or(d.mayClaim(q.Key, q.Home, q.Method), d.needRoom(q.Key, record.Binding), d.needNoFence(q)); err != nil {
 		// These refuse only a create. The key may have an actor that this datacenter has missed, which the claim would have shown.
 		if q.verified {
 			d.refuseCreate(q, record, err)

@@ -159,6 +159,7 @@ func (g *Gateway) onLateRefusal(r *request, seq uint64, err *wire.Error) {
 	if r.doubts = slices.Delete(r.doubts, i, i+1); len(r.doubts) > 0 {
 		return
 	}
+	g.Note("took back a doubt after late refusals")
 	if r.maybe = false; r.to == 0 || !r.acts { // otherwise a newer attempt is on its way, and may yet run
 		g.fail(r, err)
 	}

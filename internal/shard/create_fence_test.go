@@ -7,8 +7,9 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// attemptLife is how long after a request began an attempt at it may arrive.
-const attemptLife = wire.MaxTimeout + wire.MaxFrameAge
+// attemptLife is how long after a request began an attempt at it may make a claim: its frames to the gateway and to the leader
+// are both held up, the gateway uses all of its time between them, and the leader all of its own.
+const attemptLife = wire.MaxFrameAge + wire.MaxTimeout + wire.MaxFrameAge + askLife
 
 func (s *quotaStage) tryCreate(key string, repeat bool) *wire.Error {
 	version := s.leaders[0].dir.Binding(kind + key).GetVersion()
@@ -36,8 +37,8 @@ func TestNoAttemptCreatesAfterARepeatHasFoundTheDiskFull(t *testing.T) {
 				t.Fatalf("a late attempt got {%v}", err)
 			}
 		}
-		s.run(3 * time.Second)
-		if err := s.tryCreate("k", false); err != nil || s.leaders[0].t.Progress.CreatesFenced {
+		s.run(5 * time.Second)
+		if err := s.tryCreate("k", false); err != nil {
 			t.Fatalf("the fence outlasts every attempt: {%v}", err)
 		}
 	}
@@ -53,6 +54,34 @@ func TestARefusedCreateEndsNoDoubtJustAfterADestroy(t *testing.T) {
 		if err := s.tryCreate(savedKey[len(kind):], true); err.GetCode() != wire.CodeDiskFull || err.EndsDoubt != want {
 			t.Fatalf("the repeat got {%v}", err)
 		}
-		s.run(attemptLife + 2*time.Second)
+		s.run(attemptLife + 4*time.Second)
+	}
+}
+
+func TestAFenceOfCreatesEndsThoughLeadersKeepChanging(t *testing.T) {
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	if err := s.tryCreate("k", true); !err.GetEndsDoubt() {
+		t.Fatalf("the repeat got {%v}", err)
+	}
+	s.setSpace(0, 1<<30, 1<<30)
+	for range 6 {
+		s.leadOn(t, 0, s.disk(0), false)
+		s.run(10 * time.Second)
+	}
+	if err := s.tryCreate("other", false); err != nil {
+		t.Fatalf("after a minute with room, a create gets {%v}", err)
+	}
+}
+
+func TestAFenceOfCreatesStopsNoCall(t *testing.T) {
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	if err := s.tryCreate(savedKey[len(kind):], true); !err.GetEndsDoubt() {
+		t.Fatalf("the repeat got {%v}", err)
+	}
+	s.setSpace(0, 1<<30, 1<<30)
+	if s.call(0); !s.leaders[0].dir.Binding(savedKey).Live() {
+		t.Fatal("the call made no actor")
 	}
 }

@@ -50,6 +50,7 @@ var rareBranches = map[string]direction{
 	}},
 	"refused a repeat for certain":               {spaceSeeds, fillDisksAmidFaults},
 	"fenced a key against creates":               {spaceSeeds, fillDisksAmidFaults},
+	"took back a doubt after late refusals":      {0, crowdSlowActors},
 	"quarantined an actor":                       {0, loseHostsInTrials},
 	"cleared an actor that had been quarantined": {0, loseHostsInTrials},
 	"stopped counting a host that came back":     {0, loseHostsInTrials},
@@ -80,6 +81,21 @@ func fillDisksAmidFaults(w *world) {
 	onlyFaults(w, 500*time.Millisecond, "pause", "pause", "depose", "kill")
 	w.planFullDisks()
 	w.plan.keys, w.plan.ops = 40, []wire.Op{wire.Op_CALL, wire.Op_CALL, wire.Op_GET_OR_CREATE}
+}
+
+// crowdSlowActors sends a few actors more calls than they can run in time, so that their hosts refuse some after many repeats.
+func crowdSlowActors(w *world) {
+	onlyFaults(w, time.Second, "noise", "noise", "pause", "depose")
+	p := &w.plan
+	p.keys, p.ops, p.callTimeout, p.length = 2, []wire.Op{wire.Op_CALL}, wire.MaxTimeout, 15*time.Second
+	seen := 0
+	w.every(time.Millisecond, func() {
+		for ; seen < len(w.ops); seen++ {
+			if w.turmoil {
+				w.ops[seen].takes = 900 * time.Millisecond
+			}
+		}
+	})
 }
 
 // loseHostsInTrials kills or pauses whichever host has just begun a handler, again and again.
@@ -156,5 +172,39 @@ func TestAQuorumServesActorsThatLeftASilentHome(t *testing.T) {
 		if err := w.run().Err; err != nil {
 			t.Errorf("with -first %d: %v", seed, err)
 		}
+	}
+}
+
+// Each key has one get-or-create and then only a lookup, so no other request can be blamed for an actor that follows a "no".
+func TestACreateThatIsRefusedForAFullDiskCreatesNothingLater(t *testing.T) {
+	t.Parallel()
+	fenced := 0
+	for seed := *first; seed < *first+cmp.Or(*count, 6); seed++ {
+		w := newWorld(seed, nil)
+		onlyFaults(w, 500*time.Millisecond, "pause", "pause", "depose", "noise")
+		p := &w.plan
+		p.datacenters, p.keys, p.length, p.opGap, p.impatient = 3, 1, 20*time.Second, time.Hour, true
+		p.ops, p.bigState, p.bigSurvey = []wire.Op{wire.Op_LOOKUP}, false, false
+		w.every(300*time.Millisecond, func() {
+			dc := pick(w, w.datacenters...)
+			if dc.space = nil; w.turmoil && w.oneIn(2) {
+				dc.space = &wire.Space{Node: "a node"}
+			}
+		})
+		w.every(100*time.Millisecond, func() {
+			if w.turmoil && w.now < warmUp+p.length/2 {
+				k := w.newKey()
+				w.offer(pick(w, w.datacenters...), k, wire.Op_GET_OR_CREATE)
+				w.after(p.length/2, func() { w.offer(pick(w, w.datacenters...), k, wire.Op_LOOKUP_AUTHORITATIVE) })
+			}
+		})
+		outcome := w.run()
+		if outcome.Err != nil {
+			t.Fatalf("with -first %d: %v", seed, outcome.Err)
+		}
+		fenced += outcome.Notes["fenced a key against creates"]
+	}
+	if t.Logf("%d keys were fenced", fenced); fenced == 0 {
+		t.Error("no key was fenced")
 	}
 }

@@ -258,7 +258,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.Founded = m.Founded
 	r.EmptyUntilLife = m.EmptyUntilLife
 	r.LongHorizon = m.LongHorizon
-	r.CreatesFenced = m.CreatesFenced
+	r.CreatesFencedUntil = m.CreatesFencedUntil
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -1139,13 +1139,8 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CreatesFenced {
-		i--
-		if m.CreatesFenced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.CreatesFencedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatesFencedUntil))
 		i--
 		dAtA[i] = 0xa
 		i--
@@ -2078,8 +2073,8 @@ func (m *Progress) SizeVT() (n int) {
 	if m.EmptyUntilLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyUntilLife))
 	}
-	if m.CreatesFenced {
-		n += 3
+	if m.CreatesFencedUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatesFencedUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4604,9 +4599,9 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			}
 		case 160:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CreatesFenced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatesFencedUntil", wireType)
 			}
-			var v int
+			m.CreatesFencedUntil = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4616,12 +4611,11 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.CreatesFencedUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.CreatesFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,6 @@
 // The client's framed connections, against nodes that follow a script.
 
-import { equal } from "node:assert/strict";
+import { equal, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -30,10 +30,17 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
   }
 }
 
-/** Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces. */
-async function twoNodes(t: TestContext, { refusals = 0, pieces = 1 }) {
+/**
+ * Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces.
+ * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
+ */
+async function twoNodes(
+  t: TestContext,
+  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false },
+) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0 };
-  for (const addr of [1n, 2n]) {
+  let lost: bigint | undefined;
+  for (const addr of addrs) {
     const server = createServer((_, response) => {
       seen.asked++;
       if (seen.asked <= refusals) response.writeHead(429).end("{}");
@@ -52,6 +59,10 @@ async function twoNodes(t: TestContext, { refusals = 0, pieces = 1 }) {
             send(create(WelcomeSchema, { addr, shards: 1, nodes: ["first", "second"] }));
           } else if (message.$typeName === "berth.v1.Ping") {
             send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
+          } else if (message.$typeName === "berth.v1.Request" && full) {
+            lost ??= addr;
+            if (lost === addr) client.terminate();
+            else send(create(ReplySchema, { seq: message.seq, error: { code: "disk_full", endsDoubt: true } }));
           } else if (message.$typeName === "berth.v1.Request") {
             send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces);
           }
@@ -103,3 +114,14 @@ test("a silent node is given up sooner once another has taken one of its shards"
   equal(silentAfter(749, [3n, 3n], [0n, 2n]), false);
   equal(silentAfter(751, [3n, 0n], [0n, 4n]), true);
 });
+
+for (const [where, addrs, want] of [
+  ["one datacenter", [0x101n, 0x102n], { code: "disk_full", executed: "no" }],
+  ["two datacenters", [0x101n, 0x201n], { executed: "maybe" }],
+] as const) {
+  test(`a get-or-create that is lost, and then refused for a full disk, in ${where}`, async (t) => {
+    const nodes = await twoNodes(t, { addrs, full: true });
+    const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+    await rejects(multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 }), want);
+  });
+}

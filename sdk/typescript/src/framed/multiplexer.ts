@@ -55,6 +55,8 @@ interface Pending {
   /** Of the attempt in flight, if there is one. */
   seq: number;
   link: Link | undefined;
+  /** A bit for each datacenter that has been sent an attempt. A URL may lead to another after a failover. */
+  datacenters: number;
   /** Set while it waits between attempts. */
   timer: NodeJS.Timeout | undefined;
 }
@@ -98,6 +100,7 @@ export class Multiplexer implements Transport {
         detours: 0,
         seq: 0,
         link: undefined,
+        datacenters: 0,
         timer: undefined,
       };
       this.#lastUsed = time;
@@ -164,6 +167,7 @@ export class Multiplexer implements Transport {
       this.#follow(pending, plan.unsent(time), time);
       return;
     }
+    pending.datacenters |= 1 << Number((pending.link.node ?? 0n) >> 8n);
     this.#inFlight.set(pending.seq, pending);
     window.sent(pending.intent.body.length);
   }
@@ -187,6 +191,9 @@ export class Multiplexer implements Transport {
   #answered(pending: Pending, reply: Reply, time: number): void {
     const [{ plan }, { error }] = [pending, reply];
     this.#land(pending, reply, time);
+    // A fence against creates holds only in its own datacenter, and an attempt that went to another may still create.
+    const several = (pending.datacenters & (pending.datacenters - 1)) !== 0;
+    if (error && several && pending.intent.op === Op.GET_OR_CREATE) error.endsDoubt = false;
     // The trouble may be that node's alone.
     if (error?.code === "unavailable" && !error.cutOff) pending.detours++;
     let step = plan.answered(reply, time);
