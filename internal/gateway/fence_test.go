@@ -86,6 +86,13 @@ func TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
 		s.hears(second, &wire.Reply{Error: diskFull(false)})
 		s.callerGets(outcome{code: wire.CodeUnavailable, id: x, maybe: true})
 	})
+	t.Run("without one, once each attempt has been refused", func(t *testing.T) {
+		s := newStage(t)
+		first, second := s.repeats(call())
+		s.hears(first, &wire.Reply{Error: diskFull(false)})
+		s.hears(second, &wire.Reply{Error: diskFull(false)})
+		s.callerGets(outcome{code: wire.CodeDiskFull})
+	})
 	t.Run("a later attempt may have passed that fence", func(t *testing.T) {
 		s := newStage(t)
 		first, _ := s.repeats(call())

@@ -149,8 +149,8 @@ func (r *request) mayHaveActed() {
 	r.doubts = append(r.doubts, r.seq)
 }
 
-// onLateRefusal takes the refusal of an attempt that was given up on. A call that waits for a busy actor is repeated every
-// second, and its host then refuses all those attempts. Once each has been refused, the call has certainly done nothing.
+// onLateRefusal takes the refusal of an attempt that was given up on. A call that is slow at its host is repeated every
+// second, and the host may then refuse all those attempts. Once each has been refused, the call has certainly done nothing.
 func (g *Gateway) onLateRefusal(r *request, seq uint64, err *wire.Error) {
 	i := slices.Index(r.doubts, seq)
 	if i < 0 {

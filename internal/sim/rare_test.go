@@ -83,11 +83,26 @@ func fillDisksAmidFaults(w *world) {
 	w.plan.keys, w.plan.ops = 40, []wire.Op{wire.Op_CALL, wire.Op_CALL, wire.Op_GET_OR_CREATE}
 }
 
+// fillAndFreeDisks has room come and go every second or two, so that one attempt finds none and another does.
+func fillAndFreeDisks(w *world) {
+	w.every(300*time.Millisecond, func() {
+		dc := pick(w, w.datacenters...)
+		if dc.space = nil; w.turmoil && w.oneIn(2) {
+			dc.space = &wire.Space{Node: "a node"}
+		}
+	})
+}
+
 // crowdSlowActors sends a few actors more calls than they can run in time, so that their hosts refuse some after many repeats.
+// In half of the seeds, full disks cause most of those refusals.
 func crowdSlowActors(w *world) {
-	onlyFaults(w, time.Second, "noise", "noise", "pause", "depose")
+	onlyFaults(w, 500*time.Millisecond, "noise", "noise", "noise", "noise", "pause")
 	p := &w.plan
-	p.keys, p.ops, p.callTimeout, p.length = 2, []wire.Op{wire.Op_CALL}, wire.MaxTimeout, 15*time.Second
+	p.keys, p.ops, p.callTimeout, p.length = 2, []wire.Op{wire.Op_CALL}, wire.MaxTimeout, 30*time.Second
+	if w.oneIn(2) {
+		p.keys = 12
+		fillAndFreeDisks(w)
+	}
 	seen := 0
 	w.every(time.Millisecond, func() {
 		for ; seen < len(w.ops); seen++ {
@@ -185,12 +200,7 @@ func TestACreateThatIsRefusedForAFullDiskCreatesNothingLater(t *testing.T) {
 		p := &w.plan
 		p.datacenters, p.keys, p.length, p.opGap, p.impatient = 3, 1, 20*time.Second, time.Hour, true
 		p.ops, p.bigState, p.bigSurvey = []wire.Op{wire.Op_LOOKUP}, false, false
-		w.every(300*time.Millisecond, func() {
-			dc := pick(w, w.datacenters...)
-			if dc.space = nil; w.turmoil && w.oneIn(2) {
-				dc.space = &wire.Space{Node: "a node"}
-			}
-		})
+		fillAndFreeDisks(w)
 		w.every(100*time.Millisecond, func() {
 			if w.turmoil && w.now < warmUp+p.length/2 {
 				k := w.newKey()
