@@ -85,6 +85,9 @@ func (f *filling) send(method, path, body string) (a answer) {
 			break
 		}
 		if a.Code == wire.CodeDiskFull {
+			f.Errorf("%s was refused and left in doubt: %s", path, a.Body)
+		}
+		if a.Executed == "maybe" && strings.Contains(a.Body, "destroy actors") { // such a refusal has another code
 			f.doubtful.Add(1)
 			f.Logf("%s got %s", path, a.Body)
 		}
@@ -267,6 +270,7 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 		return strings.Contains(status, "fail with `disk_full`: the disk of "+usEast) && f.send("PUT", unique(), "").Code == wire.CodeDiskFull
 	})
 
+	writers := len(f.actors)
 	f.each(f.Kill, f.nodes[0])
 	f.each(f.Start, f.nodes[0])
 	f.writeUntil("a node has restarted", func() bool { return fetch("GET", f.nodes[0].URL+"/readyz", "").Status == http.StatusOK })
@@ -287,8 +291,8 @@ func TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom(t *testing.T) {
 	f.until("creates have resumed", func() bool { return f.send("PUT", "after", "").Status/100 == 2 })
 	f.change("POST", "mover/move", `{"home": "`+usEast+`"}`)
 	f.verify()
-	if doubtful := f.doubtful.Load(); doubtful > 0 {
-		t.Errorf("%d refusals said maybe", doubtful)
+	if doubtful := f.doubtful.Load(); doubtful > int64(writers) {
+		t.Errorf("%d refusals said maybe, although the one kill cut off at most %d writes", doubtful, writers)
 	}
 }
 

@@ -8,8 +8,8 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 **The fix.** A repeat is refused behind a fence, and the error then says `ends_doubt`. A gateway or a client that gets that for its latest attempt says "no".
 
 - **A call.** The host has found no receipt, so no attempt has been saved. It puts up the fence of [a repeated read](bug-answered-call-writes-later.md), which no attempt so far can pass.
-- **A get-or-create.** A majority has shown that the key has no actor, the shard has no claim in flight, and no actor of the key has ended lately. The leader then creates none for that key for 15 s (`directory/createfence.go`).
-  The keys are only in its memory, so it commits one flag, and a later leader that finds the flag creates nothing for 15 s. A fence is never renewed while there is room.
+- **A get-or-create.** A majority has shown that the key has no actor, the shard has no claim in flight, and no actor of the key has ended lately. The leader then lets no get-or-create make one for 23 s (`directory/createfence.go`).
+  The keys are only in its memory, so it commits only the time at which the last fence ends, and a later leader fences every key until then. A fence is never renewed while there is room.
 
 **Where "no" cannot be said.** These requests stay in doubt. They were not refused, so they no longer fail as `disk_full`, but as `unavailable` with `"maybe"` and the same detail. That is another name for the same doubt, and tells the caller no more.
 
@@ -18,7 +18,22 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 - A stream, a WebSocket's message, a move, and a get-or-create that the TypeScript client repeats over HTTP. No fence was built for those.
 
 **Tests.** `TestNoAttemptWritesAfterARepeatHasFoundTheDiskFull` and its neighbours in `internal/host`, `create_fence_test.go` in `internal/shard`, `fence_test.go` in `internal/gateway`, `full-disk.test.ts`, and two directions of `TestRareBranches`. There are mutants.
-`TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt` asked a gateway for "no" after a refusal with no fence, which would be untrue. It now has both cases. The tests in `e2e/space_test.go` allowed a "maybe" for each write that a kill cut off, and now allow none.
+`TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt` asked a gateway for "no" after a refusal with no fence, which would be untrue. It now has both cases. The tests in `e2e/space_test.go` allowed a "maybe" for each write that a kill cut off, and now allow none as `disk_full`.
 
-**The cost.** Such a refusal waits for a commit, unless its fence can stay in memory. Once there is room, creates may resume up to 15 s later, as above.
+**The cost.** Such a refusal waits for a commit, unless its fence can stay in memory. Once there is room, get-or-creates may resume about 23 s later, as above.
 `Error`, `Ask`, `Progress` and the API's problem each have one more field.
+
+## What a second check found
+
+- **The fence against creates ended too soon.** It lasted 15 s, but an attempt can live for 21 s if its deadline does not count the time that its frames took. It could then create after the "no".
+  `TestNoAttemptCreatesAfterARepeatHasFoundTheDiskFull` now waits that long.
+- **A TypeScript client could be told a false "no".** Its URLs may lead to two datacenters, as behind a balancer that fails over, and a fence holds in only one. It now stays in doubt if a get-or-create has gone to both. `framed.test.ts` shows it.
+- **Each new leader began the fence again,** for every key, so a shard whose leader kept changing never created again. `TestAFenceOfCreatesEndsThoughLeadersKeepChanging` shows it. The fence also stopped calls from creating, for no reason: `TestAFenceOfCreatesStopsNoCall`.
+- **A slow handler left a refusal in doubt with no fault at all,** if its actor had once lost its state. A gateway now says "no" once each of its attempts has been refused, as it does for overload.
+- **The checker could not see a false "no" for a create.** It let any failed get-or-create make an actor at any later time, and `TestP1` demanded that. Now only one that said "maybe" may.
+  `TestACreateThatIsRefusedForAFullDiskCreatesNothingLater` then fails at its first seed without the fence. For calls, the simulator already caught a refusal with no fence.
+
+A fence is a write like any other. If a shard's disks go back to before it while an attempt still lives, that attempt runs. The guarantees say so.
+A tenant can have every key of a shard fenced, but only while the disk is full, so others' get-or-creates resume at most about 23 s late.
+
+The replaced tests were checked independently. `e2e/space_test.go` had become weaker, since it counted only a "maybe" under the code that no longer has one. It again bounds them under any code. The others are as strict as before.

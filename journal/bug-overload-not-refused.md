@@ -50,3 +50,8 @@ The frozen node's timeouts are about three seconds of its share, which is how lo
 In the surge the generator itself ran up to 3.7 s late, and that counts in each wait. We did not trace the one other timeout. `agents.json` was close to its limit, but not past it.
 
 [A crowd of large calls on a starved machine](bug-large-calls-crowd-out-work.md) still times out.
+
+## What a second check found
+
+No way was found to a false "no" from late refusals, but no test of the simulator aimed at them. `crowdSlowActors` in `TestRareBranches` now does.
+Within 30 seeds it catches a gateway that says "no" while an earlier or a newer attempt is unanswered.
