@@ -289,3 +289,50 @@ func TestANodeKeepsRoomToFlushWhatItHasApplied(t *testing.T) {
 	s.machines[c].stall[bulkLane] = 0
 	s.converge()
 }
+
+// A full node frees a little now and then. If it said then that it was ready, an operator would stop another node,
+// and what it has missed would fill it again while the shard cannot do without it.
+func TestANodeThatWasFullIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	s, l := settled(t)
+	n := s.machines[c].node
+	s.setFree(c, minFree-1)
+	s.run(2)
+	for i := range 20 {
+		l.commit(kv.Put, fmt.Sprint("padding", i), make([]byte, 1<<10))
+	}
+	missed := s.machines[a].node.replicas[0].commit
+	s.run(2 * pollTicks)
+	s.afterStep = func() {
+		if applied := n.replicas[0].applied.Index; s.ready(c) && applied < missed {
+			t.Fatalf("c is ready with %d of %d entries", applied, missed)
+		}
+	}
+
+	s.machines[a].stall[replayLane] = math.MaxInt // so that what c has missed is slow to come
+	s.setFree(c, baseReserve)
+	s.until("c has room", func() bool { return !n.full })
+	s.run(4 * pollTicks)
+	s.machines[a].stall[replayLane] = 0
+	s.writing = true // it must not have to wait for a pause
+	s.until("c is ready", func() bool { return s.ready(c) })
+	s.crash(b)
+	l.write(3)
+}
+
+// The last answer that a full node has may be from before the writes that it missed.
+func TestAnAnswerFromBeforeItHadRoomDoesNotMakeANodeReady(t *testing.T) {
+	s, l := settled(t)
+	n := s.machines[c].node
+	s.setFree(c, minFree-1)
+	s.run(2)
+	r := n.replicas[0]
+	old := r.answers[addr(a)]
+	l.write(3)
+	s.machines[a].stall[replayLane] = math.MaxInt
+	r.answers[addr(a)] = old
+	s.setFree(c, baseReserve)
+	n.tick()
+	if n.full || s.ready(c) {
+		t.Fatalf("c is ready with %d entries, or still full", r.applied.Index)
+	}
+}

@@ -1,0 +1,28 @@
+# A node that had been full said that it was ready before it had caught up
+
+**How it showed.** `TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes` waits until the small node is ready, and kills another. In four runs of four, a sleeping actor then could not be read for 90 s, while one that was awake could.
+The small node's log of one run:
+
+| Time | Event |
+|---|---|
+| 54.4 s | The disk is nearly full. |
+| 58.5 s | It has room again, and the node is ready. |
+| 59.1 s | Full. |
+| 64.9 s | Room, and ready. |
+| 65.2 s | Full. |
+| 68.5 s | Room, and ready. The test kills another node. |
+| 68.7 s | Full, for good. |
+
+**Cause.** A full node frees its log and its garbage, which may give it room for a moment. A follower counted as caught up once it had applied an entry of its leader's term, and a node that is full misses entries without any change of term.
+So it was ready with hundreds of megabytes still to take. That broke the promise that any node may be stopped while all are ready.
+With another node dead, those entries filled it again before it reached the deletes. It could not erase its old copy either, since that needs both other replicas. No shard could commit until the dead node came back.
+An actor that is awake answers reads without a commit, but one that is asleep needs one to wake. That is why only one seemed to hang.
+
+The bug is old. The test had passed when its first look at `/readyz` missed those moments.
+
+**Fix.** A replica whose node has been full is not ready until it has applied all that its leader had at some later time (`missedWhileFull` in `internal/store/space.go`).
+It learns that from the answers that it gets twice a second anyway. Only an answer to a question asked since the disk was full counts. The leader need not pause, since the replica has until the next answer to reach the last.
+
+**Tests.** `TestANodeThatWasFullIsNotReadyUntilItHasCaughtUp` and `TestAnAnswerFromBeforeItHadRoomDoesNotMakeANodeReady`, in `internal/store`, fail without the fix. The test of real processes is unchanged.
+
+**Cost.** After a full disk, `/readyz` and `/servingz` stay off until the node has caught up, and for up to half a second more. No format has changed.
