@@ -118,6 +118,26 @@ In `mayhem` the 3,095 slow calls waited a median of 20 s for the bridge, and 1.7
 - At `5dac0c51`, `revoked` broke S5: a datacenter that thawed sent a revoked subject's socket a broadcast from 6 s after the revocation. At `7ce45c89` it passes.
 - The other audit keeps `hostLag`. It excuses an untold loss of the last 200 ms only when several disks fail, which is the open part of `unwitnessed-rollback`, and it must go when that does. No excuse for a fixed bug was found.
 
+## At `1471becb`: the failures again
+
+The lines that had failed were run again with fresh seeds, one or two clusters at once, beside other work, at load averages of 48 to 178: [each run](results/promises-1471becb.txt). `overload` was left out.
+21 of 25 passed, including every line that had failed by a bound on time. `hostkills` broke H5 and `fulllocks` R11, in both SDKs and as before. `vouch 5`, `6` and `7` were run at `16d8ce82`, and broke D4 as before.
+
+| What had failed | Cause |
+|---|---|
+| `restore from` gave up on an actor | A bug: [`destroy-blocks-restore`](bug-destroy-blocks-restore.md). The run of `afresh 3` left no record, so only that of `unheld 2` is proven. |
+| W1 and W3, in `unheld 2` | Other actors stayed held for over a minute because of that bug. A relay to one waits for its 5 s, and the sockets' actors ran such relays almost back to back. |
+| W1, in `pauses` | Nothing was lost. The message's first run was not saved, and its actor changed hosts three times in the next 29 s, amid pauses and refusals for overload. The socket stayed open, so its gateway had word of some message every 20 s. Probably it was repeating ones that had been handled: the record cannot show that. |
+| X3, in `pauses 0` | The call was next in the queue of an actor whose last handler had started 13 ms before the pause. That fits a turn given before the pause, and the record cannot prove it. The audit's host now takes pauses out of a turn's date. |
+| T2, in `backup 4` | The machine. In those seconds, with no fault, a plain write in that datacenter took a median of 1.2 s, and up to 3.2 s. One of the two alarms also waited for a reschedule and a wake. |
+| Slow calls in TypeScript | The audit. Its one bridge needed 28% of a core, and at a load average of 320 a thread got about 6%. In these runs it lagged by 0.33 s at most. Each datacenter now has a bridge of its own. |
+
+**What was added.**
+
+- `failures` checks parts of D9, E8, H1, H2, T3, T4 and W4 that nothing did: panics, overruns, hooks that fail, a cycle across datacenters, and a destroy that is repeated with no pin. It passes in both SDKs. It has not been run on a build that should fail it.
+- `unheld` keeps trying to destroy held actors, and no longer repeats a failed restore in silence. At `1471becb` it broke B2, B3, B6 and W3. With the fix all three variants pass.
+- X3 also fails if the superseded handler's request was first sent during the pause. With a host that does not check its lease, `pauses` broke X3 841 times. With the real host it passes.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
