@@ -19,4 +19,4 @@ The read could run only without the hook, or by showing writes that will never b
 
 The changed tests were checked independently. `TestAHostThatIgnoresAFullDiskCannotFillIt` is as strict. `TestAHostThatUnderstatesSizesCannotFillTheDisk` had become weaker: it woke its actor only every 50 Saves, so those after a refusal tested nothing. It now wakes it after each refusal.
 
-The soak form of `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` failed after this fix, and fails in the same way before it. The disks fill and refuse growth at about 1,061 MiB of state, while the test waits for 1,088. Why they hold less than it expects has not been found.
+The soak form of `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` failed after this fix, and fails in the same way before it. The disks fill and refuse growth at about 1,061 MiB of state, while the test waits for 1,088. The test was wrong: it [left out part of the reserve](soak.md#a-test-that-demanded-more-state-than-fits).

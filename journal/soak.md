@@ -1,0 +1,39 @@
+# The soak's tests of real processes
+
+This is their first run since the fixes that followed 5f53012a. Berth's code was that of 1471becb. Each test ran once, without the race detector, in a process of its own and two to four clusters at a time.
+The machine had 32 cores and other work: the load average was 40 to 150, and at most 20% of the CPU was stolen during any test, mostly none.
+
+## What ran
+
+| Tests | Result |
+|---|---|
+| The 54 tests of `e2e` that run only in a soak, or run longer in one, apart from `TestAnHoursCut` | All passed, one of them after the correction below. None was skipped. They take about 105 minutes of one cluster. |
+| `TestAnHoursCut` | No result yet: it was still running when this was written. An earlier start was stopped by hand after ten minutes, since it had been given the ports of `TestAudit`. |
+| `TestScenarios`, in `audit` | The first 15 of its 36 scenarios passed. The rest, from `past-beside-a-cut` on, were not reached. |
+
+`TestWorkloadsWithFaults` ran in two parts. A limit of 25 minutes that was put on its process, and which `make soak` does not have, ended it during the last of its four workloads. That one was then run by itself.
+All four had no violation, no failure without an excuse, and none in the final sweep.
+
+The scenarios' seeds: `past-in-a-cut` 262201601, `past` 484271808, `second-restart` 594251837, `second-restart-in-a-cut` 468330228, `clean-restart-beside-a-dark-node` 276902877, `power-cut` 999689206, `power-cut-beside-a-cut` 235723207, `late-disk` 718751281, `returns-as-one-dies` 576765289, `returns-as-one-freezes` 126149641, `one-bad-disk` 809069757, `two-bad-disks` 540030410, `three-bad-disks` 41667486, `bad-disks-one-missing` 381065479, `bad-disks-twice` 598695291.
+
+`make soak` was not run as one command. This page says nothing of the long forms in other packages.
+
+## A test that demanded more state than fits
+
+The long form of `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` waited for 1,088 MiB of state on disks of 1,536 MiB, and the state levelled off at about 1,061.
+
+The test was wrong. [A node's reserve](../docs/operations/full-disk.md) is 384 MiB plus a sixteenth of its files, so growth is refused once the files take (1,536 - 384) × 16/17 = 1,084 MiB.
+The test took a fixed 448 MiB from the disk's size, which left out the sixteenth. It could have passed only if Berth had let actors grow into the reserve.
+
+On the short form's 512 MiB, the files may take 120 MiB, and it demands 64 MiB of state: all but 56 MiB. Both forms now demand that, by one formula. The short form's number is unchanged.
+The long form's is 1,028 MiB, or 95% of what its files may take. Nothing else in the test changed.
+
+## Tests that could fail or hang by chance
+
+None of these changes a limit, a workload or what is required after the preparation.
+
+- **A single dial.** `rawHost`, `world.client` and the client in `hostOfAll` dialled once. A greeting has 1.5 s, and a node that has stalled refuses tenants for a moment, so a stall failed the test in its preparation.
+  They now dial again within the usual patience, and log why. A final refusal still fails at once. Tests that expect a refusal, or count them, still dial once.
+- **A hand-made host that lost its connection.** `wake` then waited 90 s for each actor, which for 2,500 of them is two hours. It now uses `hostOfAll`, which starts again with a new host at most twice, and stops at the first actor that is not answered.
+  A host that loses its connection later, during its attack, is still not replaced, since being dropped may be the right answer.
+- **`TestSeparateMachinesMakeOneCheckedReport`** waited a quarter of an hour if one machine ended before they had all met, as the others are meant to. It now stops them at the first failure. With its port taken, it fails in 2 s.
