@@ -15,3 +15,6 @@ A host whose methods did not fit has them tried again every 5 s, so it need not 
 **What a review found.** A create, or a move, for a method that had been removed or left out got a final error, though its hosts were only down, or even running. The list now keeps a mark for a namespace that it has had no room for
 (`directory/catalog.go: overflowMark`), which is stored and sent to other datacenters as a method is. What is missing under a mark is refused as retryable. Calls, alarms and destroys of actors that exist go by sessions, and an orphan already got `no_host`.
 `TestAMethodThatHasMadeRoomIsNotRefusedForGood` shows it. `TestARunningHostGetsItsMethodsListedOnceThereIsRoom` demanded the final error, and now demands the retryable one.
+
+**Why the mark never leaves.** A mark that left a day after the list was last full was built, and not kept. A method that had been removed, and whose hosts were still down, then got a final error that was untrue.
+A slow, retryable answer to a mistyped name is the lesser harm. To remember exactly which methods were removed would take the room that they were removed to make.

@@ -146,6 +146,22 @@ func (r *request) waitsFor(host wire.Addr) bool { return r.to == host || r.missi
 // mayHaveActed pins all later attempts to the actor that this one went to, and has any error say "maybe".
 func (r *request) mayHaveActed() {
 	r.maybe, r.pin, r.doubted = true, cmp.Or(r.pin, r.id), cmp.Or(r.version, r.doubted)
+	r.doubts = append(r.doubts, r.seq)
+}
+
+// onLateRefusal takes the refusal of an attempt that was given up on. A call that waits for a busy actor is repeated every
+// second, and its host then refuses all those attempts. Once each has been refused, the call has certainly done nothing.
+func (g *Gateway) onLateRefusal(r *request, seq uint64, err *wire.Error) {
+	i := slices.Index(r.doubts, seq)
+	if i < 0 {
+		return
+	}
+	if r.doubts = slices.Delete(r.doubts, i, i+1); len(r.doubts) > 0 {
+		return
+	}
+	if r.maybe = false; r.to == 0 || !r.acts { // otherwise a newer attempt is on its way, and may yet run
+		g.fail(r, err)
+	}
 }
 
 // backOff tries again after a refusal: at once the first time, since a stale route is the usual reason.
@@ -171,6 +187,12 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	}
 	if err.Maybe && r.acts {
 		r.mayHaveActed()
+	}
+	if err.EndsDoubt {
+		g.Note("refused a repeat for certain")
+		r.maybe = false
+		g.fail(r, err)
+		return
 	}
 	// Whoever sent the request may have had its answer by another way, so only the sender may take it past a fence.
 	if err.Quarantined || err.Fence != 0 && (r.FailsOver || r.forwarded()) {
@@ -235,7 +257,7 @@ func (g *Gateway) reachable(r *request, dc wire.DC) bool {
 func (g *Gateway) fail(r *request, err *wire.Error) {
 	final := &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Quarantined: err.Quarantined}
 	if r.FailsOver || r.forwarded() {
-		final.Fence = err.Fence
+		final.Fence, final.EndsDoubt = err.Fence, err.EndsDoubt && r.Repeat
 	}
 	g.finish(r, &wire.Reply{Error: final})
 }
@@ -253,7 +275,7 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 		stream.Unopened(reply)
 	}
 	if reply.Error != nil && (r.maybe || r.inDoubt()) {
-		reply.Error.Maybe, reply.Id = true, r.pin
+		reply.Error.Code, reply.Error.Maybe, reply.Id = wire.CodeInDoubt(reply.Error.Code), true, r.pin
 	}
 	g.account(r.Request, r.span, reply)
 	r.done(reply)

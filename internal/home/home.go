@@ -12,7 +12,7 @@
 //   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
 //   - budget.go bounds the work that a namespace's hosts can cause with small frames.
 //   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
-//     receipt.go drops the replies that callers have received.
+//     witness.go shows no write before its host has heard of the commit.
 //   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
 //     copy, and history.go knows a repeat.
 //   - remains.go keeps a destroyed actor's receipts for a while.
@@ -36,9 +36,8 @@ import (
 
 // Home places one shard's actors on this datacenter's hosts, and keeps their state.
 type Home struct {
-	t     *lead.Term
-	dir   *directory.Directory
-	alone bool // the shard has one replica
+	t   *lead.Term
+	dir *directory.Directory
 
 	sessions   map[uint64]*session
 	byHost     map[wire.Addr]*session
@@ -52,7 +51,6 @@ type Home struct {
 	saving   valve.Shares // see maxSaving
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
-	tickets  tickets
 	copier   copier
 	loader   loader
 	ringer   ringer
@@ -62,9 +60,14 @@ type Home struct {
 	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
 
 	freeSessionsUntil time.Duration
+	repeatsDue        time.Duration // see mayWrite
 	horizon           horizon
 	heartbeatWait     time.Duration // of the last, in the leader's inbox
 	silentHosts       int
+
+	savedBeat            uint64               // a durable beat that is at least that of every Save which has committed
+	skips                []*wire.SkippedBeats // see Directory.UnreportedSkips
+	commitWait, commitAt time.Duration        // see CommitWait
 
 	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host
 	// that should get the actor instead, or nil. To forget one costs only time.
@@ -86,6 +89,7 @@ type actor struct {
 	session    *session
 	saved      uint64 // the last Save taken in this term
 	refused    bool   // one could not be taken, so the generation is being ended
+	dropped    bool   // its latest found no room, and will be repeated
 	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
 
 	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do
@@ -104,6 +108,7 @@ type actor struct {
 	overrun    int64     // how much this generation has grown past the quota for one actor
 
 	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
+	creditFullAt time.Duration // when it will have all of fenceBurst again
 }
 
 // gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.
@@ -123,14 +128,13 @@ type Route struct {
 // Open takes up the work of the shard's last leader. The caller makes OnBinding, OnRejoined and Newest the directory's hooks.
 func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h := &Home{
-		t: t, dir: dir, alone: len(t.Cluster.Replicas(t.DC(), t.Shard)) == 1,
+		t: t, dir: dir, savedBeat: t.StoredBeat(),
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
-		tickets: tickets{byTicket: map[uint64]*ticketedSlot{}, bySlot: map[slotID]*ticketedSlot{}},
 	}
-	h.outboxes = outbox.Open(t, dir, h.awaitsMark)
+	h.outboxes = outbox.Open(t, dir, h.awaitsMark, h.OnceWitnessed)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
@@ -138,6 +142,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		h.loadSessions()
 	}
 	h.loadLosses()
+	h.skips = dir.UnreportedSkips(h.losses.Losses)
 	h.loadArrivals()
 	h.loadRemains()
 	h.loadAlarms()
@@ -156,8 +161,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 		h.onSave(from, m)
 	case *wire.Recall:
 		h.onRecall(from, m)
-	case *wire.Acknowledge:
-		h.onAcknowledge(m)
+	case *wire.Witness:
+		h.onWitness(from, m)
 	case *wire.Stopped:
 		h.onStopped(from, m)
 	case *wire.Trial:
@@ -444,5 +449,6 @@ func (h *Home) OnRejoined(lostData bool) {
 			h.changeLosses(func(all *wire.Losses) { all.DoubtedAt = wire.Millis(h.t.Wall()) })
 		}
 	}
+	h.skips = h.dir.UnreportedSkips(h.losses.Losses)
 	h.t.SaveProgress()
 }

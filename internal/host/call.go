@@ -21,7 +21,6 @@ type Call struct {
 	runaway  bool // its handler was given up on, and has not returned
 	detached bool // it is the View of another call
 	effect   bool // it wrote, now or in an earlier attempt
-	riding   bool // the reply to its first attempt is in the Save in flight
 	saves    bool // its result waits for a Save
 	repeat   bool // one of its attempts says that others may be on their way
 	fenced   bool // it has a fence, or will have before its result leaves
@@ -36,6 +35,7 @@ type Call struct {
 	stream     *outflow
 	extended   time.Duration // how far pauses of the host have moved its deadline
 	view       *Call         // see View
+	ended      *endedState   // of a View whose generation has ended
 
 	attempts []attempt  // those not yet answered
 	first    [1]attempt // spares most calls an allocation
@@ -48,6 +48,12 @@ type Call struct {
 	release uint64        // the Save that must be acknowledged before its result leaves
 	ready   time.Duration // since when it has waited
 	next    *Call
+}
+
+// endedState is what a generation had besides its table.
+type endedState struct {
+	alarms  alarms
+	sockets *sockets
 }
 
 // attempt is where one answer goes.
@@ -140,6 +146,14 @@ func (c *Call) detach() {
 		own.writes, own.added, own.bytes = nil, 0, 0
 	}
 }
+
+// dropState leaves a handler that was given up on with a View that takes no writes, and cannot be read.
+func (c *Call) dropState() {
+	c.state, c.view = nil, &Call{Request: c.Request, actor: c.actor, err: errTurnOver()}
+}
+
+// Readable is false for the View of a hung handler whose state has been freed. Any answer to a read would then be wrong.
+func (c *Call) Readable() bool { return c.state != nil }
 
 func (c *Call) writable() bool { return c.detached || c.running() }
 

@@ -5,7 +5,6 @@
 //
 //   - A handler starts, and a result is released, only under a lease and only for a
 //     generation whose state the home handed over and which has not stopped (P3, P4).
-//     The reply to a write may instead ride with its Save, for the home to release.
 //   - No result is released before every earlier write of its actor is saved (P6).
 //   - A running handler's parts and calls leave under the same two rules.
 //   - A call's writes are saved once, however often the call arrives while its receipt lasts.
@@ -86,6 +85,8 @@ type Config struct {
 	Trials *TrialSlot
 	// OutOfMemory is optional. While it reports true, new calls are refused and no actor is loaded.
 	OutOfMemory func() bool
+	// ShortOfMemory is optional, and should report true well before that. While it does, hung handlers keep less: see runaways.
+	ShortOfMemory func() bool
 	// Overran is optional, and hears of each handler that runs out of time. Hung is too, and hears of an actor whose handlers
 	// run on long after they were given up on. Neither may block or call back into a Shard.
 	Overran func(*Call, *wire.Error)

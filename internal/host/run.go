@@ -88,6 +88,8 @@ func (s *Shard) refuse(a *actor) *wire.Error {
 		return wire.Errorf(wire.CodeOverloaded, "too many calls are waiting on this actor's host")
 	case s.outOfMemory():
 		return wire.Errorf(wire.CodeOverloaded, "this actor's host is short of memory")
+	case s.waitsForHung(a):
+		return wire.Errorf(wire.CodeOverloaded, "this actor's handlers do not return, and its host is short of memory")
 	}
 	return nil
 }
@@ -155,6 +157,7 @@ func (s *Shard) startNext(a *actor) bool {
 func (s *Shard) run(c *Call) {
 	s.setDeadline(c)
 	s.coverByTrial(c)
+	c.actor.work.pace.began = s.now
 	if c.actor.work.running = c; c.stream != nil {
 		s.offerStream(c)
 	} else {
@@ -213,6 +216,9 @@ func (s *Shard) settle(c *Call, reply []byte, err *wire.Error) {
 func (s *Shard) halt(c *Call) {
 	w := c.actor.work
 	w.running = nil
+	if !c.Hook {
+		w.pace.end(s.now)
+	}
 	if w.outcalls != nil {
 		s.dropOutcalls(w)
 	}
@@ -254,6 +260,9 @@ func (s *Shard) release(a *actor) {
 		s.releaseStream(c)
 		for _, at := range c.attempts {
 			reply := s.answer(at, c.Request, c.reply, c.err)
+			if c.err != nil {
+				reply.Error.EndsDoubt = c.fenced
+			}
 			if reply.Unsaved = c.err == nil && !c.effect && !c.fenced; c.saves {
 				reply.SavingUs = wire.Microseconds(s.now - c.ready)
 			}
@@ -286,7 +295,14 @@ func (s *Shard) expire(a *actor) {
 		return c.effect
 	}
 	s.recallAgain(a)
-	w.queued.filter(keep)
+	w.queued.filter(func(c *Call) bool {
+		if !w.pace.tooLate(c, s.now) {
+			return keep(c)
+		}
+		s.fail(c, wire.Errorf(wire.CodeOverloaded, "too many calls are waiting for this actor"))
+		s.forget(c)
+		return false
+	})
 	w.held.filter(keep)
 	s.advance(a)
 }
@@ -312,7 +328,7 @@ func (s *Shard) fail(c *Call, err *wire.Error) {
 	for _, at := range c.attempts {
 		s.reply(at, c.Request, nil, err)
 	}
-	c.attempts, c.riding = c.attempts[:0], false
+	c.attempts = c.attempts[:0]
 }
 
 func (s *Shard) forget(c *Call) {

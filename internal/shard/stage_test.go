@@ -222,7 +222,12 @@ func (s *stage) obey(h *host, body wire.Message) {
 	case *wire.Saved:
 		h.beat, h.seal = m.Beat, m.Seal
 	case *wire.Witness:
-		s.say(h, &wire.Witness{Beat: h.beat, Seal: h.seal})
+		if m.Beat == 0 {
+			s.say(h, &wire.Witness{Beat: h.beat, Seal: h.seal})
+		} else {
+			h.beat, h.seal = m.Beat, m.Seal
+			s.say(h, &wire.Witness{Kept: m.Beat})
+		}
 	case *wire.Ring:
 		s.onRing(h, m)
 	case *wire.Order:
@@ -231,6 +236,18 @@ func (s *stage) obey(h *host, body wire.Message) {
 			s.say(h, &wire.Stopped{Session: h.session, Key: m.Key, Id: m.Id, Generation: m.Generation})
 		}
 	}
+}
+
+// wake creates the stage's only actor, and returns its host.
+func (s *stage) wake(key string) *host {
+	s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Ask{Op: wire.Op_CALL, Key: kind + key, Create: true}})
+	s.run(200 * time.Millisecond)
+	for _, h := range s.hosts {
+		if h.woken != nil {
+			return h
+		}
+	}
+	return nil
 }
 
 func (s *stage) save(h *host, value, call string) {
@@ -244,7 +261,6 @@ func (s *stage) save(h *host, value, call string) {
 	s.say(h, &wire.Save{
 		Term: h.term, Key: h.woken.Key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
 		Entries: entries,
-		Riders:  []*wire.Rider{{Node: uint32(wire.NodeAddr(h.dc, gatewayNode)), Length: uint32(len(value))}},
 	})
 }
 

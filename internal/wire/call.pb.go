@@ -157,6 +157,7 @@ type Request struct {
 	Trace *Trace `protobuf:"bytes,120,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Of a call: an earlier attempt may have gone unanswered. That one may yet arrive, so this one succeeds only once
 	// a receipt or a fence is saved. It may also be what killed a host: see Trial.
+	// A get-or-create says so too, for the sake of Error.ends_doubt.
 	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Of a call: the fence that it may pass, from Error.fence.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -475,8 +476,6 @@ type Reply struct {
 	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// The handler of a call with `stream` has started. Its result comes as the last Part.
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
-	// If not 0, the home keeps a copy of this reply for retries. A caller that will not retry may return it in an Acknowledge.
-	Ticket uint64 `protobuf:"fixed64,16,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The call succeeded with no receipt or fence, so another attempt at it could still write.
 	// Such a reply does not count once its attempt has been repeated.
 	Unsaved       bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
@@ -619,64 +618,11 @@ func (x *Reply) GetOpened() bool {
 	return false
 }
 
-func (x *Reply) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
 func (x *Reply) GetUnsaved() bool {
 	if x != nil {
 		return x.Unsaved
 	}
 	return false
-}
-
-// Acknowledge goes from a client to a gateway, and from there to the homes that issued the tickets. It has no answer.
-// A repeat of an acknowledged call still does not run, but may get an empty reply.
-type Acknowledge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tickets       []uint64               `protobuf:"fixed64,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Acknowledge) Reset() {
-	*x = Acknowledge{}
-	mi := &file_berth_v1_call_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Acknowledge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Acknowledge) ProtoMessage() {}
-
-func (x *Acknowledge) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Acknowledge.ProtoReflect.Descriptor instead.
-func (*Acknowledge) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Acknowledge) GetTickets() []uint64 {
-	if x != nil {
-		return x.Tickets
-	}
-	return nil
 }
 
 type Error struct {
@@ -694,14 +640,16 @@ type Error struct {
 	Quarantined bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Beside "unavailable": another attempt at this call has succeeded without writing, and its reply may have reached the caller.
 	// Only whoever waits for the call's result knows that it has not. That one repeats the call with this in Request.fence.
-	Fence         uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Beside "disk_full", for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
+	EndsDoubt     bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +661,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +674,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Error) GetCode() string {
@@ -778,6 +726,13 @@ func (x *Error) GetFence() uint64 {
 	return 0
 }
 
+func (x *Error) GetEndsDoubt() bool {
+	if x != nil {
+		return x.EndsDoubt
+	}
+	return false
+}
+
 // Ask goes from a gateway to the leader of the key's shard. For CALL, the answer is a route.
 // DESTROY, RESCHEDULE and MOVE are only resolved unless they name a version; then they are carried out by the home.
 type Ask struct {
@@ -808,14 +763,16 @@ type Ask struct {
 	// Of a call that creates: the gateway wants to hear of candidates while it waits. See Answer.candidate.
 	WantsCandidates bool `protobuf:"varint,90,opt,name=wants_candidates,json=wantsCandidates,proto3" json:"wants_candidates,omitempty"`
 	// As in Request.
-	FirstLife     uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	FirstLife uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// Of a get-or-create: an earlier attempt at it may be on its way.
+	Repeat        bool `protobuf:"varint,160,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +784,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +797,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -962,6 +919,13 @@ func (x *Ask) GetFirstLife() uint32 {
 	return 0
 }
 
+func (x *Ask) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if nobody is waiting for it. Then routes are out of date: those to the host, which has been declared dead, or else that to the binding's key.
@@ -992,7 +956,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +968,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[6]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +981,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1155,7 +1119,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"first_life\x18n \x01(\rR\tfirstLife\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xd0\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xbe\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1176,11 +1140,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tcongested\x187 \x01(\bR\tcongested\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12\x16\n" +
-	"\x06opened\x18( \x01(\bR\x06opened\x12\x16\n" +
-	"\x06ticket\x18\x10 \x01(\x06R\x06ticket\x12\x19\n" +
-	"\aunsaved\x18\x93\x01 \x01(\bR\aunsaved\"'\n" +
-	"\vAcknowledge\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x06R\atickets\"\xb2\x01\n" +
+	"\x06opened\x18( \x01(\bR\x06opened\x12\x19\n" +
+	"\aunsaved\x18\x93\x01 \x01(\bR\aunsavedJ\x04\b\x10\x10\x11\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1188,7 +1149,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\acut_off\x18\x82\x01 \x01(\bR\x06cutOff\x12\x13\n" +
 	"\x04full\x18\x83\x01 \x01(\bR\x04full\x12!\n" +
 	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\x12\x15\n" +
-	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\"\xee\x03\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1e\n" +
+	"\n" +
+	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"\x87\x04\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1209,7 +1172,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vunreachable\x18P \x01(\x04R\vunreachable\x12)\n" +
 	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\x12\x1d\n" +
 	"\n" +
-	"first_life\x18n \x01(\rR\tfirstLife\"\x9d\x03\n" +
+	"first_life\x18n \x01(\rR\tfirstLife\x12\x17\n" +
+	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\"\x9d\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1257,29 +1221,28 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_berth_v1_call_proto_goTypes = []any{
-	(Op)(0),             // 0: berth.v1.Op
-	(*Request)(nil),     // 1: berth.v1.Request
-	(*Trace)(nil),       // 2: berth.v1.Trace
-	(*Reply)(nil),       // 3: berth.v1.Reply
-	(*Acknowledge)(nil), // 4: berth.v1.Acknowledge
-	(*Error)(nil),       // 5: berth.v1.Error
-	(*Ask)(nil),         // 6: berth.v1.Ask
-	(*Answer)(nil),      // 7: berth.v1.Answer
-	(*Binding)(nil),     // 8: berth.v1.Binding
+	(Op)(0),         // 0: berth.v1.Op
+	(*Request)(nil), // 1: berth.v1.Request
+	(*Trace)(nil),   // 2: berth.v1.Trace
+	(*Reply)(nil),   // 3: berth.v1.Reply
+	(*Error)(nil),   // 4: berth.v1.Error
+	(*Ask)(nil),     // 5: berth.v1.Ask
+	(*Answer)(nil),  // 6: berth.v1.Answer
+	(*Binding)(nil), // 7: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
 	2,  // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
-	5,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
-	8,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	4,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
+	7,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
 	0,  // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
-	8,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	5,  // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
-	8,  // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	7,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	4,  // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
+	7,  // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
 	3,  // 8: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	8,  // 9: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	7,  // 9: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1299,7 +1262,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

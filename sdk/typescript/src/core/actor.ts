@@ -7,10 +7,11 @@ import { garbled } from "./garbled.js";
 import { ATTEMPT_LIFE, assert, type Kind } from "./host.js";
 import type { Locals } from "./locals.js";
 import { Question } from "./question.js";
+import type { Need } from "./quota.js";
 import { Runner } from "./runner.js";
 import type { Shard } from "./shard.js";
 import { decodeSlot } from "./slots.js";
-import { reportUnsavedCloses } from "./sockets.js";
+import { closeReported, reportUnsavedCloses } from "./sockets.js";
 import { Storage } from "./storage.js";
 import { Table } from "./table.js";
 import { Suspect } from "./trials.js";
@@ -27,6 +28,8 @@ export interface Generation {
 
 /** How often an idle actor frees its expired receipts. */
 const SWEEP_EVERY = 30_000;
+/** How long an actor that could not wake again puts off its sleep, before it looks again. */
+const STAY_AWAKE_FOR = 5000;
 
 /** One generation of an actor. */
 export class Actor implements Generation {
@@ -48,6 +51,8 @@ export class Actor implements Generation {
   encodedState: Bytes | undefined;
   /** Looks for a late change to what the last handler put into the state. */
   watch: (() => void) | undefined;
+  /** What its hook for waking needed, if that wrote and succeeded. */
+  waking: Need | undefined;
 
   readonly #runner = new Runner(this);
   readonly #question = new Question(this);
@@ -55,6 +60,7 @@ export class Actor implements Generation {
   #destroying = false;
   /** Its receipts were put in order for the sleep that is due at this time. */
   #tidyFor = 0;
+  #awakeUntil = Number.NEGATIVE_INFINITY;
   #timerDue = Number.POSITIVE_INFINITY;
 
   /** With no kind, it cannot run here and only says so. */
@@ -94,6 +100,7 @@ export class Actor implements Generation {
         this.phase = "serving";
         // With no hook for lost state, it goes on with older state, or with none, if an operator has accepted that.
         if (page.accepted && this.storage.lost && !this.kind?.hooks.has("$restore")) this.storage.settleLoss();
+        closeReported(this);
         this.calls.lastUsed = this.shard.host.now();
         this.doubtUntil = this.calls.lastUsed + ATTEMPT_LIFE;
         if (page.crashes > 0) this.suspect = new Suspect(this, page.crashes);
@@ -103,10 +110,9 @@ export class Actor implements Generation {
     this.advance();
   }
 
-  onSaved({ seq, replied, lastSave }: wire.Saved): void {
+  onSaved({ seq, lastSave }: wire.Saved): void {
     if (this.phase === "over" || !this.storage.acknowledge(seq, lastSave)) return;
     this.#question.saved();
-    this.calls.saved(replied);
     this.advance();
   }
 
@@ -216,7 +222,8 @@ export class Actor implements Generation {
   }
 
   get #sleepAt(): number {
-    return this.calls.lastUsed + this.sleepAfter;
+    const due = this.calls.lastUsed + this.sleepAfter;
+    return this.sleepAfter === 0 ? due : Math.max(due, this.#awakeUntil);
   }
 
   /** It never postpones the timer, so that a call seldom sets one. */
@@ -236,6 +243,9 @@ export class Actor implements Generation {
     receipts?.expire(now);
     if (this.shard.busy.has(this) || now < this.#sleepAt) {
       this.advance();
+    } else if (this.sleepAfter !== 0 && this.shard.quotas.couldNotWake(this)) {
+      this.#awakeUntil = now + STAY_AWAKE_FOR; // one whose host needs its memory still sleeps
+      this.#setTimer();
     } else if (receipts?.hasSlots && this.#tidyFor !== this.#sleepAt) {
       // Without its age saved, an actor that is never awake for long would keep every receipt.
       if (receipts.nearlyTidy) this.#tidyFor = this.#sleepAt;

@@ -178,6 +178,7 @@ export class Runner {
     const turn = new Turn(this.#actor, task, call, this.#now() + limit, expires);
     this.#actor.shard.host.pauses?.add(turn);
     this.#turn = turn;
+    this.#actor.calls.pace.begin(this.#actor.shard.host.now());
     task.prepare?.(turn);
     if (call?.request.stream) {
       call.stream = new Stream(turn, call, kind.streamIdleTimeout, () => this.#start(kind, turn));
@@ -201,7 +202,7 @@ export class Runner {
   #onReturn(turn: Turn, outcome: Outcome): void {
     turn.returned = true;
     if (turn.over) {
-      this.#actor.shard.runaways.returned(this.#actor.key);
+      this.#actor.shard.runaways.returned(turn);
       return;
     }
     this.#settle(turn, outcome);
@@ -210,9 +211,8 @@ export class Runner {
   }
 
   /** Counts a handler that is given up on, until it returns. */
-  #abandon({ call }: Turn): void {
-    const { shard, key, kind } = this.#actor;
-    if (call?.stream?.started !== false) shard.runaways.add(key, (handlers) => kind?.hung(key, handlers));
+  #abandon(turn: Turn): void {
+    if (turn.call?.stream?.started !== false) this.#actor.shard.runaways.add(turn);
   }
 
   /** Returns the time, once running handlers have been given back any pause up to it. */
@@ -273,6 +273,7 @@ export class Runner {
 
   #afterHook(hook: Hook, failure: Failure | undefined, parting: boolean): void {
     const { storage, calls } = this.#actor;
+    if (failure && hook === "$wake") this.#actor.waking = undefined; // it has nothing to stay awake for
     if (failure && parting) {
       this.#farewell = undefined;
     } else if (failure) {
@@ -309,6 +310,7 @@ export class Runner {
 
   #end(turn: Turn, failure: Failure | undefined): void {
     this.#turn = undefined;
+    if (turn.call) this.#actor.calls.pace.end(this.#actor.shard.host.now());
     this.#actor.shard.host.pauses?.delete(turn);
     turn.end(failure ?? RETURNED);
     this.#actor.locals?.endTurn(failure !== undefined);

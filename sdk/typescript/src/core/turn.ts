@@ -53,6 +53,8 @@ export class Turn {
   lateWrites = 0;
   /** How many errors have escaped from the timers, promises and callbacks that its handler started. */
   uncaughtErrors = 0;
+  /** Frees what its handler's context has made of the state. */
+  onDropState: (() => void) | undefined;
 
   /** How far pauses of the host have moved its deadline. */
   extended = 0;
@@ -137,11 +139,27 @@ export class Turn {
     this.failure ??= tooLarge(what, size, limit);
   }
 
+  /** Drops the writes that would change nothing. */
+  dropUnchanged(): void {
+    const [{ writes }, { entries }] = [this.draft, this.actor.storage];
+    this.draft = new Draft(entries);
+    for (const [key, value] of writes ?? []) {
+      if ((entries.get(key) ?? null) !== value) this.draft.set(key, value);
+    }
+  }
+
   /** Drops all that it has written. */
   discard(): void {
     this.draft = new Draft(this.actor.storage.entries);
     this.posts = { list: [], bytes: 0 };
     this.sleepAfter = this.failure = undefined;
+  }
+
+  /** Frees all that a hung handler could read. */
+  dropState(): void {
+    this.draft.drop();
+    this.posts = { list: [], bytes: 0 };
+    this.onDropState?.();
   }
 
   end(why: Failure): void {
