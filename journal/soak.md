@@ -7,7 +7,7 @@ The machine had 32 cores and other work: the load average was 40 to 150, and at 
 
 | Tests | Result |
 |---|---|
-| The 54 tests of `e2e` that run only in a soak, or run longer in one, apart from `TestAnHoursCut` | All passed, one of them after the correction below. None was skipped. They take about 105 minutes of one cluster. |
+| The 54 tests of `e2e` that run only in a soak, or run longer in one, apart from `TestAnHoursCut` | All passed, one of them after the correction below. None was skipped. They take about 75 minutes of one cluster. |
 | `TestAnHoursCut` | No result yet: it was still running when this was written. An earlier start was stopped by hand after ten minutes, since it had been given the ports of `TestAudit`. |
 | `TestScenarios`, in `audit` | The first 15 of its 36 scenarios passed. The rest, from `past-beside-a-cut` on, were not reached. |
 
