@@ -4,9 +4,10 @@
 
 **Cause.** A leader kept four cursors, and dropped the oldest for a new one. The backup that had lost its cursor began again, and so took the next one's.
 
-**Fix.** The leader keeps eight, so that each datacenter's backup has one. It drops a reading that is over, or that nobody has asked for in 2 s. If there is none it drops the newest, so seven always go on (`keepReading`, in `internal/home/backup.go`).
-The others share the last cursor. They can still fail, with that message, if they begin again nine times before a place is free.
+**Fix.** The leader keeps eight, so that each datacenter's backup has one. It drops a reading that is over, or else one at random (`keepReading`, in `internal/home/backup.go`).
+A backup can still fail, with that message, if it must begin again nine times. That takes about twelve at once.
+Dropping the newest was tried first. After a stall, questions that had timed out then kept all places but one, and the live backups fought over that (seed 18691697672331).
 
-**Test.** `TestManyBackupsOfOneLargeActorAllFinish`, in `internal/shard`.
+**Test.** `TestManyBackupsOfOneLargeActorAllFinish`, and `TestAbandonedReadingsDoNotCrowdBackupsOut`, in `internal/shard`.
 
 **Cost.** A leader may hold eight parts and cursors, and not four.

@@ -23,8 +23,6 @@ const (
 	maxReadings = 8
 	// A reading of which nobody asks for more is dropped after between one and two of these.
 	readingLife = wire.MaxTimeout
-	// One that has been asked for nothing for this long gives way to a new one.
-	readingPause = 2 * time.Second
 )
 
 // reading is one actor's state on its way out. Readings are touched only aside.
@@ -37,7 +35,6 @@ type reading struct {
 	next         []byte           // where the backup goes on after this actor
 	beat         uint64           // no earlier than that moment
 	idle         bool
-	askedAt      time.Duration
 }
 
 // Backup answers with a Bundle. The lead must have been proved since the backup began.
@@ -57,20 +54,19 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
 	answer.Skipped = h.dir.UnreleasedSkips(h.losses.Losses)
-	askedAt := h.t.Now
 	h.t.Aside(func() {
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
 		r := h.resumeReading(m)
 		if r == nil {
 			answer.Next, r = reader.read(bundle), reader.large
 			if r != nil {
-				h.keepReading(r, askedAt)
+				h.keepReading(r)
 			}
 		}
 		answer.Beat = h.t.StoredBeat()
 		beat := answer.Beat
 		if r != nil {
-			r.beat, r.askedAt = cmp.Or(r.beat, beat), askedAt
+			r.beat = cmp.Or(r.beat, beat)
 			beat = r.beat
 			bundle.Actors, answer.Next = []*wire.ActorState{r.state}, r.next
 			if r.state.More {
@@ -135,13 +131,13 @@ func (r *reading) readPart(part uint32) {
 // state that is newer than its last backup.
 func (r *reading) hasNothing() bool { return r.note.Afresh && unchanged(&r.note) }
 
-// keepReading makes room for a reading by dropping one that is over or has paused, or else the newest. If it dropped the
-// oldest, one backup too many would have each take another's place in turn, and none would finish.
-func (h *Home) keepReading(r *reading, now time.Duration) {
+// keepReading makes room for a reading by dropping one that is over, or else one at random. If it dropped the oldest, one backup
+// too many would have each take another's place in turn. If it dropped the newest, abandoned readings would keep their places.
+func (h *Home) keepReading(r *reading) {
 	if len(h.readings) == maxReadings {
-		i := slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More || now-r.askedAt >= readingPause })
+		i := slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More })
 		if i < 0 {
-			i = maxReadings - 1
+			i = int(r.number >> 1 % maxReadings) // the number is random, but for its last bit
 		}
 		h.readings[i].cursor.Close()
 		h.readings = slices.Delete(h.readings, i, i+1)

@@ -250,10 +250,20 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 }
 
 // Each datacenter's backup reads an actor that has just moved, so there may be more at once than a leader has cursors.
-func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
+func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) { backUpSideBySide(newBackupStage(t), 10) }
+
+// After a stall, a leader answers questions whose askers have given up.
+func TestAbandonedReadingsDoNotCrowdBackupsOut(t *testing.T) {
 	s := newBackupStage(t)
-	var takers []*backup.Taker
 	for range 10 {
+		s.ask(0, new(wire.Backup))
+	}
+	backUpSideBySide(s, 3)
+}
+
+func backUpSideBySide(s *backupStage, backups int) {
+	var takers []*backup.Taker
+	for range backups {
 		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
 	}
 	for len(takers) > 0 {
@@ -261,7 +271,7 @@ func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
 		takers = takers[1:]
 		if m := taker.Next(); m != nil {
 			if err := taker.Take(m, s.ask(0, m).(*wire.BackedUp)); err != nil {
-				t.Fatalf("crowded out: %v", err)
+				s.Fatalf("crowded out: %v", err)
 			}
 			takers = append(takers, taker)
 		}
