@@ -59,6 +59,7 @@ type Directory struct {
 	deadVotes bool                // some have been deleted since the last sweep
 	reads     map[uint64]*read
 	readSeq   uint64
+	fences    createFences
 
 	marks      []*mark
 	remind     timer.Timer // sends them to the holders of leases again
@@ -74,7 +75,6 @@ type Directory struct {
 	methods     []string // the catalog: what hosts of this datacenter have announced, sorted
 	methodsSum  uint64
 	catalogSize catalogSize
-	overflowed  map[string]time.Duration // by overflowMark: the shard's age when it was last renewed
 	namespaces  namespaces
 	hold        *wire.Binding // under holdKey, or nil; replaced and never changed
 }
@@ -98,6 +98,7 @@ func Open(t *lead.Term) *Directory {
 	d.loadLosses()
 	d.hold = d.Binding(holdKey)
 	d.loadNamespaces()
+	d.loadCreateFences()
 	if t.Suspect || t.Progress.Rejoining {
 		d.startRejoin()
 	} else {
@@ -121,7 +122,6 @@ func (d *Directory) serve(inFlight []*wire.Vote) {
 	d.t.Every(renewEvery, d.surveyAfterLosses)
 	d.t.Every(trimEvery, d.trimFeed)
 	d.t.Every(trimEvery, d.sweepVotes)
-	d.t.Every(trimEvery, d.sweepOverflowMarks)
 }
 
 // Serving reports whether the shard may vote. If not, it is rejoining.
