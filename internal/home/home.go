@@ -49,6 +49,7 @@ type Home struct {
 	changes  map[string]*change
 	changing valve.Shares // counts those
 	saving   valve.Shares // see maxSaving
+	showing  valve.Shares // see maxShowing
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
 	copier   copier
@@ -133,7 +134,7 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
-	h.outboxes = outbox.Open(t, dir, h.awaitsMark, h.OnceWitnessed)
+	h.outboxes = outbox.Open(t, dir, h.awaitsMark, h.onceWitnessed)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
@@ -175,9 +176,13 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 	}
 }
 
-// Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased.
+// Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness.
 func (h *Home) Pending() int {
-	return len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings) + h.outboxes.Pending()
+	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings) + h.outboxes.Pending()
+	for _, s := range h.sessions {
+		n += len(s.witness.waiting)
+	}
+	return n
 }
 
 // Wake returns the route to a live actor of this home, and gives it a host if it has none.

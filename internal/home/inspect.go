@@ -7,8 +7,29 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// maxShowing bounds the memory of the inspections that have been read and may not leave yet. Namespaces share it.
+// Their callers repeat them, so a host that does not answer could otherwise have the leader keep gigabytes.
+const maxShowing = 8 << 20
+
+// MayInspect reports whether a key's namespace has room for another inspection.
+func (h *Home) MayInspect(key string) bool {
+	return h.showing.Admits(wire.NamespaceOf(key), maxShowing)
+}
+
+// Show sends an inspection once the lead has been proved, and the actor's host is a witness of all that it shows.
+func (h *Home) Show(to wire.Addr, key string, m *wire.Inspected) {
+	const answerBytes, entryBytes = 512, 128
+	namespace, weight := wire.NamespaceOf(key), m.SizeVT()+answerBytes+len(m.Entries)*entryBytes
+	h.showing.Add(namespace, weight)
+	send := func() {
+		h.showing.Add(namespace, -weight)
+		h.t.SendNow(to, m)
+	}
+	h.t.Confirm(func() { h.onceWitnessed(key, send) })
+}
+
 // Inspect describes a live actor of this home, with a page of its durable state. It writes nothing, and wakes nothing.
-// The answer must leave through OnceWitnessed.
+// The answer must leave through Show.
 func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspected {
 	p, _ := h.readPlacement(b.Key)
 	if h.sessions[p.Session] == nil { // after a loss of data, callers may have seen generations that these disks have forgotten

@@ -11,8 +11,9 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// maxSaving bounds the bytes of the Saves that wait to commit or to have their posts pushed, each with saveOverhead. Namespaces share it. It is half of what
-// makes a leader congested, or a host that writes faster than the disk would have every namespace's frames dropped.
+// maxSaving bounds the bytes of the Saves that wait to commit or to have their posts pushed, each with saveOverhead.
+// Namespaces share it. It is half of what makes a leader congested, or a host that writes faster than the disk would have
+// every namespace's frames dropped.
 const maxSaving, saveOverhead = 8 << 20, 512
 
 // longestResend is a little longer than a host waits before it repeats a Save.
@@ -121,8 +122,8 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 		h.t.SendNow(host, saved)
 		h.timeCommit(h.t.Now - arrived)
 		a.committing--
-		if len(m.Outbox.GetPosts()) > 0 { // they are in memory until then
-			h.OnceWitnessed(m.Key, func() { h.saving.Add(namespace, -weight) })
+		if weight > 0 && len(m.Outbox.GetPosts()) > 0 { // they are in memory until then, unless this is a repeat
+			h.onceWitnessed(m.Key, func() { h.saving.Add(namespace, -weight) })
 		} else {
 			h.saving.Add(namespace, -weight)
 		}

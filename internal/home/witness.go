@@ -33,8 +33,8 @@ type showing struct {
 	send  func()
 }
 
-// OnceWitnessed calls send once an actor's host is a witness of every Save that has committed, or at once if it has no host.
-func (h *Home) OnceWitnessed(key string, send func()) {
+// onceWitnessed calls send once an actor's host is a witness of every Save that has committed, or at once if it has no host.
+func (h *Home) onceWitnessed(key string, send func()) {
 	s := h.sessionOf(key)
 	if s == nil || s.witness.kept >= h.savedBeat {
 		send()
@@ -58,7 +58,7 @@ func (h *Home) sessionOf(key string) *session {
 
 func (h *Home) sendBeat(s *session) {
 	s.witness.sent = h.savedBeat
-	h.t.SendNow(s.host, &wire.Witness{Beat: h.savedBeat, Seal: h.t.Seal(h.savedBeat)})
+	h.t.SendNow(s.host, &wire.Witness{Beat: h.savedBeat, Seal: h.t.Seal(h.savedBeat), Session: s.number})
 }
 
 // remindWitness sends the beat again if anything still waits for it, and reports whether the answer is overdue.

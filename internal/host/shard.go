@@ -212,6 +212,9 @@ func (s *Shard) onWitness(from wire.Addr, m *wire.Witness) {
 		s.send(from, &wire.Witness{Beat: s.beat, Seal: s.seal, EarlierBeat: s.earlierBeat, EarlierSeal: s.earlierSeal})
 		return
 	}
+	if m.Session != s.session { // its beat would replace that of the session before, which may show a loss
+		return
+	}
 	s.witness(m.Beat, m.Seal)
 	s.send(from, &wire.Witness{Kept: m.Beat})
 }

@@ -69,7 +69,9 @@ type inbox struct {
 func (in *inbox) put(from *sender, m letter) bool {
 	m.line, m.share = &from.lines[in.shard], from.work
 	room := maxWaiting
-	if _, ok := m.Body.(*wire.Heartbeat); ok {
+	_, heartbeat := m.Body.(*wire.Heartbeat)
+	witness, _ := m.Body.(*wire.Witness) // a host's heartbeats stop counting unless its answer to a beat gets through
+	if heartbeat || witness.GetKept() != 0 {
 		room, m.share = 2*maxWaiting, from.heartbeats
 	}
 	if from.bulk != nil && m.Bulk() {

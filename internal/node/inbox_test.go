@@ -46,6 +46,9 @@ func TestAFloodOfSavesCrowdsOutNobodyElse(t *testing.T) {
 	if !in.put(all.hostsOf("evil"), letter{Frame: wire.Frame{Body: new(wire.Heartbeat)}}) {
 		t.Fatal("its own heartbeat was refused")
 	}
+	if !in.put(all.hostsOf("evil"), letter{Frame: wire.Frame{Body: &wire.Witness{Kept: 1}}}) {
+		t.Fatal("its answer to a beat was refused, without which its heartbeats stop counting")
+	}
 	load, renew := new(wire.Load), new(wire.Renew)
 	if !in.put(all.hostsOf("modest"), letter{Frame: wire.Frame{Body: load}}) || !in.put(&all.nodes, letter{Frame: wire.Frame{Body: renew}}) {
 		t.Fatal("another's frame was refused")

@@ -414,6 +414,7 @@ func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
 // Depart tells an actor's followers that it has moved or been destroyed, after all that it posted here.
 func (o *Outboxes) Depart(next *wire.Binding) {
 	if x := o.boxes[next.Key]; x != nil {
+		o.vet(x) // while the store still has the posts of earlier leaders. See end for who witnesses them
 		if next.Destroyed && x.postBytes() > 0 { // nobody reads them again, and its remains are charged to nobody
 			o.erasePosts(x.prefix)
 		}

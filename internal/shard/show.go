@@ -19,12 +19,11 @@ func (l *Leader) onList(from wire.Addr, m *wire.List) {
 func (l *Leader) onInspect(from wire.Addr, m *wire.Inspect) {
 	answer := l.inspect(m)
 	answer.Seq = m.Seq
-	send := func() { l.t.SendNow(from, answer) }
 	if answer.Error != nil {
-		l.t.Confirm(send)
+		l.t.Confirm(func() { l.t.SendNow(from, answer) })
 		return
 	}
-	l.t.Confirm(func() { l.home.OnceWitnessed(m.Key, send) })
+	l.home.Show(from, m.Key, answer)
 }
 
 func (l *Leader) inspect(m *wire.Inspect) *wire.Inspected {
@@ -38,6 +37,8 @@ func (l *Leader) inspect(m *wire.Inspect) *wire.Inspected {
 		err = wire.Errorf(wire.CodeStateLost, "the actor's home was declared lost; its next call will give it another")
 	case l.dir.InFlight(m.Key): // it may be running, and saving, in its next home already
 		err = wire.Errorf(wire.CodeUnavailable, "the actor is being moved or destroyed")
+	case !l.home.MayInspect(m.Key):
+		err = wire.Errorf(wire.CodeUnavailable, "too many of the namespace's inspections wait for a commit, or for their actors' hosts")
 	default:
 		return l.home.Inspect(b, m.From, m.Limit)
 	}

@@ -145,6 +145,28 @@ func TestAPostLeavesThoughItsHostNeverHearsOfTheCommit(t *testing.T) {
 	}
 }
 
+// A destroy erases the posts, and its close says nothing of any that were missed.
+func TestAnEarlierLeadersPostsLeaveBeforeADestroy(t *testing.T) {
+	a := newUnheardAudience(t)
+	a.post("", 1)
+	s := &backupStage{stage: a.stage, T: t}
+	s.electOn(0, s.diskOf(0))
+	a.listen()
+	a.followFrom(1)
+	a.wantWithheld()
+	b := a.leaders[0].dir.Binding(a.host.woken.Key)
+	a.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+		Seq: 1, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7,
+	}})
+	a.run(4 * time.Second)
+	end := slices.IndexFunc(a.pushes, func(m *wire.Push) bool { return m.Binding.GetDestroyed() })
+	if end < 0 {
+		t.Fatal("the follower is not told of the destroy")
+	}
+	a.pushes = a.pushes[:end]
+	a.wantPushedWithin(0, 1)
+}
+
 func TestTheNextHostsPostDoesNotOvertakeOneThatIsWithheld(t *testing.T) {
 	a := newUnheardAudience(t)
 	a.post("", 1)
@@ -178,6 +200,61 @@ func TestPostsThatAreWithheldCountAsSavesThatWait(t *testing.T) {
 	}
 	if taken > 9 {
 		t.Errorf("unbounded: the leader holds %d MiB of posts for a host that does not answer", taken)
+	}
+}
+
+// Callers repeat an inspection every second, and may give it up and make another.
+func TestInspectionsThatWaitForAHostAreBounded(t *testing.T) {
+	a := newUnheardAudience(t)
+	a.save(nil, &wire.Entry{Key: []byte{wire.UserPrefix}, Value: make([]byte, 1<<20)})
+	shown, refused := 0, 0
+	a.onAnswer = func(m wire.Message) {
+		if answer, ok := m.(*wire.Inspected); ok && answer.Error == nil {
+			shown++
+		} else if ok && answer.Error.Code == wire.CodeUnavailable {
+			refused++
+		}
+	}
+	inspect := func() {
+		question := &wire.Inspect{Seq: 1, Key: a.host.woken.Key, Id: a.host.woken.Id, Limit: 1}
+		a.leaders[0].Receive(a.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: question})
+		a.run(10 * time.Millisecond)
+	}
+	for range 40 {
+		inspect()
+	}
+	if shown > 0 {
+		t.Fatalf("unwitnessed: %d inspections were answered", shown)
+	}
+	a.unheard = false
+	if a.run(time.Second); shown == 0 || shown > 9 || shown+refused != 40 {
+		t.Fatalf("unbounded: the leader held %d MiB of inspections for a host that did not answer, and refused %d", shown, refused)
+	}
+	shown = 0
+	for range 40 {
+		inspect()
+	}
+	if shown != 40 {
+		t.Errorf("%d of 40 later inspections were answered", shown)
+	}
+}
+
+// A repeat writes nothing, so nothing bounds how many a host may send.
+func TestRepeatsOfASaveDoNotWaitForAWitness(t *testing.T) {
+	a := newUnheardAudience(t)
+	a.post("", 1)
+	h, l := a.host, a.leaders[0]
+	repeat := wire.Frame{From: h.addr, Body: &wire.Save{
+		Term: h.term, Key: h.woken.Key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
+		Outbox: &wire.Outbox{Epoch: 1, Next: a.next, Parties: a.parties, Posts: []*wire.Post{{Number: a.next - 1}}},
+	}}
+	before := l.home.Pending()
+	for range 100 {
+		l.Receive(a.now, repeat)
+		a.run(5 * time.Millisecond)
+	}
+	if kept := l.home.Pending() - before; kept > 0 {
+		t.Errorf("unbounded: the leader keeps %d repeats until their host answers", kept)
 	}
 }
 
@@ -233,10 +310,31 @@ func TestAHostWitnessesAWriteThatItHasOnlyLoaded(t *testing.T) {
 	s.wantToldOfRollback(old)
 }
 
+// sendOnlyABeat has a host's new session begin, and an inspection wait for it, while all else that it is sent is lost.
+func (s *journalStage) sendOnlyABeat() {
+	s.electOn(0, s.diskOf(0))
+	s.attach()
+	send, sent := s.leaders[0].t.Transmit, false
+	s.leaders[0].t.Transmit = func(f wire.Frame) {
+		m, _ := f.Body.(*wire.Witness)
+		if sent = sent || m.GetBeat() != 0; m.GetBeat() != 0 || f.To != s.config.Addr {
+			send(f)
+		}
+	}
+	s.run(time.Second)
+	b := s.route("k").Binding
+	s.leaders[0].Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Inspect{Seq: 1, Key: b.Key, Id: b.Id, Limit: 1}})
+	if s.run(100 * time.Millisecond); !sent {
+		s.Fatal("the host was sent no beat")
+	}
+	s.attach()
+}
+
 func TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce(t *testing.T) {
-	for name, c := range map[string]struct{ loses, questionsLost bool }{
+	for name, c := range map[string]struct{ loses, questionsLost, leaseLost bool }{
 		"the disks went back":               {loses: true},
 		"and its actor woke before it said": {loses: true, questionsLost: true},
+		"and it was sent a beat first":      {loses: true, leaseLost: true},
 		"the power failed":                  {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -259,6 +357,9 @@ func TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce(t *testing.T) {
 				}
 				s.must("get")
 				s.attach()
+			}
+			if c.leaseLost {
+				s.sendOnlyABeat()
 			}
 			s.run(2 * prologue)
 			if s.must("get"); s.told != c.loses {

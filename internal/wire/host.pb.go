@@ -1379,8 +1379,10 @@ type Witness struct {
 	// The beat that the host was sent.
 	Kept uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The highest beat that it had when its present session began. Later ones may be from disks that had already gone back.
-	EarlierBeat   uint64 `protobuf:"varint,3,opt,name=earlier_beat,json=earlierBeat,proto3" json:"earlier_beat,omitempty"`
-	EarlierSeal   uint64 `protobuf:"fixed64,4,opt,name=earlier_seal,json=earlierSeal,proto3" json:"earlier_seal,omitempty"`
+	EarlierBeat uint64 `protobuf:"varint,3,opt,name=earlier_beat,json=earlierBeat,proto3" json:"earlier_beat,omitempty"`
+	EarlierSeal uint64 `protobuf:"fixed64,4,opt,name=earlier_seal,json=earlierSeal,proto3" json:"earlier_seal,omitempty"`
+	// From a leader, with a beat. The host ignores one of another session, which could replace the beat that shows a loss.
+	Session       uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1446,6 +1448,13 @@ func (x *Witness) GetEarlierBeat() uint64 {
 func (x *Witness) GetEarlierSeal() uint64 {
 	if x != nil {
 		return x.EarlierSeal
+	}
+	return 0
+}
+
+func (x *Witness) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -1678,13 +1687,14 @@ const file_berth_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"\x8b\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.berth.v1.EntryR\x05entry\"\xa5\x01\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04beat\x18\x01 \x01(\x04R\x04beat\x12\x12\n" +
 	"\x04seal\x18F \x01(\x06R\x04seal\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12!\n" +
 	"\fearlier_beat\x18\x03 \x01(\x04R\vearlierBeat\x12!\n" +
-	"\fearlier_seal\x18\x04 \x01(\x06R\vearlierSeal\"\xac\x01\n" +
+	"\fearlier_seal\x18\x04 \x01(\x06R\vearlierSeal\x12\x18\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\"\xac\x01\n" +
 	"\aStopped\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

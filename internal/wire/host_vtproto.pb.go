@@ -399,6 +399,7 @@ func (m *Witness) CloneVT() *Witness {
 	r.Kept = m.Kept
 	r.EarlierBeat = m.EarlierBeat
 	r.EarlierSeal = m.EarlierSeal
+	r.Session = m.Session
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1624,6 +1625,11 @@ func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.Session != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Session))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.EarlierSeal != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierSeal))
@@ -2206,6 +2212,9 @@ func (m *Witness) SizeVT() (n int) {
 	}
 	if m.EarlierSeal != 0 {
 		n += 9
+	}
+	if m.Session != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Session))
 	}
 	if m.Seal != 0 {
 		n += 10
@@ -5347,6 +5356,25 @@ func (m *Witness) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EarlierSeal = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
+			}
+			m.Session = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Session |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)

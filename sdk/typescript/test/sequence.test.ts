@@ -40,7 +40,7 @@ test("pages of two states are not joined", async () => {
 test("a host keeps the highest beat of any State, Saved or Witness", async () => {
   const story = new Story(counter);
   const ask = async (beat = 0n, seal = 0n) => {
-    await story.hear(create(WitnessSchema, { beat, seal }));
+    await story.hear(create(WitnessSchema, { beat, seal, session: story.session }));
     const answer = story.witnesses.pop();
     return [answer?.beat, answer?.seal, answer?.kept];
   };
@@ -55,6 +55,7 @@ test("a host keeps the highest beat of any State, Saved or Witness", async () =>
 
   story.session++;
   await story.hear({ ...page("early"), session: story.session, beat: 9n, seal: 90n });
+  deepEqual(await ask(9n, 90n), [undefined, undefined, undefined], "it has yet to hear of that session");
   await story.lease();
   await ask(10n, 100n);
   await story.hear(create(WitnessSchema));

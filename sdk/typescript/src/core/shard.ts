@@ -195,6 +195,8 @@ export class Shard {
 
   /** Tells a shard the highest beats, or takes one from a leader that waits to show a write. */
   #onWitness(from: number, m: Witness): void {
+    // Its beat would replace that of the session before, which may show a loss.
+    if (m.beat !== 0n && m.session !== this.session) return;
     this.#witness(m);
     const { beat: earlierBeat, seal: earlierSeal } = this.#earlier;
     const answer = m.beat === 0n ? { ...this.#witnessed, earlierBeat, earlierSeal } : { kept: m.beat };
