@@ -201,13 +201,14 @@ func tellRepeat(s *story) {
 		for i := 1; i < 40; i++ {
 			s.expect(s.ask("POST", "k/call/add", "", fmt.Sprint("key-", i)), strconv.Itoa(i+1))
 		}
+		s.expect(s.ask("POST", "k/call/pad", "2000", "long"), strconv.Quote(strings.Repeat("x", 2000)))
 	}
 	again()
 	again()
 	s.second()
 	s.first.stop()
 	again()
-	s.call("k", "add", "", "41")
+	s.call("k", "add", "", "42")
 }
 
 // A call that fails, in whatever way, leaves no trace.

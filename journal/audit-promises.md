@@ -116,7 +116,7 @@ In `mayhem` the 3,095 slow calls waited a median of 20 s for the bridge, and 1.7
 
 - With a host that ignores an earlier generation's notice of fences, `fulllocks` broke E13 95 times. With the real hosts it never did.
 - At `5dac0c51`, `revoked` broke S5: a datacenter that thawed sent a revoked subject's socket a broadcast from 6 s after the revocation. At `7ce45c89` it passes.
-- The other audit keeps `hostLag`. It excuses an untold loss of the last 200 ms only when several disks fail, which is the open part of `unwitnessed-rollback`, and it must go when that does. No excuse for a fixed bug was found.
+- The other audit kept `hostLag`, which excused an untold loss of the last 200 ms when several disks failed. It has [since gone](bug-unwitnessed-rollback.md). No excuse for a fixed bug was found.
 
 ## What the fixes gave up
 

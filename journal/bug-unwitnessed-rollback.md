@@ -29,6 +29,16 @@ A host also keeps the beat that it had before its present session, or one lost q
 **What is left of those.** A host that is silent for 3 s just after a commit is declared dead, and the home then shows the write without it. If that host still runs, it is no witness. Only waiting for it for ever would prevent that.
 A host that gets a second new session before any question has reached it has forgotten the old beat.
 
+**A review found five faults in that change,** and each now has a test that failed first.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A beat could reach a returning host before the `Lease` of its new session, and replace the beat that showed a loss. | `Witness` names the session, and a host ignores another's, as it does for `State`. | `TestAHostThatWasAwayDuringTheRejoinIsAWitnessOnce` |
+| A destroy erased an earlier leader's posts while they waited for a witness. The socket closed with 4410 and never had them. | They leave first. | `TestAnEarlierLeadersPostsLeaveBeforeADestroy` |
+| Nothing bounded the inspections that waited, each with its page of state. A host that did not answer could have its leader keep gigabytes. | Namespaces share 8 MiB at each shard. Beyond that a node is refused, and asks again every 100 ms. | `TestInspectionsThatWaitForAHostAreBounded` |
+| Each repeat of a Save with posts waited too, and counted for nothing. | A repeat does not wait. | `TestRepeatsOfASaveDoNotWaitForAWitness` |
+| A full inbox dropped a host's answer to a beat as it drops Saves, so a flood of Saves could end an honest host's session. | The answer has the room that heartbeats have. | `TestAFloodOfSavesCrowdsOutNobodyElse` |
+
 | Option | Verdict |
 |---|---|
 | The leader keeps riders, and sends them once the host has confirmed | Rejected. That is one hop more than the host's own reply, and more code. |
@@ -50,11 +60,14 @@ These tests were of riders or tickets:
 | `TestAcknowledgedRepliesAreDropped`, and the four tests of `internal/shard/receipt_test.go` | None: the home never rewrites a receipt. |
 | The slow disk in `TestOnlyAStandingQueueIsOverload` and `TestACallToASilentHostIsRepeatedDuringAnOverload` | The leader reports the wait. `TestALeaderReportsHowLongSavesTakeToCommit` shows that it does. |
 
+Those replacements were checked independently, and are as strict. One part of `TestAcknowledgedRepliesAreDropped` had no other home: a host in the other language answers from a long receipt. The story `repeat` of `TestConformance` now has that.
+
 **Cost.**
 
 - A write's reply takes one more hop inside the datacenter, its bytes travel twice, and it needs the host's lease. A post or an inspection of an awake actor takes one more round trip, which a host's actors share.
 - If a host dies or freezes just after a commit, those calls wait for its actors to move. Its posts, and inspections of its actors, wait up to about 3 s. If a `Witness` is lost they wait for the next heartbeat, up to 500 ms.
 - Replies of 512 bytes or more again stay in their receipts for 30 s. Dropping them [had taken a node's folder from 1,520 MB to 885 MB](heavy-writes.md) under one heavy workload, and saved no CPU.
+  An inquest reads at most 4 MiB of receipts, and an actor with large replies now passes that sooner. A call that was cut short by its destroy then fails with `maybe`.
   A leader needs up to 4 MiB less memory for each shard. Hosts' memory and the quota on receipts are as they were, since hosts always counted whole replies.
 - Gateways had the time that commits take from riders. The leader now reports it with its backlog, every 50 ms while it is 5 ms or more.
 - The protocol's version is 7. The data folder's is unchanged: a receipt whose reply was dropped is read as before, and only a duplicate that nobody waits for can get it.

@@ -25,7 +25,7 @@ We read each frame that a host may send, asking what a hostile one could do with
   An old disk has that secret too. An empty one does not, and needs no witness.
 - **`Reply`** was taken from anyone who knew the request's number. Random numbers would not have closed it for a host that had seen one, so the gateway remembers which host it asked.
   A late result from an earlier host is now dropped, as if it had been lost.
-- **A rider** is a reply that the leader sends for a host, so the same forgery worked with a node as its sender. The gateway now checks the actor's ID in it, which the home has vouched for.
+- **A rider** was a reply that the leader sent for a host, so the same forgery worked with a node as its sender. The gateway then checked the actor's ID in it. Riders have [since been removed](bug-unwitnessed-rollback.md).
 - **A host's address** was its own choice, and a second connection with the same address replaces the first. Nodes now hash it with the namespace.
 - **The catalog** of methods only grows, and goes with every `Renew`. It now has a bound for each namespace. Since the review it is sent only to a peer whose last `Renew` showed another checksum. Each kind's newest version still goes every time.
 

@@ -92,7 +92,7 @@ type Execution struct {
 	Key        Key
 	Host       uint16
 	Home       DC
-	// Released says that the handler succeeded and its result left the host, or rode with a Save that committed.
+	// Released says that the handler succeeded and its result left the host.
 	// That is not so when a frozen host thaws without its lease. Answering a retry from its receipt is no execution.
 	Released bool
 }
