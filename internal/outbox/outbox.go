@@ -414,7 +414,8 @@ func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
 // Depart tells an actor's followers that it has moved or been destroyed, after all that it posted here.
 func (o *Outboxes) Depart(next *wire.Binding) {
 	if x := o.boxes[next.Key]; x != nil {
-		o.vet(x) // while the store still has the posts of earlier leaders. See end for who witnesses them
+		// The posts of earlier leaders must leave while the store still has them. See end for who witnesses them.
+		o.vet(x)
 		if next.Destroyed && x.postBytes() > 0 { // nobody reads them again, and its remains are charged to nobody
 			o.erasePosts(x.prefix)
 		}
