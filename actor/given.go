@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"time"
 )
 
@@ -34,103 +35,182 @@ func hasOwnDecoder(t reflect.Type, seen map[reflect.Type]bool) bool {
 	return false
 }
 
-// copyGiven returns a value that is deeply equal to a state that has just been decoded from saved, and that the handler cannot change.
+// stateCopy is deeply equal to the state that a handler was given.
 // It is only for reflect.DeepEqual: a type's methods may rely on the addresses in it.
-func copyGiven[S any](state *S, saved []byte) *S {
-	again := new(S)
-	if json.Unmarshal(saved, again) == nil && reflect.DeepEqual(state, again) {
-		return again
-	}
-	given := state
-	copies{}.unshare(reflect.ValueOf(&given).Elem(), reflect.ValueOf(again))
-	return given
+type stateCopy[S any] struct {
+	state *S
+	// partial means that the two still have memory in common, so they may be equal after the handler has made a change.
+	partial bool
 }
 
-// copies holds those made so far, since a type with its own encoding may have a cycle.
-type copies map[extent]reflect.Value
+// copyGiven copies a state that has just been decoded from saved.
+func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
+	again := new(S)
+	if json.Unmarshal(saved, again) == nil && reflect.DeepEqual(state, again) {
+		return &stateCopy[S]{state: again}
+	}
+	c := copier{made: map[extent]reflect.Value{}, shared: sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))}
+	c.unshare(reflect.ValueOf(&state).Elem())
+	return &stateCopy[S]{state, c.partial}
+}
 
+// extent names the memory that a reference leads to.
 type extent struct {
 	reference
 	length int
 }
 
-// unshare replaces all that a variable refers to with copies. Again is the same place in a second decoding, if there is one.
-// What both refer to is the program's and not the state's. Other goroutines may be changing it, so it is not read.
-func (c copies) unshare(v, again reflect.Value) {
-	if again.IsValid() && again.Type() != v.Type() {
-		again = reflect.Value{}
-	}
-	switch v.Kind() {
-	case reflect.Struct:
-		if v.Type().ConvertibleTo(reflect.TypeFor[time.Time]()) {
-			return
-		}
-		for i := range v.NumField() {
-			c.unshare(readField(&v, i), readField(&again, i))
-		}
-	case reflect.Array:
-		c.unshareElements(v, again)
-	case reflect.Interface:
-		if !v.IsNil() {
-			v.Set(c.copyOf(v.Elem(), elemOf(again)))
-		}
-	case reflect.Pointer, reflect.Slice, reflect.Map:
-		if !v.IsNil() && (!again.IsValid() || again.Pointer() != v.Pointer()) {
-			v.Set(c.copyTarget(v, again))
-		}
-	}
-}
-
-func (c copies) copyOf(v, again reflect.Value) reflect.Value {
-	made := reflect.New(v.Type()).Elem()
-	made.Set(v)
-	c.unshare(made, again)
-	return made
-}
-
-func (c copies) copyTarget(v, again reflect.Value) reflect.Value {
+func extentOf(v reflect.Value) extent {
 	at := extent{reference: reference{v.Type(), v.Pointer()}}
 	if v.Kind() == reflect.Slice {
 		at.length = v.Len()
 	}
-	if made, ok := c[at]; ok {
+	return at
+}
+
+// sharedBy returns what two decodings both refer to. That is the program's and not the state's. Other goroutines may be
+// changing it, so it is not read. The two are walked level by level, since their elements may be in different orders.
+func sharedBy(first, second reflect.Value) map[extent]bool {
+	shared := map[extent]bool{}
+	seen := [2]map[extent]bool{{}, {}}
+	for level := [2][]reflect.Value{{first}, {second}}; len(level[0])+len(level[1]) > 0; {
+		var next [2][]reflect.Value
+		for side, references := range level {
+			for _, v := range references {
+				if at := extentOf(v); seen[0][at] && seen[1][at] {
+					shared[at] = true
+					continue
+				}
+				eachTarget(v, func(target reflect.Value) {
+					eachReference(target, func(found reflect.Value) { next[side] = append(next[side], found) })
+				})
+			}
+		}
+		for side := range next {
+			next[side] = slices.DeleteFunc(next[side], func(v reflect.Value) bool {
+				at := extentOf(v)
+				repeated := seen[side][at]
+				seen[side][at] = true
+				return repeated
+			})
+		}
+		level = next
+	}
+	return shared
+}
+
+// eachReference visits the references that a value holds, and follows none.
+func eachReference(v reflect.Value, visit func(reflect.Value)) {
+	switch v.Kind() {
+	case reflect.Struct:
+		if isInstant(v.Type()) {
+			return
+		}
+		for i := range v.NumField() {
+			eachReference(v.Field(i), visit)
+		}
+	case reflect.Array:
+		for i := range v.Len() {
+			eachReference(v.Index(i), visit)
+		}
+	case reflect.Interface:
+		eachReference(v.Elem(), visit)
+	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Chan, reflect.UnsafePointer:
+		if !v.IsNil() {
+			visit(v)
+		}
+	}
+}
+
+func eachTarget(v reflect.Value, visit func(reflect.Value)) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		visit(v.Elem())
+	case reflect.Slice:
+		for i := range v.Len() {
+			visit(v.Index(i))
+		}
+	case reflect.Map:
+		for key, value := range v.Seq2() {
+			visit(key)
+			visit(value)
+		}
+	}
+}
+
+func isInstant(t reflect.Type) bool { return t.ConvertibleTo(reflect.TypeFor[time.Time]()) }
+
+type copier struct {
+	made    map[extent]reflect.Value // since a type with its own encoding may have a cycle
+	shared  map[extent]bool
+	partial bool
+}
+
+// unshare replaces all that a variable refers to with copies.
+func (c *copier) unshare(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Struct:
+		if isInstant(v.Type()) {
+			return
+		}
+		for i := range v.NumField() {
+			c.unshare(readField(&v, i))
+		}
+	case reflect.Array:
+		c.unshareElements(v)
+	case reflect.Interface:
+		if !v.IsNil() {
+			v.Set(c.copyOf(v.Elem()))
+		}
+	case reflect.Pointer, reflect.Slice, reflect.Map:
+		if !v.IsNil() && !c.shared[extentOf(v)] {
+			v.Set(c.copyTarget(v))
+		}
+	case reflect.Chan, reflect.UnsafePointer:
+		c.leave(v)
+	case reflect.Uintptr: // it may be an address
+		c.partial = c.partial || !v.IsZero()
+	}
+}
+
+// leave is for a value whose targets cannot be copied.
+func (c *copier) leave(v reflect.Value) {
+	eachReference(v, func(found reflect.Value) { c.partial = c.partial || !c.shared[extentOf(found)] })
+}
+
+func (c *copier) copyOf(v reflect.Value) reflect.Value {
+	made := reflect.New(v.Type()).Elem()
+	made.Set(v)
+	c.unshare(made)
+	return made
+}
+
+func (c *copier) copyTarget(v reflect.Value) reflect.Value {
+	at := extentOf(v)
+	if made, ok := c.made[at]; ok {
 		return made
 	}
 	switch v.Kind() {
 	case reflect.Pointer:
-		c[at] = reflect.New(v.Type().Elem())
-		c[at].Elem().Set(v.Elem())
-		c.unshare(c[at].Elem(), elemOf(again))
+		c.made[at] = reflect.New(v.Type().Elem())
+		c.made[at].Elem().Set(v.Elem())
+		c.unshare(c.made[at].Elem())
 	case reflect.Slice:
-		c[at] = reflect.MakeSlice(v.Type(), v.Len(), v.Len())
-		reflect.Copy(c[at], v)
-		c.unshareElements(c[at], again)
+		c.made[at] = reflect.MakeSlice(v.Type(), v.Len(), v.Len())
+		reflect.Copy(c.made[at], v)
+		c.unshareElements(c.made[at])
 	default:
-		c[at] = reflect.MakeMapWithSize(v.Type(), v.Len())
+		c.made[at] = reflect.MakeMapWithSize(v.Type(), v.Len())
 		for key, value := range v.Seq2() {
-			var other reflect.Value
-			if again.IsValid() {
-				other = again.MapIndex(key)
-			}
-			c[at].SetMapIndex(key, c.copyOf(value, other))
+			c.leave(key) // with other pointers it would be another key
+			c.made[at].SetMapIndex(key, c.copyOf(value))
 		}
 	}
-	return c[at]
+	return c.made[at]
 }
 
-func (c copies) unshareElements(v, again reflect.Value) {
+func (c *copier) unshareElements(v reflect.Value) {
 	for i := range v.Len() {
-		var other reflect.Value
-		if again.IsValid() && i < again.Len() {
-			other = again.Index(i)
-		}
-		c.unshare(v.Index(i), other)
+		c.unshare(v.Index(i))
 	}
-}
-
-func elemOf(v reflect.Value) reflect.Value {
-	if !v.IsValid() {
-		return v
-	}
-	return v.Elem()
 }

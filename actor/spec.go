@@ -195,7 +195,7 @@ func withState[S any](method Method[S], zero []byte) handler {
 				return nil, fmt.Errorf("decoding the actor's state: %w", decodeError{err})
 			}
 		}
-		var given *S
+		var given *stateCopy[S]
 		if decodesItself {
 			given = copyGiven(state, before)
 		}

@@ -19,8 +19,8 @@ import (
 
 // encodeChange returns what to save for a state that was decoded from saved, or nil if the handler has not changed it.
 // Given is from copyGiven, and may be nil if S has no decoder of its own.
-func encodeChange[S any](state, given *S, saved []byte) ([]byte, error) {
-	if given != nil && reflect.DeepEqual(state, given) {
+func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, error) {
+	if given != nil && !given.partial && reflect.DeepEqual(state, given.state) {
 		return nil, nil
 	}
 	found := new(S)
@@ -41,7 +41,10 @@ func encodeChange[S any](state, given *S, saved []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	old, changed := cmp.Or(given, found), !bytes.Equal(before, after)
+	old, changed := found, !bytes.Equal(before, after)
+	if given != nil {
+		old = given.state
+	}
 	if changed {
 		after = keepUnknown(reflect.TypeFor[S](), saved, before, after)
 		if err := checkUnknown(reflect.TypeFor[S](), saved, before, after); err != nil {

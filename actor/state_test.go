@@ -133,7 +133,7 @@ func change[S any](t *testing.T, saved string, handler func(*S)) (string, error)
 	if err := json.Unmarshal([]byte(saved), s); err != nil {
 		t.Fatal(err)
 	}
-	var given *S
+	var given *stateCopy[S]
 	if hasOwnDecoder(reflect.TypeFor[S](), map[reflect.Type]bool{}) {
 		given = copyGiven(s, []byte(saved))
 	}

@@ -16,7 +16,8 @@ It also holds for a map's key that has a pointer in it, which is matched with th
 
 - a value that the handler did not change, as one does that cuts `Used` down to a `Limit` that the handler has lowered. To refuse that would refuse every write of a type that stamps its version as it is encoded, or builds an index as it is decoded.
   Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does;
-- what is inside a type of another module, whose fields the program can neither read nor tag.
+- what is inside a type of another module, whose fields the program can neither read nor tag;
+- what a map's key points to, if the handler has changed that in place, and nothing else in the map.
 
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
 `TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused` is expected to fail.
@@ -27,6 +28,11 @@ It is now passed over, as any other unchanged value is. `TestADecoderMayRebuildA
 A decoder that gives another value each time, as one does that fills a slice from a map or reads the clock, failed even reads. What the handler had been given was found by decoding again, so every difference was taken for its change.
 A type with a decoder of its own is now decoded twice before the handler runs, and if the two differ, the handler's value is copied (`actor/given.go`).
 `TestADecoderMayGiveAnotherValueEachTime` and `TestAStateWhoseDecoderDoesNotRepeatItselfCanBeReadAndWritten`, which has a mutant, failed before.
+
+That copy lost writes at first. It keeps a map's keys as they are, and cannot follow an `atomic.Pointer`, so a change behind either showed in the copy too. The call succeeded, and saved nothing.
+Such a copy no longer proves that nothing has changed, and the state is encoded as before. `TestAChangeBehindAKeyOrAnAtomicPointerIsSaved` failed before, and has a mutant.
+The copy also read the program's own shared values if a decoder gave them in another order each time, which could end the host if another goroutine wrote to a map among them.
+They are now known by their addresses, wherever they are: `TestTheProgramsOwnValuesAreNotCopiedThoughTheirOrderChanges`.
 
 **The cost.** A write compares the state once more, and walks it again unless it reads back exactly. If the type has a decoder of its own, every call compares once more, and a write decodes once more.
 An encoding that sorts a slice, or keeps whole seconds of a time, fails a call whose handler has not done that itself. A call that changes a slice may fail if the decoder gives that in any order.

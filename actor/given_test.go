@@ -1,0 +1,83 @@
+package actor
+
+import (
+	"encoding/json"
+	"sync/atomic"
+	"testing"
+)
+
+// league is a set of pointers, and is encoded as a list.
+type league map[*entrant]bool
+
+type entrant struct{ Score int }
+
+func (l league) MarshalJSON() ([]byte, error) {
+	list := []*entrant{}
+	for e := range l {
+		list = append(list, e)
+	}
+	return json.Marshal(list)
+}
+
+func (l *league) UnmarshalJSON(data []byte) error {
+	var list []*entrant
+	err := json.Unmarshal(data, &list)
+	*l = league{}
+	for _, e := range list {
+		(*l)[e] = true
+	}
+	return err
+}
+
+// leader keeps its value where reflection cannot follow.
+type leader struct{ current atomic.Pointer[entrant] }
+
+func (l *leader) MarshalJSON() ([]byte, error) { return json.Marshal(l.current.Load()) }
+
+func (l *leader) UnmarshalJSON(data []byte) error {
+	l.current.Store(new(entrant))
+	return json.Unmarshal(data, l.current.Load())
+}
+
+func TestAChangeBehindAKeyOrAnAtomicPointerIsSaved(t *testing.T) {
+	saves(t, `[{"Score":1}]`, func(l *league) {
+		for e := range *l {
+			e.Score++
+		}
+	}, `[{"Score":2}]`)
+	saves(t, `[{"Score":1}]`, func(*league) {}, "")
+	saves(t, `{"Score":1}`, func(l *leader) { l.current.Load().Score++ }, `{"Score":2}`)
+	saves(t, `{"Score":1}`, func(*leader) {}, "")
+}
+
+// channels is decoded in another order each time. Its elements are the program's, and other goroutines may be writing their maps.
+type channels struct{ joined []*channel }
+
+type channel struct {
+	name   string
+	online map[string]bool
+}
+
+var (
+	allChannels     = []*channel{{"a", map[string]bool{}}, {"b", map[string]bool{}}}
+	channelsDecoded atomic.Int64
+)
+
+func (c *channels) UnmarshalJSON([]byte) error {
+	first := channelsDecoded.Add(1) % 2
+	c.joined = []*channel{allChannels[first], allChannels[1-first]}
+	return nil
+}
+
+func TestTheProgramsOwnValuesAreNotCopiedThoughTheirOrderChanges(t *testing.T) {
+	var state channels
+	if err := json.Unmarshal([]byte("{}"), &state); err != nil {
+		t.Fatal(err)
+	}
+	given := copyGiven(&state, []byte("{}"))
+	for i, c := range given.state.joined {
+		if c != state.joined[i] {
+			t.Errorf("it read all of the channel %s, without the program's lock", c.name)
+		}
+	}
+}
