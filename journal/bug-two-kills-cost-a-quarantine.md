@@ -11,7 +11,7 @@ If H4 allowed any other number of hosts, the same two runs with that many deaths
 
 **What was fixed.** Two cases do have evidence, and no longer cost a quarantine.
 
-- The second host had said that it was draining, as one has that is killed at the end of its grace. The actor stays a suspect, so real poison is quarantined at the next host.
+- The second host had said that it was draining, as one has that is killed at the end of its grace. The actor stays a suspect, so real poison is quarantined at the next host, even if that drains too.
 - The call on trial was a stream that had lasted 10 s. A trial used to last as long as its stream, so for up to five minutes any death of the host was blamed on it. Both hosts now end the trial then.
 
 **What was tried, and left out.**
@@ -25,5 +25,8 @@ If H4 allowed any other number of hosts, the same two runs with that many deaths
 
 **Tests.** `TestAHostThatIsKilledWhileItDrainsCostsNoQuarantine` in `internal/shard` and `TestALongStreamDoesNotStayOnTrial` in `internal/host`, with mutants, and `trial.test.ts`.
 `TestASecondKilledHostCostsAnActorNoMoreThanTheFirst` in `internal/sim` is expected to fail.
+
+**Found in review.** Every draining host was spared at first. Work that makes each host drain and then die, as under a supervisor that stops a process for its memory, was never quarantined.
+Only the second death is spared now. `TestWorkThatMakesEachHostDrainAndDieIsQuarantined` failed before, and has a mutant.
 
 **Cost.** Poison that kills a host which was already shutting down kills one more. A stream that takes over 10 s to kill its host is never counted, where it was if its actor happened to be a suspect.

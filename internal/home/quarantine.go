@@ -158,7 +158,9 @@ func (s *session) mayBlame(evidenceAt time.Duration) bool {
 // findSuspects is called when a host is declared dead, before its session ends.
 func (h *Home) findSuspects(s *session) {
 	if a := s.trial.actor; a != nil && h.awake[a.binding.Key] == a && s.mayBlame(s.trial.heardAt) {
-		if s.draining { // it had been told to end, and was most likely killed for taking too long. The next host can hold the trial
+		// A host that had been told to end was most likely killed for taking too long, and the next can hold the trial.
+		// That holds only once, since the work itself may be why each host is told to end.
+		if s.draining && h.suspects.byKey[a.binding.Key].GetCrashes() <= 1 {
 			h.addSuspect(a.binding.Key, a.generation, maxSuspects)
 		} else {
 			h.quarantine(a, s.trial)

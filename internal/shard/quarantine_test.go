@@ -377,6 +377,20 @@ func TestAHostThatIsKilledWhileItDrainsCostsNoQuarantine(t *testing.T) {
 	s.wantCode(poison, wire.CodeUnavailable)
 }
 
+// As when a supervisor answers a handler that takes too much memory with SIGTERM, and soon afterwards with SIGKILL.
+func TestWorkThatMakesEachHostDrainAndDieIsQuarantined(t *testing.T) {
+	s := newPoisonStage(t)
+	s.hang(poison)
+	s.kill()
+	for range 2 {
+		s.route(poison, 0)
+		s.try(s.host.woken, "add")
+		s.say(s.host, &wire.Heartbeat{Draining: true})
+		s.kill()
+	}
+	s.wantCode(poison, wire.CodeUnavailable)
+}
+
 // Its process was told to end while it was paused, so its first word is its last.
 func TestAHostThatComesBackOnlyToLeaveDoesNotCountAsKilled(t *testing.T) {
 	s := newPoisonStage(t)
