@@ -50,16 +50,13 @@ func TestAChangeBehindAKeyOrAnAtomicPointerIsSaved(t *testing.T) {
 	saves(t, `{"Score":1}`, func(*leader) {}, "")
 }
 
-// channels is decoded in another order each time. Its elements are the program's, and other goroutines may be writing their maps.
+// channels is decoded in another order each time. Its elements are the program's, and other goroutines may be changing them.
 type channels struct{ joined []*channel }
 
-type channel struct {
-	name   string
-	online map[string]bool
-}
+type channel struct{ name string }
 
 var (
-	allChannels     = []*channel{{"a", map[string]bool{}}, {"b", map[string]bool{}}}
+	allChannels     = []*channel{{"a"}, {"b"}}
 	channelsDecoded atomic.Int64
 )
 

@@ -20,6 +20,13 @@ test("a host logs a rejection that it cannot attribute, and serves on", () => {
   match(stdout, /the pool is closed.*counted 1 1/s);
 });
 
+test("a host serves on if a hung handler reads its freed state in a shared emitter's listener", () => {
+  const hung = fileURLToPath(new URL("hung-listener-host.js", import.meta.url));
+  const { status, stdout, stderr } = spawnSync(process.execPath, [hung], { encoding: "utf8" });
+  equal(status, 0, stderr);
+  match(stdout, /freed the state.*still serving/s);
+});
+
 test("an uncaught error that no handler caused still ends the process", () => {
   const { status, stderr } = run("nothing");
   equal(status, 1);

@@ -116,6 +116,13 @@ export class Writes extends Table<Bytes | null> {
   }
 }
 
+/** What a read throws once a hung handler's state has been freed. */
+export class StateFreed extends DOMException {
+  constructor() {
+    super("the handler was given up on, and its host has freed the state that it could read", "AbortError");
+  }
+}
+
 /** An actor's entries as one handler sees them: with its own writes laid over. */
 export class Draft implements Entries {
   #entries: Table<Bytes> | undefined;
@@ -132,10 +139,7 @@ export class Draft implements Entries {
 
   get #base(): Table<Bytes> {
     if (this.#entries) return this.#entries;
-    throw new DOMException(
-      "the handler was given up on, and its host has freed the state that it could read",
-      "AbortError",
-    );
+    throw new StateFreed();
   }
 
   get(key: Bytes): Bytes | undefined {

@@ -3,11 +3,13 @@
 
 import { inspect } from "node:util";
 import { currentOrigin } from "../core/origin.js";
+import { StateFreed } from "../core/table.js";
 import type { Turn } from "../core/turn.js";
 import type { Log } from "./options.js";
 
 let log: Log | undefined;
 let strayRejections = 0;
+let strayReads = 0;
 
 /**
  * From now on, logs each such rejection, and each such exception that comes from something which a handler started,
@@ -41,6 +43,9 @@ function onUncaught(error: unknown, origin: NodeJS.UncaughtExceptionOrigin): voi
   const turn = currentOrigin();
   if (turn) {
     logAgainst(turn, error);
+  } else if (error instanceof StateFreed) {
+    // A handler's listener runs as part of whatever emits, such as a shared connection. The host chose to fail this read.
+    if (worthLogging(++strayReads)) log?.error(`berth: uncaught error in a hung handler's callback: ${inspect(error)}`);
   } else if (origin === "unhandledRejection") {
     // A handler can reject a promise that was made outside it, such as by a shared pool of connections.
     // The host's own promises never end up here: see failHost.
