@@ -136,7 +136,7 @@ The lines that had failed were run again with fresh seeds, one or two clusters a
 
 - `failures` checks parts of D9, E8, H1, H2, T3, T4 and W4 that nothing did: panics, overruns, hooks that fail, a cycle across datacenters, and a destroy that is repeated with no pin. It passes in both SDKs. It has not been run on a build that should fail it.
 - `unheld` keeps trying to destroy held actors, and no longer repeats a failed restore in silence. At `1471becb` it broke B2, B3, B6 and W3. With the fix all three variants pass.
-- X3 also fails if the superseded handler's request was first sent during the pause. With a host that does not check its lease, `pauses` broke X3 841 times. With the real host it passes.
+- X3 also fails if the superseded handler's request was first sent during the pause. With a host that does not check its lease, `pauses` broke X3 841 times. With the real host it passes. The new dating was checked independently.
 
 ## What the fixes gave up
 

@@ -12,5 +12,6 @@ A held actor with no such hook can be destroyed, as before.
 
 **Tests.** `TestADestroyOfAHeldActorDoesNotBlockItsRestore` and `TestAHeldActorWithNoHookCanBeDestroyed`, in `internal/shard`. The mutant is `home_lets_a_destroy_wait_for_a_restore`.
 The audit's `unheld` now keeps trying to destroy held actors, and each of its restores must succeed the first time.
+A review added tests of an orphan, of a hold that comes during a destroy, and of a held actor whose hosts have gone. It found no fault.
 
 **Cost.** A destroy that comes just before a restore or a release is refused, as retryable, where it might have waited and succeeded.

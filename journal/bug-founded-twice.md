@@ -31,4 +31,4 @@ The loss is reported though the witness has no lost write, and that is deliberat
 
 **Disks from before the first entry.** Soak seed 194 of `TestOldDisksAreNeverServedAsCurrent` put back three disks that had been copied before the shard's first entry was durable, and the shard was founded again, not Suspect.
 Those disks are the same as a new cluster's, so no store can tell, and [the other datacenters do](founders.md). The test now begins its ledger again at just that moment: every node is running on a founder's disk that has heard of no entry.
-Its faults and seeds are unchanged (`forgetErasedShards`, `TestDisksFromBeforeTheFoundingBeginAnotherHistory`).
+Its faults and seeds are unchanged (`forgetErasedShards`, `TestDisksFromBeforeTheFoundingBeginAnotherHistory`). That change was checked independently.

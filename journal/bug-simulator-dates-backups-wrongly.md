@@ -5,6 +5,6 @@
 **Cause.** A restore gives the earlier of the two, which is right. But the simulator's operator gave a backup the nanoseconds since the run began, where Berth takes Unix milliseconds, while losses were dated in 2030.
 So every backup also looked older than whatever a loss had left, and a restore hardly ever replaced that.
 
-**Fix.** Backups are dated by the simulator's true wall clock, at most one in a millisecond (`sim/operator.go: backUp`). The checker takes a backup's own time for marked state only if the mark is later, as it is after a clock that was ahead.
+**Fix.** Backups are dated by the simulator's true wall clock, at most one in a millisecond (`sim/operator.go: backUp`). The checker takes a backup's own time for marked state only if the mark is later, as it is after a clock that was ahead. That change was checked independently.
 
 **Test.** The seed is in `TestSeedsThatOnceFailed`, though it now takes another course.

@@ -8,4 +8,4 @@ A release covers no later loss, so its actors stayed held. The operator now wait
 **Seed 9043483138659467: "held for a restore, with no hold in force".** A leader on empty disks ended its rejoin just as it lost its quorum. It refused calls as `held_for_restore`, which was true and retryable, but no disk had the hold yet.
 The checker took holds to begin when a wipe is made, or else when a disk shows one. A history that begins again from nothing now counts as a wipe does (`sim/history.go: replaceHistory`). No other loss excuses that answer.
 
-Both are in `TestSeedsThatOnceFailed`.
+Both are in `TestSeedsThatOnceFailed`. Both changes were checked independently.

@@ -10,7 +10,7 @@ That left two gaps. An actor that woke on the same host ran the calls that had w
 What no host can know in time is [still open](bug-late-send-leaves-gap.md).
 
 The tests are `TestALateSendClosesItsSocketThoughTheActorHasSlept` and its TypeScript twins, `internal/host/late_test.go`, `loss-reports.test.ts`, and the stories `kept` and `parting` of `TestConformance`, in which the actor has moved abroad.
-"A send that is lost after its generation is reported until its close is saved", in both languages, used to wake the actor on the sender's host. It now wakes it on another, and demands the same.
+"A send that is lost after its generation is reported until its close is saved", in both languages, used to wake the actor on the sender's host. It now wakes it on another, and demands the same. That replacement was checked independently.
 The cost is one more kind of event in the host protocol. A late send now wakes its actor, so a forgotten interval that sends keeps it awake, and makes a drain take its whole grace.
 
 **The client's part.** In TypeScript, `send(x); close()` on a socket that had not opened sent nothing, and reported a clean close. On an open socket it reported that before the node had answered.

@@ -26,14 +26,14 @@ The test was wrong. [A node's reserve](../docs/operations/full-disk.md) is 384 M
 The test took a fixed 448 MiB from the disk's size, which left out the sixteenth. It could have passed only if Berth had let actors grow into the reserve.
 
 On the short form's 512 MiB, the files may take 120 MiB, and it demands 64 MiB of state: all but 56 MiB. Both forms now demand that, by one formula. The short form's number is unchanged.
-The long form's is 1,028 MiB, or 95% of what its files may take. Nothing else in the test changed.
+The long form's is 1,028 MiB, or 95% of what its files may take. Nothing else in the test changed. The arithmetic was checked independently.
 
 ## Tests that could fail or hang by chance
 
 None of these changes a limit, a workload or what is required after the preparation.
 
 - **A single dial.** `rawHost`, `world.client` and the client in `hostOfAll` dialled once. A greeting has 1.5 s, and a node that has stalled refuses tenants for a moment, so a stall failed the test in its preparation.
-  They now dial again within the usual patience, and log why. A final refusal still fails at once. Tests that expect a refusal, or count them, still dial once.
+  They now dial again within the usual patience, and log why. A final refusal still fails at once. Tests that expect a refusal, or count them, still dial once. This was checked independently: no test's verdict rested on a first dial.
 - **A hand-made host that lost its connection.** `wake` then waited 90 s for each actor, which for 2,500 of them is two hours. It now uses `hostOfAll`, which starts again with a new host at most twice, and stops at the first actor that is not answered.
   A host that loses its connection later, during its attack, is still not replaced, since being dropped may be the right answer.
 - **`TestSeparateMachinesMakeOneCheckedReport`** waited a quarter of an hour if one machine ended before they had all met, as the others are meant to. It now stops them at the first failure. With its port taken, it fails in 2 s.

@@ -151,3 +151,64 @@ func TestAHeldActorWithNoHookCanBeDestroyed(t *testing.T) {
 		t.Fatal("not destroyed")
 	}
 }
+
+func (s *backupStage) hookAllHosts() {
+	for _, h := range s.hosts {
+		s.deploy(h, 1)
+		h.hooked = true
+	}
+}
+
+func (s *backupStage) destroyIn(dc wire.DC) *wire.Ask {
+	b := s.leaders[dc].dir.Binding(savedKey)
+	return &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: savedKey, Id: b.Id, Version: b.Version, Home: dc, Token: 7}
+}
+
+func TestADestroyOfAnOrphanIsHeldForItsRestore(t *testing.T) {
+	s := newBackupStage(t)
+	s.hookAllHosts()
+	s.cut[dcA] = true
+	s.run(prologue)
+	s.declareLost(1, dcA)
+	s.ask(1, s.destroyIn(1)) // which has it adopted
+	if err := s.ask(1, s.destroyIn(1)).(*wire.Answer).Error; err.GetCode() != wire.CodeHeld || !s.latest().Live() {
+		t.Fatalf("the destroy gets {%v}", err)
+	}
+}
+
+func TestAHoldThatComesDuringADestroyEndsIt(t *testing.T) {
+	s := newBackupStage(t)
+	s.hookAllHosts()
+	s.putBack(s.copyDisk(dcA))
+	for _, h := range s.hosts {
+		h.draining = true // so that the hook has to wait
+	}
+	s.run(time.Second)
+	repeat := func() {
+		s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: s.destroyIn(dcA)})
+		s.run(time.Second)
+	}
+	repeat()
+	s.hold(true)
+	for range 7 {
+		repeat()
+	}
+	began := s.now
+	if err := s.ask(dcA, s.destroyIn(dcA)).(*wire.Answer).Error; err.GetCode() != wire.CodeHeld || s.now-began > time.Second {
+		t.Fatalf("after %v the destroy gets {%v}", s.now-began, err)
+	}
+}
+
+// As when an operator has suspended its namespace.
+func TestAHeldActorWhoseHostsHaveGoneCanBeDestroyed(t *testing.T) {
+	s := newBackupStage(t)
+	s.hookAllHosts()
+	s.wipe()
+	for _, h := range s.hosts {
+		h.frozen = true
+	}
+	s.run(20 * time.Second)
+	if s.change(wire.Op_DESTROY); s.latest().Live() {
+		t.Fatal("not destroyed")
+	}
+}
