@@ -201,7 +201,8 @@ func tellKept(s *story) {
 func tellParting(s *story) {
 	parting := s.second("BERTH_HOST_GRACE=2m")
 	s.first.stop()
-	s.serves(parting, s.dc, "k")
+	other := unique()
+	s.serves(parting, s.dc, "k", other)
 	ada := s.visit("ada", 1)
 	ada.say("keep")
 	allHear("kept", ada)
@@ -209,7 +210,7 @@ func tellParting(s *story) {
 	s.serves(abroad, euWest, "k")
 	s.change("POST", "k/move", `{"home": "eu-west"}`)
 	abroad.stop()
-	s.expectFrom(parting, s.call(unique(), "sendKept", "", ""))
+	s.expectFrom(parting, s.call(other, "sendKept", "", ""))
 	slept := parting.said("slept")
 	parting.signal(syscall.SIGTERM)
 	s.until("the host drains", func() bool { return parting.said("slept") > slept })
