@@ -18,7 +18,7 @@ So it was ready with hundreds of megabytes still to take. That broke the promise
 With another node dead, those entries filled it again before it reached the deletes. It could not erase its old copy either, since that needs both other replicas. No shard could commit until the dead node came back.
 An actor that is awake answers reads without a commit, but one that is asleep needs one to wake. That is why only one seemed to hang.
 
-The code at fault is old. The test fails only if such a moment comes after its destroys, and before the node has erased its old copies.
+The code at fault is old. The test fails only if such a moment comes after its destroys, and before the node has erased its old copies. The failing runs were all without the race detector, which slows the writes.
 
 **Fix.** A replica whose node has been full is not ready until it has applied all that its leader had at some later time (`missedWhileFull` in `internal/store/space.go`).
 It learns that from the answers that it gets twice a second anyway. Only an answer to a question asked since the disk was full counts. The leader need not pause, since the replica has until the next answer to reach the last.
