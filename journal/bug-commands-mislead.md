@@ -11,4 +11,3 @@
 **Cost.** None.
 
 The guide to replacing the authority also left its `next` folder behind, so a second replacement went on with the old key. It now removes that.
-Two suspicions were not followed up: a `roster.json` that is left from an earlier cluster is believed, and a change of nodes whose answer was lost spreads only when it is repeated.

@@ -277,7 +277,7 @@ func (a *assembly) diagnoseNodes(dc wire.DC) {
 			a.reportMissing(node)
 			continue
 		case report.DiskFull || report.NoRoomForSnapshot:
-			a.report(Error, a.dcName(dc), notReady, "Make room on its disk, but delete none of its own files. It then carries on by itself.")
+			a.report(Error, a.dcName(dc), notReady, roomAdvice(report.Omens))
 		case report.Slow:
 			a.report(Warning, a.dcName(dc), notReady,
 				"See what else uses its machine's CPU, memory or disk. The other nodes lead its shards until it has been well for a while.")

@@ -18,3 +18,12 @@ func (a *assembly) diagnoseSetAside(node wire.Addr, omens *wire.Omens) {
 			"Check its disk. Delete that once the node is ready, unless a loss of data is reported: `berth backup salvage` then reads what it can of it. If the node lacks room to catch up, move it to another disk.")
 	}
 }
+
+// roomAdvice is for a node that lacks room. A store that it has set aside may be all that is in the way of its refill.
+func roomAdvice(omens *wire.Omens) string {
+	const rest = "but delete none of its own files. It then carries on by itself."
+	if folders := omens.GetCorrupt(); len(folders) > 0 {
+		return fmt.Sprintf("Move %s to another disk: the node does not use that. Or make other room, %s", list(folders), rest)
+	}
+	return "Make room on its disk, " + rest
+}

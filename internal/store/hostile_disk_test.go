@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -179,4 +181,37 @@ func TestOnlyAReadThatFailsAgainCostsTheStore(t *testing.T) {
 			t.Errorf("%s: an intact store would be discarded for an error that has passed: %v", suffix, err)
 		}
 	}
+}
+
+// Pebble ends the process if it cannot write its manifest, so it must not hear that the disk is full.
+func TestAWriteOfTheManifestWaitsForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var full, refused atomic.Bool
+		mem := vfs.NewMem()
+		r := newRack(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") {
+				refused.Store(true)
+				mem.TestingSetDiskUsage(fullDisk)
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "", 1, 1, inBubble, func(cfg *Config) { cfg.BufferBytes = 64 << 10 })
+		value := strings.Repeat("enough to be flushed", 10_000)
+		leader := r.commit(0, rackEvent{}, nil)
+		full.Store(true)
+		r.commit(0, leader, put("key", value))
+		time.Sleep(time.Second)
+		if !refused.Load() {
+			t.Fatal("the manifest was not written")
+		}
+		full.Store(false)
+		mem.TestingSetDiskUsage(vfs.DiskUsage{})
+		time.Sleep(time.Second)
+		must(t, r.stop(0))
+		for len(r.events[0]) > 0 {
+			<-r.events[0]
+		}
+		r.start(0)
+		r.wantValue(r.commit(0, rackEvent{}, nil), "key", value)
+	})
 }

@@ -71,3 +71,34 @@ func TestQueuesStayWithinTheirPoolAndRefuseOnlyPayloads(t *testing.T) {
 		t.Errorf("%d bytes wait, in a pool of %d", queued, size)
 	}
 }
+
+// The chunks before it leave the connection with buffers that are charged for, and each new attempt at the snapshot does so again.
+func TestTheLargestValueLeavesAConnectionThatHasNoBacklog(t *testing.T) {
+	const smallestPool = 32 << 20
+	c := &Conn{} // the test is its driver
+	c.ChargeQueueTo(limit.PoolOf(smallestPool).NewShare())
+	send := func(bytes int) bool {
+		c.woken = true
+		return c.Send(wire.Frame{Body: &wire.Replication{Bulk: true, Data: make([]byte, bytes)}})
+	}
+	write := func() {
+		c.takeQueue(0)
+		c.unsealed = nil
+		c.recycle()
+	}
+	for _, before := range []int{128 << 10, smallestPool/16 - 1<<10, wire.MaxSave} {
+		for range 2 {
+			if !send(before) {
+				t.Fatalf("a chunk of %d bytes was refused", before)
+			}
+			write()
+		}
+		if !send(wire.MaxSave) {
+			t.Fatalf("after chunks of %d bytes have left, the largest value is refused", before)
+		}
+		if send(wire.MaxSave) {
+			t.Fatal("a second one was queued behind it")
+		}
+		write()
+	}
+}

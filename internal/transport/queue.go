@@ -46,13 +46,17 @@ func (a *queueAccount) grown(capacity int) int {
 	return 2 * capacity
 }
 
+// mostKept is the capacity of the largest buffer that is kept for use again. It needs a share.
+func (a *queueAccount) mostKept() int64 { return a.share.PoolSize() / 16 }
+
 // afford reports whether a queue may grow to the given capacity for a frame, and if so charges for it.
 func (a *queueAccount) afford(capacity int, f wire.Frame) bool {
 	more := a.owed(capacity) - a.charged
 	switch {
 	case a.share == nil || more <= 0:
 	// One connection gets a quarter of the pool at most, so that a single slow host cannot use up its namespace's share.
-	case (a.charged == 0 || int64(a.charged+more) <= a.share.PoolSize()/4) && a.share.Take(more):
+	// One that holds no more than it would keep while idle may pass that by a frame, or a large one would be refused for ever.
+	case (int64(a.charged) <= 2*a.mostKept() || int64(a.charged+more) <= a.share.PoolSize()/4) && a.share.Take(more):
 		a.charged += more
 	case f.Payload():
 		return false
@@ -90,7 +94,7 @@ func (c *Conn) recycle() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if a := &c.account; wasteful || a.share != nil && (a.share.Tight() || int64(a.spare) > a.share.PoolSize()/16) {
+	if a := &c.account; wasteful || a.share != nil && (a.share.Tight() || int64(a.spare) > a.mostKept()) {
 		c.spare, a.spare = nil, 0
 		a.settle(cap(c.queue))
 	}
