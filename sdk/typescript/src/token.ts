@@ -1,6 +1,7 @@
 // Keeps the token of a client or a host fresh. It checks nothing: that is for the nodes.
 
 import { BerthError } from "./errors.js";
+import { pause } from "./retry/wait.js";
 
 /** A token, or a function that returns the one to use now. */
 export type TokenSource = string | (() => string | Promise<string>);
@@ -37,6 +38,28 @@ export class Tokens {
       this.#asking = undefined;
     });
     return this.#asking;
+  }
+
+  /** Is `get` for a request with so many milliseconds left. If there is a last token, it waits only half of that for another. */
+  async getWithin(left: number, signal: AbortSignal | undefined): Promise<string> {
+    if (Date.now() < this.#due) return this.#token;
+    const waiting = new AbortController();
+    const stopWaiting = () => waiting.abort();
+    signal?.addEventListener("abort", stopWaiting);
+    try {
+      const token = await Promise.race([this.get(), pause(this.#token ? left / 2 : left, waiting.signal)]);
+      if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { cause: signal.reason });
+      if (token === undefined && !this.#token)
+        throw new BerthError("timeout", "the token's source did not answer in time");
+      return this.#token;
+    } catch (error) {
+      // All who wait share the source's failure, and each adds to its error what is true of its own request.
+      const { code, detail, cause } = error as BerthError;
+      throw new BerthError(code, detail, { cause });
+    } finally {
+      signal?.removeEventListener("abort", stopWaiting);
+      stopWaiting();
+    }
   }
 
   /** Has the source asked again soon, since a node has refused the token. */

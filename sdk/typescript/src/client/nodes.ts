@@ -100,7 +100,7 @@ export class Nodes {
       const headers = { ...attempt.headers, Authorization: `Bearer ${token}` };
       return this.#hedge({ ...attempt, headers, left: deadline - performance.now() }, read);
     };
-    const token = await tokens.get();
+    const token = await tokens.getWithin(attempt.left, attempt.signal);
     try {
       return await sendWith(token);
     } catch (error) {
@@ -108,7 +108,7 @@ export class Nodes {
       const { code, executed } = error as BerthError;
       if (code !== "unauthenticated" || executed !== "no") throw error;
       tokens.doubt();
-      const next = await tokens.get();
+      const next = await tokens.getWithin(deadline - performance.now(), attempt.signal);
       if (next === token) throw error;
       return sendWith(next);
     }

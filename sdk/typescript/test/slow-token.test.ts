@@ -1,0 +1,75 @@
+import { deepEqual, equal, ok } from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Client } from "../src/client/index.js";
+import type { BerthError } from "../src/errors.js";
+import type { TokenSource } from "../src/token.js";
+
+const never = () => new Promise<string>(() => {});
+
+/** A client over HTTP on a clock that only `pass` moves, and the tokens that it has sent. */
+function setUp(t: TestContext, token: TokenSource) {
+  t.mock.timers.enable({ apis: ["Date", "setTimeout"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const sent: (string | null)[] = [];
+  const fetch: typeof globalThis.fetch = async (url, init) => {
+    if (!String(url).endsWith("/v1/nodes")) sent.push(new Headers(init?.headers).get("Authorization"));
+    return Response.json(1);
+  };
+  const client = new Client({ url: "http://node", fetch, token });
+  const call = (id: string, options: { timeout?: number; signal?: AbortSignal } = {}) => {
+    const outcome: { result?: unknown; error?: BerthError } = {};
+    client
+      .actor("probe", id, { id })
+      .call.add?.(1, options)
+      .then(
+        (result) => Object.assign(outcome, { result }),
+        (error) => Object.assign(outcome, { error }),
+      );
+    return outcome;
+  };
+  const pass = async (milliseconds: number) => {
+    await setImmediate();
+    t.mock.timers.tick(milliseconds);
+    for (let i = 0; i < 5; i++) await setImmediate();
+  };
+  return { sent, call, pass };
+}
+
+test("a call ends at its deadline while its token is awaited, and is not sent later", async (t) => {
+  const { sent, call, pass } = setUp(t, () => new Promise((resolve) => setTimeout(resolve, 3000, "late")));
+  const outcome = call("a", { timeout: 1000 });
+  await pass(1000);
+  deepEqual([outcome.error?.code, outcome.error?.executed], ["timeout", "no"]);
+  await pass(2000);
+  deepEqual(sent, []);
+});
+
+test("a caller can give up while its token is awaited", async (t) => {
+  const { call, pass } = setUp(t, never);
+  const controller = new AbortController();
+  const outcome = call("a", { signal: controller.signal });
+  await pass(1);
+  controller.abort();
+  await pass(1);
+  deepEqual([outcome.error?.code, outcome.error?.executed], ["aborted", "no"]);
+});
+
+test("the last token has to do while its source hangs", async (t) => {
+  let asked = 0;
+  const { sent, call, pass } = setUp(t, () => (asked++ === 0 ? "first" : never()));
+  call("a");
+  await pass(60_000);
+  call("a", { timeout: 1000 });
+  await pass(500);
+  equal(asked, 2);
+  deepEqual(sent, ["Bearer first", "Bearer first"]);
+});
+
+test("calls that one failure of the source ends each get an error of their own", async (t) => {
+  const { call, pass } = setUp(t, () => Promise.reject(new Error("down")));
+  const [a, b] = [call("a"), call("b")];
+  await pass(1);
+  deepEqual([a.error?.actorId, b.error?.actorId], ["a", "b"]);
+  ok(a.error?.code === "unauthenticated" && a.error.cause instanceof Error);
+});
