@@ -62,8 +62,11 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		r := h.resumeReading(m)
 		if r == nil {
 			answer.Next, r = reader.read(bundle), reader.large
-			if r != nil {
-				h.keepReading(r, askedAt)
+			if r != nil && !h.keepReading(r, askedAt) {
+				r.cursor.Close()
+				err := wire.Errorf(wire.CodeUnavailable, "%d other backups are reading large actors of shard %d", maxReadings, h.t.Shard)
+				h.t.SendFromAside(to, &wire.BackedUp{Seq: m.Seq, Error: err})
+				return
 			}
 		}
 		answer.Beat = h.t.StoredBeat()
@@ -134,18 +137,19 @@ func (r *reading) readPart(part uint32) {
 // state that is newer than its last backup.
 func (r *reading) hasNothing() bool { return r.note.Afresh && unchanged(&r.note) }
 
-// keepReading makes room for a reading by dropping one that is over or has paused, or else the newest. If it dropped the
-// oldest, one backup too many would have each take another's place in turn, and none would finish.
-func (h *Home) keepReading(r *reading, now time.Duration) {
+// keepReading reports whether there is room for a reading, which it may make by dropping one that is over or has paused.
+// If it dropped any other, backups would take each other's places in turn, and begin again until they failed.
+func (h *Home) keepReading(r *reading, now time.Duration) bool {
 	if len(h.readings) == maxReadings {
 		i := slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More || now-r.askedAt >= readingPause })
 		if i < 0 {
-			i = maxReadings - 1
+			return false
 		}
 		h.readings[i].cursor.Close()
 		h.readings = slices.Delete(h.readings, i, i+1)
 	}
 	h.readings = append(h.readings, r)
+	return true
 }
 
 func (h *Home) dropIdleReadings() {

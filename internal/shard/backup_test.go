@@ -252,18 +252,44 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 // Each datacenter's backup reads an actor that has just moved, so there may be more at once than a leader has cursors.
 func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
 	s := newBackupStage(t)
-	var takers []*backup.Taker
-	for range 6 {
-		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
+	// Four that are slow hold every cursor, while two more ask again and again. Then all take turns.
+	type running struct {
+		*backup.Taker
+		question *wire.Backup
 	}
-	for len(takers) > 0 {
-		taker := takers[0]
-		takers = takers[1:]
-		if m := taker.Next(); m != nil {
-			if err := taker.Take(m, s.ask(0, m).(*wire.BackedUp)); err != nil {
-				t.Fatalf("crowded out: %v", err)
-			}
-			takers = append(takers, taker)
+	var all []*running
+	for range 6 {
+		taker := backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{})
+		all = append(all, &running{taker, taker.Next()})
+	}
+	step := func(r *running) {
+		if r.question == nil {
+			return
+		}
+		answer := s.ask(0, r.question.CloneVT()).(*wire.BackedUp)
+		if answer.Error.GetCode() == wire.CodeUnavailable { // which a node repeats
+			return
+		}
+		if err := r.Take(r.question, answer); err != nil {
+			t.Fatalf("crowded out: %v", err)
+		}
+		r.question = r.Next()
+	}
+	for _, r := range all {
+		step(r)
+	}
+	for range 20 {
+		step(all[4])
+		step(all[5])
+	}
+	for range 4 * savedPages {
+		for _, r := range all {
+			step(r)
+		}
+	}
+	for i, r := range all {
+		if r.question != nil || r.Actors != 1 {
+			t.Errorf("crowded out: backup %d has %d actors, and still asks %v", i, r.Actors, r.question)
 		}
 	}
 }

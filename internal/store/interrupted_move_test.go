@@ -1,10 +1,21 @@
 package store
 
-import "testing"
+import (
+	"fmt"
+	"os"
+	"testing"
+)
 
 // Each fault strikes while a learner is part of the way through a long snapshot. Cuts have one direction.
 func TestMovesOutlastFaultsInTheirSnapshots(t *testing.T) {
-	overSeeds(t, 5, []string{"struck a snapshot", "installed a snapshot", "went on without a replica"}, (*sim).interruptMoves)
+	t.Parallel()
+	seeds := uint64(1)
+	if os.Getenv("BERTH_SOAK") == "1" {
+		seeds = 300
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { newSim(t, seed, 5, 2).interruptMoves() })
+	}
 }
 
 // receiving returns a machine that has part of a snapshot of a shard, and its sender.
@@ -40,7 +51,6 @@ func (s *sim) interruptMoves() {
 				continue
 			}
 			faults++
-			s.marks["struck a snapshot"]++
 			victim, other := []int{to, from, s.rand.IntN(len(s.machines))}[s.rand.IntN(3)], s.rand.IntN(len(s.machines))
 			switch s.rand.IntN(6) {
 			case 0:

@@ -1,0 +1,13 @@
+# A TypeScript call waited for its token past its deadline
+
+**How it showed.** By reading the client's retries over HTTP. With a token's function that took 3 s, a call with a timeout of 1 s ended only after those 3 s, and was then sent. Its signal was not heard meanwhile.
+While the function hung, calls waited 5 s for it though the last token was still good. Calls that one failure of the function ended all got the same error object, with the last one's `actorId`.
+
+**Cause.** `Nodes.send` awaited the token before it set any timer, and all who waited shared one promise.
+
+**Fix.** `Tokens.getWithin` waits no longer than the request has left, or half of that if there is a last token to use. It heeds the signal, and gives each caller an error of its own.
+Over frames, and in Go, a request never waits for a token itself, so its deadline held.
+
+**Tests.** The four of `sdk/typescript/test/slow-token.test.ts`.
+
+**Cost.** None.
