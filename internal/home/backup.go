@@ -19,11 +19,10 @@ import (
 // the actors that have left during the round of backups, and those that may be arriving. The leader says where they
 // are, and the command reads them from their homes. journal/moves-between-backups.md shows why that leaves no gap.
 const (
-	maxReadings = 4
+	// Every datacenter's backup may be reading a large actor here at once.
+	maxReadings = 8
 	// A reading of which nobody asks for more is dropped after between one and two of these.
 	readingLife = wire.MaxTimeout
-	// One that has been asked for nothing for this long gives way to a new one.
-	readingPause = 2 * time.Second
 )
 
 // reading is one actor's state on its way out. Readings are touched only aside.
@@ -36,7 +35,6 @@ type reading struct {
 	next         []byte           // where the backup goes on after this actor
 	beat         uint64           // no earlier than that moment
 	idle         bool
-	askedAt      time.Duration
 }
 
 // Backup answers with a Bundle. The lead must have been proved since the backup began.
@@ -56,23 +54,19 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
 	answer.Skipped = h.dir.UnreleasedSkips(h.losses.Losses)
-	askedAt := h.t.Now
 	h.t.Aside(func() {
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
 		r := h.resumeReading(m)
 		if r == nil {
 			answer.Next, r = reader.read(bundle), reader.large
-			if r != nil && !h.keepReading(r, askedAt) {
-				r.cursor.Close()
-				err := wire.Errorf(wire.CodeUnavailable, "%d other backups are reading large actors of shard %d", maxReadings, h.t.Shard)
-				h.t.SendFromAside(to, &wire.BackedUp{Seq: m.Seq, Error: err})
-				return
+			if r != nil {
+				h.keepReading(r)
 			}
 		}
 		answer.Beat = h.t.StoredBeat()
 		beat := answer.Beat
 		if r != nil {
-			r.beat, r.askedAt = cmp.Or(r.beat, beat), askedAt
+			r.beat = cmp.Or(r.beat, beat)
 			beat = r.beat
 			bundle.Actors, answer.Next = []*wire.ActorState{r.state}, r.next
 			if r.state.More {
@@ -137,19 +131,18 @@ func (r *reading) readPart(part uint32) {
 // state that is newer than its last backup.
 func (r *reading) hasNothing() bool { return r.note.Afresh && unchanged(&r.note) }
 
-// keepReading reports whether there is room for a reading, which it may make by dropping one that is over or has paused.
-// If it dropped any other, backups would take each other's places in turn, and begin again until they failed.
-func (h *Home) keepReading(r *reading, now time.Duration) bool {
+// keepReading makes room for a reading by dropping one that is over, or else one at random. If it dropped the oldest, one backup
+// too many would have each take another's place in turn. If it dropped the newest, abandoned readings would keep their places.
+func (h *Home) keepReading(r *reading) {
 	if len(h.readings) == maxReadings {
-		i := slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More || now-r.askedAt >= readingPause })
+		i := slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More })
 		if i < 0 {
-			return false
+			i = int(r.number >> 1 % maxReadings) // the number is random, but for its last bit
 		}
 		h.readings[i].cursor.Close()
 		h.readings = slices.Delete(h.readings, i, i+1)
 	}
 	h.readings = append(h.readings, r)
-	return true
 }
 
 func (h *Home) dropIdleReadings() {

@@ -250,46 +250,30 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 }
 
 // Each datacenter's backup reads an actor that has just moved, so there may be more at once than a leader has cursors.
-func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
+func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) { backUpSideBySide(newBackupStage(t), 10) }
+
+// After a stall, a leader answers questions whose askers have given up.
+func TestAbandonedReadingsDoNotCrowdBackupsOut(t *testing.T) {
 	s := newBackupStage(t)
-	// Four that are slow hold every cursor, while two more ask again and again. Then all take turns.
-	type running struct {
-		*backup.Taker
-		question *wire.Backup
+	for range 10 {
+		s.ask(0, new(wire.Backup))
 	}
-	var all []*running
-	for range 6 {
-		taker := backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{})
-		all = append(all, &running{taker, taker.Next()})
+	backUpSideBySide(s, 3)
+}
+
+func backUpSideBySide(s *backupStage, backups int) {
+	var takers []*backup.Taker
+	for range backups {
+		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
 	}
-	step := func(r *running) {
-		if r.question == nil {
-			return
-		}
-		answer := s.ask(0, r.question.CloneVT()).(*wire.BackedUp)
-		if answer.Error.GetCode() == wire.CodeUnavailable { // which a node repeats
-			return
-		}
-		if err := r.Take(r.question, answer); err != nil {
-			t.Fatalf("crowded out: %v", err)
-		}
-		r.question = r.Next()
-	}
-	for _, r := range all {
-		step(r)
-	}
-	for range 20 {
-		step(all[4])
-		step(all[5])
-	}
-	for range 4 * savedPages {
-		for _, r := range all {
-			step(r)
-		}
-	}
-	for i, r := range all {
-		if r.question != nil || r.Actors != 1 {
-			t.Errorf("crowded out: backup %d has %d actors, and still asks %v", i, r.Actors, r.question)
+	for len(takers) > 0 {
+		taker := takers[0]
+		takers = takers[1:]
+		if m := taker.Next(); m != nil {
+			if err := taker.Take(m, s.ask(0, m).(*wire.BackedUp)); err != nil {
+				s.Fatalf("crowded out: %v", err)
+			}
+			takers = append(takers, taker)
 		}
 	}
 }
