@@ -15,10 +15,10 @@ The runs of the simulator had their plans changed by hand, and are not kept. Non
 
 | Subject | What was done | Result |
 |---|---|---|
-| Moves whose long snapshots are interrupted | `TestMovesOutlastFaultsInTheirSnapshots` cuts one direction of a link, or freezes, crashes or wipes a node, while a snapshot is part of the way through. STORESEEDS seeds. | Nothing found |
+| Moves whose long snapshots are interrupted | `TestMovesOutlastFaultsInTheirSnapshots` cuts one direction of a link, or freezes, crashes or wipes a node, while a snapshot is part of the way through. 800 seeds, with about 6,900 such faults. | Nothing found |
 | One-way cuts in the middle of a move | 300 seeds of the simulator with the real store, mostly of four or five nodes, with moves and troubled links once or twice a second. The roster's code was only read. | Nothing found |
 | A lost datacenter's old disks return | 1,500 seeds with the model of the store. In about half, disks that had served were started again after the declaration, amid other faults, and were then emptied. Old and new disks side by side were only read. | Nothing found |
-| One node to a datacenter, and 3, 4 or 6 datacenters | 1,500 seeds, with and without the real store, and with each feature in turn. | [Backups still crowded each other out](bug-backups-crowd-each-other-out.md) |
+| One node to a datacenter, and 3, 4 or 6 datacenters | 1,500 seeds, with and without the real store, and with each feature in turn. | One seed had [backups that crowded each other out](bug-backups-crowd-each-other-out.md), before the second fix of that |
 | The TypeScript client's retries | Read, over HTTP and over frames, beside `internal/attempt`. | [A wait for a token outlasted the deadline](bug-token-wait-outlasts-deadline.md) |
 | TypeScript hosts in a rollback, a restore or on a full disk | Their sessions, witnesses, loads, lost state, quotas and fences were read beside `internal/host`. | No difference that matters |
 | A host's token runs out | Read, in both SDKs. | Nothing lost. A host that dials while its token's source hangs waits for that, for up to 10 s in Go and 5 s in TypeScript, even if its last token is still good. |

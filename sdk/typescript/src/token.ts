@@ -46,6 +46,7 @@ export class Tokens {
     const waiting = new AbortController();
     const stopWaiting = () => waiting.abort();
     signal?.addEventListener("abort", stopWaiting);
+    if (signal?.aborted) stopWaiting();
     try {
       const token = await Promise.race([this.get(), pause(this.#token ? left / 2 : left, waiting.signal)]);
       if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { cause: signal.reason });
