@@ -164,6 +164,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
 - [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
+- [large-frame-never-leaves](bug-large-frame-never-leaves.md): A small node never sent a snapshot that had a value near 8 MiB
 - [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that was tried again could wait behind another namespace's backlog
 - [late-attempt-creates](bug-late-attempt-creates.md): An attempt that came late brought a destroyed key back
 - [late-loss-skips-close-hook](bug-late-loss-skips-close-hook.md): A late loss left a connection that was never closed
@@ -195,6 +196,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [prototype-pollution](bug-prototype-pollution.md): A dictionary with no prototype came back with one
 - [read-blocks-restore](bug-read-blocks-restore.md): One read made an actor's backup unrestorable
 - [read-erases-fields](bug-read-erases-fields.md): In Go, a read erased the fields that its program did not know
+- [ready-before-catching-up](bug-ready-before-catching-up.md): A node that had been full said that it was ready before it had caught up
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
@@ -227,6 +229,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
+- [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
