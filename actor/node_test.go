@@ -38,7 +38,7 @@ type datacenter struct {
 	lost       bool
 	saves      int
 	seq        uint64
-	waiting    map[uint64]chan *wire.Reply
+	waiting    map[uint64]waitingCall
 }
 
 type hostLog struct {
@@ -61,7 +61,7 @@ func (l *hostLog) String() string {
 
 func start(t testing.TB, kinds ...actor.Kind) *datacenter {
 	d := &datacenter{
-		t: t, disks: map[string]map[string][]byte{}, generation: map[string]uint64{}, waiting: map[uint64]chan *wire.Reply{},
+		t: t, disks: map[string]map[string][]byte{}, generation: map[string]uint64{}, waiting: map[uint64]waitingCall{},
 	}
 	d.changed = sync.NewCond(&d.mu)
 	authority := pkitest.New(t)
@@ -138,9 +138,21 @@ func (d *datacenter) receive(node int, c *transport.Conn, f wire.Frame) {
 		d.generation[m.Id] = max(d.generation[m.Id], m.Generation)
 		answer(&wire.Order{Term: 1, Kind: wire.Order_EVICT, Key: m.Key, Id: m.Id, Generation: m.Generation})
 	case *wire.Reply:
-		d.waiting[m.Seq] <- m
+		call := d.waiting[m.Seq]
+		if fence := m.Error.GetFence(); fence != 0 { // a gateway takes a call that has had no answer past it
+			again := call.request.CloneVT()
+			again.Fence = fence
+			answer(again)
+			return
+		}
+		call.reply <- m
 		delete(d.waiting, m.Seq)
 	}
+}
+
+type waitingCall struct {
+	request *wire.Request
+	reply   chan *wire.Reply
 }
 
 // await returns once the condition holds, which it checks under the lock.
@@ -164,7 +176,7 @@ func (d *datacenter) send(key, method, body string) <-chan *wire.Reply {
 		Method: method, Body: []byte(body), IdempotencyKey: fmt.Sprint("call-", d.seq),
 	}
 	reply := make(chan *wire.Reply, 1)
-	d.waiting[m.Seq] = reply
+	d.waiting[m.Seq] = waitingCall{m, reply}
 	d.conns[1].Send(wire.Frame{Shard: wire.ShardOf(m.Key, shards), Body: m})
 	return reply
 }

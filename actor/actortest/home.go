@@ -71,6 +71,9 @@ func (a *Actor) send(m *wire.Request, done func(*wire.Reply)) {
 	attempt.Seq, attempt.Id, attempt.Generation = a.h.number(), a.id, a.generation
 	a.h.answers[attempt.Seq] = func(reply *wire.Reply) {
 		switch {
+		case reply.Error.GetFence() != 0: // the call has had no answer, so it may pass
+			m.Fence = reply.Error.Fence
+			a.send(m, done)
 		case reply.Error.GetCode() != wire.CodeStaleRoute:
 			done(reply)
 		case a.awake && a.generation == attempt.Generation: // and stopping

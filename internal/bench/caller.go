@@ -32,7 +32,7 @@ func (g *generator) dial(ctx context.Context, origin workload.DC) (caller, error
 		return newHTTPCaller(urls, g.cluster.tokens), nil
 	}
 	c, err := client.Dial(ctx, client.Config{
-		Nodes: addresses, CAFile: g.cluster.CA, Token: g.cluster.Tokens(), Trace: client.Trace{Answered: recordAttempt},
+		Nodes: addresses, CAFile: g.cluster.CA, Token: g.cluster.Tokens(), Trace: client.Trace{Answered: recordClientAttempt},
 	})
 	return goCaller{c}, err
 }

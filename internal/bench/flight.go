@@ -170,9 +170,13 @@ func classify(err error) (check.Code, check.Flags) {
 	return check.CodeOf(failure.Code), 0
 }
 
+func recordClientAttempt(ctx context.Context, a client.Attempt, result client.Result, err error) {
+	recordAttempt(ctx, a, result, err, false)
+}
+
 // recordAttempt leaves out a first attempt that was also the last, which the operation's own record
 // describes, and the lookups that a client makes on its own account.
-func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, err error) {
+func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, err error, separate bool) {
 	f, ok := ctx.(*flight)
 	inquest := a.Op == client.Op(wire.Op_INQUEST)
 	if !ok || a.Number == 1 && err == nil || a.Op != f.request.Op && !inquest {
@@ -185,7 +189,7 @@ func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, 
 	}
 	f.g.history.AddAttempt(check.Attempt{
 		Op: f.record.Number, Key: f.record.Key, Sent: f.g.runTime(a.Sent), Answered: f.g.now(),
-		ID: check.IDOf(result.ID), Code: code, Flags: flags,
+		ID: check.IDOf(result.ID), Code: code, Flags: flags, Separate: separate,
 	})
 }
 

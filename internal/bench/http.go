@@ -83,7 +83,7 @@ func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn u
 			reply = &wire.Reply{Error: plan.Unanswered(wire.CodeUnavailable, err.Error())}
 		}
 		result, failure := outcome(reply)
-		recordAttempt(operation, client.Attempt{Number: number, Node: node, Op: client.Op(req.Op), Sent: sent}, result, failure)
+		recordAttempt(operation, client.Attempt{Number: number, Node: node, Op: client.Op(req.Op), Sent: sent}, result, failure, true)
 		if err != nil && ctx.Err() != nil {
 			return plan.Abandon(wire.CodeTimeout, "no answer came in time")
 		}

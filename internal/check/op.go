@@ -80,6 +80,7 @@ type Attempt struct {
 	Key            Key
 	Code           Code
 	Flags          Flags // only Maybe and Inquest matter
+	Separate       bool  // sent over HTTP with no Berth-Attempt, so that Berth takes it for a request of its own
 }
 
 // Execution is one run of a handler, whether or not anything came of it. Only a simulator can record these.

@@ -165,9 +165,10 @@ func straddles(op *Op, epochs []epoch) bool {
 
 // outlivesItsAnswer reports whether an attempt that the caller gave up on was still in time at the loss that began each of the
 // epochs. Its gateway goes on repeating it, though a later attempt has been answered, and only the lost receipt would have stopped it.
+// That holds only for a separate request, which its gateway takes past the fence that follows a loss.
 func (k *key) outlivesItsAnswer(op *Op, epochs []epoch) bool {
 	late := func(e epoch) bool { return e.loss.Start > op.Sent+wire.MaxTimeout }
-	abandoned := func(a Attempt) bool { return a.Op == op.Number && a.Flags&Maybe != 0 }
+	abandoned := func(a Attempt) bool { return a.Op == op.Number && a.Separate && a.Flags&Maybe != 0 }
 	return !slices.ContainsFunc(epochs, late) && slices.ContainsFunc(k.attempts, abandoned)
 }
 

@@ -237,11 +237,12 @@ func TestAnAbandonedAttemptMayRunAfterItsReceiptWasLost(t *testing.T) {
 			read(lossAt+5, a, 0).gen(2).with(Lost), write(lossAt+6, a, count).gen(2).with(Lost),
 		}
 	}
-	abandoned := Attempt{Op: 3, Code: Unavailable, Flags: Maybe}
+	abandoned := Attempt{Op: 3, Code: Unavailable, Flags: Maybe, Separate: true}
 	story(3, 2).and(abandoned).holds(t, "it was still in time")
 	story(3, 3).and(abandoned).breaks(t, "but it counts only once", P6, P7)
 	story(12, 2).and(abandoned).breaks(t, "and not after its deadline", P6, P7)
-	story(3, 2).and(Attempt{Op: 3, Code: Unavailable}).breaks(t, "nor if it was refused", P6, P7)
+	story(3, 2).and(Attempt{Op: 3, Code: Unavailable, Separate: true}).breaks(t, "nor if it was refused", P6, P7)
+	story(3, 2).and(Attempt{Op: 3, Code: Unavailable, Flags: Maybe}).breaks(t, "nor if it was a client's own repeat", P6, P7)
 	story(3, 2).breaks(t, "nor if there was none", P6, P7)
 }
 

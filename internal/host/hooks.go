@@ -54,7 +54,7 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 	case err == nil && hook == HookRestore && w.unsaved: // if the destroy fails, the next generation must be told again
 		a.lost = false
 	case err == nil && hook == HookRestore:
-		a.settleLoss()
+		s.settleLoss(a)
 	case err == nil && hook == HookWake:
 		a.woken = true
 	case w.farewell == destroyOwed && w.parting:

@@ -19,17 +19,18 @@ func (a *actor) loadLoss(lastPage *wire.State, own []*wire.Entry) {
 }
 
 // acceptLoss has an actor with no such hook go on with older state, or with none, if an operator has accepted that.
-func (a *actor) acceptLoss(lastPage *wire.State) {
+func (s *Shard) acceptLoss(a *actor, lastPage *wire.State) {
 	if lastPage.Accepted && a.lost && !a.kind.Restores {
-		a.settleLoss()
+		s.settleLoss(a)
 	}
 }
 
 // settleLoss follows the hook's success. With its age saved, the actor never looks lost again.
-func (a *actor) settleLoss() {
+func (s *Shard) settleLoss(a *actor) {
 	backlog := &a.work.backlog
 	backlog.age, backlog.told = true, a.stateAsOf != 0
 	a.lost, a.stateAsOf = false, 0
+	s.fenceEveryCall(a)
 }
 
 // lossError is for an actor that has no such hook.

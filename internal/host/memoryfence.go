@@ -72,6 +72,15 @@ func (s *Shard) inheritFences(a *actor) {
 	}
 }
 
+// fenceEveryCall follows a loss of state, which may have taken the receipts and fences of calls that were answered.
+// Another attempt at one of those must not run. The notice has later generations do the same.
+func (s *Shard) fenceEveryCall(a *actor) {
+	a.work.backlog.addFence(&Call{Request: new(wire.Request), fenced: true})
+	s.ensureReceipts(a)
+	m := a.fencesInMemory()
+	m.inherited, m.inheritedUntil = m.first, s.now+receiptLife[brief] // no attempt from before this generation knows that number
+}
+
 func (s *Shard) shortOfRoom(a *actor) bool {
 	q := s.quotas[wire.NamespaceOf(a.key)]
 	return q != nil && (q.disk != nil || q.receiptsFull)

@@ -41,7 +41,7 @@ type receipts struct {
 	spent []spentSlot                 // slots that have expired, and are still on disk
 	next  uint64                      // higher than any slot's number
 
-	memory *memoryFences // nil unless room has been short
+	memory *memoryFences // nil unless room has been short, or state was lost
 }
 
 // receipt has no pointers, so the garbage collector skips it.

@@ -181,18 +181,69 @@ func TestAHookDealsWithLostStateOnce(t *testing.T) {
 	s.shard.Finish(s.now, s.running, nil, wire.Errorf(wire.CodeActorError, "no backup"))
 	s.want("restore", "#1 state_lost", "restore")
 	s.finish("")
+	s.want("save 1 in term 1: slot0 age")
+	s.ack()
+	s.want("#2 unavailable")
+	s.passFence("b")
 	s.sees("")
 	s.finish("B")
-	s.want("run b", "save 1 in term 1: age")
-	s.ack()
-	s.want("#2 B")
+	s.want("run b", "#3 B")
 
 	s.generation++
 	s.call("c")
 	state := s.state()
 	state.Lost = true
 	s.hear(nodeA, state)
-	s.want("load g6", "run c")
+	s.want("load g6", "#4 unavailable")
+	s.passFence("c")
+	s.want("run c")
+}
+
+// passFence sends a call again, with the fence that the last reply named.
+func (s *story) passFence(name string) {
+	m := s.request(name)
+	m.Fence = s.reply.Error.GetFence()
+	s.hear(nodeA, m)
+}
+
+// Call a was answered, and its receipt was lost with its write. Another attempt at it is still about.
+func TestNoAttemptFromBeforeALossRuns(t *testing.T) {
+	for name, hook := range map[string]bool{"with a hook": true, "accepted with none": false} {
+		t.Run(name, func(t *testing.T) {
+			s := leasedStory(t)
+			s.kind.Restores = hook
+			rollBack := func() {
+				older := &wire.Entry{Key: []byte(wire.OlderKey), Value: []byte{7: 1}}
+				s.hear(nodeA, &wire.State{
+					Term: 1, Session: 1, Key: testKey, Id: testID, Generation: s.generation, Lost: true, Accepted: true, Entries: []*wire.Entry{older},
+				})
+				if s.call("waking"); hook {
+					s.finish("")
+				}
+				s.ack()
+				s.skip()
+			}
+			rollBack()
+			first := s.refusal("a", 0)
+			s.passFence("a") // only a caller that still waits can
+			s.finish("A")
+			s.skip()
+
+			s.order(wire.Order_EVICT)
+			s.generation++
+			rollBack()
+			s.refusal("a", first)
+
+			s.restart()
+			s.pass(attemptLife)
+			s.skip()
+			s.refusal("a", first)
+			s.pass(receiptLife[brief] - attemptLife)
+			s.skip()
+			s.call("b")
+			s.want("run b")
+		})
+	}
 }
 
 // The hook leaves no receipt, and its failure would reach the caller as state_lost, which is not retried.
@@ -200,7 +251,11 @@ func TestTooManyReceiptsDoNotFailTheHook(t *testing.T) {
 	s := lostStory(t, true)
 	s.shard.receipts = maxReceipts
 	s.finish("", "x=1")
-	s.want("restore", "run a", "save 1 in term 1: x=1 age")
+	s.want("restore", "save 1 in term 1: x=1 slot0 age")
+	s.ack()
+	s.want("#1 unavailable", "#2 unavailable")
+	s.passFence("a")
+	s.want("run a")
 }
 
 func TestAnActorWithNoHookStartsEmptyOnceThatIsAccepted(t *testing.T) {
@@ -208,7 +263,11 @@ func TestAnActorWithNoHookStartsEmptyOnceThatIsAccepted(t *testing.T) {
 	s.call("a")
 	s.want("load g5")
 	s.hear(nodeA, &wire.State{Term: 1, Session: 1, Key: testKey, Id: testID, Generation: 5, Lost: true, Accepted: true})
-	s.want("run a", "save 1 in term 1: age")
+	s.want("save 1 in term 1: slot0 age")
+	s.ack()
+	s.want("#1 unavailable")
+	s.passFence("a")
+	s.want("run a")
 }
 
 func TestARingThatTellsOfALossRunsOnlyThatHook(t *testing.T) {
@@ -222,7 +281,7 @@ func TestARingThatTellsOfALossRunsOnlyThatHook(t *testing.T) {
 	s.want()
 	tell()
 	s.finish("")
-	s.want("restore", "save 1 in term 1: age")
+	s.want("restore", "save 1 in term 1: slot0 age")
 	s.ack()
 	tell()
 	s.want()

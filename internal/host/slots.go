@@ -69,11 +69,16 @@ func (s *Shard) loadReceipts(a *actor, entries []*wire.Entry) {
 	s.inheritFences(a)
 }
 
-// saveReceipts adds to a Save the backlog's receipts, and the deletion of expired ones.
-func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
+// ensureReceipts starts the age of an actor that has none. It follows the queuing of the first slot's calls.
+func (s *Shard) ensureReceipts(a *actor) {
 	if a.receipts == nil {
 		a.receipts = &receipts{born: s.now - a.firstAge(a.work.backlog.writers[brief])}
 	}
+}
+
+// saveReceipts adds to a Save the backlog's receipts, and the deletion of expired ones.
+func (s *Shard) saveReceipts(a *actor, m *wire.Save) {
+	s.ensureReceipts(a)
 	r, backlog := a.receipts, &a.work.backlog
 	age := r.ageToSave(backlog.writers[brief], s.now)
 	for class, writers := range backlog.writers {

@@ -80,8 +80,8 @@ func (s *Shard) takePage(a *actor, m *wire.State) {
 		a.phase, a.lastUsed, a.doubtUntil = serving, s.now, s.now+attemptLife
 		if a.garbled = slices.ContainsFunc(w.load.own, garbled); !a.garbled {
 			a.loadLoss(m, w.load.own)
-			a.acceptLoss(m)
 			s.loadReceipts(a, w.load.own)
+			s.acceptLoss(a, m)
 			a.loadSockets(w.load.own)
 			a.loadChanged(w.load.own)
 			s.loadAlarms(a, w.load.own)

@@ -229,3 +229,32 @@ test("no fence is kept in memory before its notice is saved, or once that is 10 
   await other.call("take", { idempotencyKey: "c", repeat: true });
   deepEqual(await other.saved(1), ['reply 1: "busy"', "save 2"]);
 });
+
+// Call "a" was answered, and its receipt was lost with its write. Another attempt at it is still about.
+test("no attempt from before a loss runs", async () => {
+  const older = create(wire.EntrySchema, { key: Buffer.from("b"), value: Buffer.from([0, 0, 0, 0, 0, 0, 0, 1]) });
+  async function wake(generation: bigint, entries: wire.Entry[] = []): Promise<Story> {
+    const story = new Story(lock);
+    story.generation = generation;
+    await story.lease();
+    await story.state(entries, 0, { lost: true, accepted: true });
+    if (story.saves.length > 0) await story.saved(1);
+    return story;
+  }
+  const first = await wake(5n, [older]);
+  const fence = await refusal(first, "a");
+  deepEqual(await first.call("take", { idempotencyKey: "a", fence }), ['reply 2: "busy"']);
+
+  const second = await wake(6n, [older]);
+  await refusal(second, "a", fence);
+
+  const third = await wake(
+    7n,
+    second.saves[0]?.entries.filter((entry) => !entry.deleted),
+  );
+  await refusal(third, "a", fence);
+  await third.wait(30_000);
+  await third.lease();
+  await third.call("take", { idempotencyKey: "b" });
+  equal(third.replies.at(-1)?.error, undefined);
+});

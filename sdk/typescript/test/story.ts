@@ -89,8 +89,8 @@ export class Story {
     );
   }
 
-  state(entries: wire.Entry[] = [], crashes = 0) {
-    return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries, crashes }));
+  state(entries: wire.Entry[] = [], crashes = 0, loss: Partial<Pick<wire.State, "lost" | "accepted">> = {}) {
+    return this.hear(create(wire.StateSchema, { ...this.#named, session: this.session, entries, crashes, ...loss }));
   }
 
   call(

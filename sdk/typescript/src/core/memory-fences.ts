@@ -41,6 +41,12 @@ export class MemoryFences {
     this.#inheritedUntil = until;
   }
 
+  /** Fences every call, with a number that no attempt from before this generation knows. */
+  fenceEveryCall(now: number): void {
+    this.#inherited = this.#first;
+    this.#inheritedUntil = now + LIFE;
+  }
+
   /** Returns the number that an attempt at a call must name, given that of its saved fence or 0. */
   fence(idempotencyKey: Bytes, saved: bigint, now: number): bigint {
     if (now - this.#lastAt >= LIFE) {

@@ -226,6 +226,11 @@ export class Storage {
     if (!this.unsaved) {
       this.saveAge();
       if (this.stateAsOf !== undefined) this.#backlog?.writes.set(OLDER, null);
+      // The loss may have taken the receipts and fences of calls that were answered. Another attempt at one of those
+      // must not run. The notice has later generations do the same.
+      const now = this.#host.now();
+      this.#queueFence(new Call(create(RequestSchema), now));
+      this.#fencesInMemory().fenceEveryCall(now);
     }
     this.lost = false;
     this.stateAsOf = undefined;

@@ -139,7 +139,9 @@ export class Home implements Host {
         this.#waiting.set(seq, resolve);
         this.tell({ ...request, ...this.wake(record), seq });
       });
-      if (reply.error?.code !== "stale_route") return reply;
+      // The call has had no answer, so it may pass a fence.
+      if (reply.error?.fence) request.fence = reply.error.fence;
+      else if (reply.error?.code !== "stale_route") return reply;
       await new Promise((resume) => setImmediate(resume));
     }
   }
