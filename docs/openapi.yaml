@@ -152,6 +152,7 @@ paths:
             For a caller that may repeat a call while an earlier try is still within its timeout. Send it with every try, beside
             `Idempotency-Key` and `Berth-Actor-Id`: `repeat` once a try has gone unanswered or failed with `"maybe"`, and `first` until then.
             No other try then saves anything after one has succeeded, even if that one only read.
+            Always send `repeat` from a browser, or through a proxy that may send a request twice.
           schema: {type: string, enum: [first, repeat]}
         - name: Berth-Fence
           in: header

@@ -4,7 +4,7 @@ The review of the store ended with four leads. This is what became of each. None
 
 | Suspicion | Verdict | Test |
 |---|---|---|
-| A corrupt store is kept on the same disk, so its refill may never fit, and the advice is to delete it only once the node is ready. | **Real, and the advice is fixed.** The error in `berth status` said to delete none of the node's files. It now names the folder to move away, and the log and the guide say so too. Berth still deletes nothing, since the folder may have the only copy of some writes. So the node waits for an operator, as on any full disk. | A case of `internal/status/testdata/problems.txt` |
+| A corrupt store is kept on the same disk, so its refill may never fit, and the advice is to delete it only once the node is ready. | **Real, and the advice is fixed.** The error in `berth status` said to delete none of the node's files. It now names the folder to move away, and the log and the guide say so too. Berth still deletes nothing, since the folder may have the only copy of some writes. So the node waits for an operator, as on any full disk. That is a [known issue](bug-corrupt-store-blocks-refill.md). | A case of `internal/status/testdata/problems.txt` |
 | A snapshot's chunk with a value near 8 MiB is refused for ever on a small node. | **Real, and [fixed](bug-large-frame-never-leaves.md).** | `TestTheLargestValueLeavesAConnectionThatHasNoBacklog` |
 | An operator's vouch counts ticks, and so outlasts a freeze. | **No longer so.** It is timed on the clock of leases, which runs during a freeze. | `TestWordLapsesWhileItsNodeIsFrozen` |
 | A failure to write Pebble's manifest is a panic, and not a wait for room. | **Not so for a write that finds the disk full:** that waits below Pebble, and is repeated once there is room. **So for a failed sync, for any other error, and for a full disk while the node stops.** That is left as it is. A sync that has failed must not be repeated, and the guarantees say that such an error ends the process. To the data it is a crash, and the next start waits for room. | `TestAWriteOfTheManifestWaitsForRoom`, and for the crash `TestNoPowerCutPassesForCorruption` |
@@ -21,4 +21,4 @@ The runs of the simulator had their plans changed by hand, and are not kept. Non
 | One node to a datacenter, and 3, 4 or 6 datacenters | 1,500 seeds, with and without the real store, and with each feature in turn. | One seed had [backups that crowded each other out](bug-backups-crowd-each-other-out.md), before the second fix of that |
 | The TypeScript client's retries | Read, over HTTP and over frames, beside `internal/attempt`. | [A wait for a token outlasted the deadline](bug-token-wait-outlasts-deadline.md) |
 | TypeScript hosts in a rollback, a restore or on a full disk | Their sessions, witnesses, loads, lost state, quotas and fences were read beside `internal/host`. | No difference that matters |
-| A host's token runs out | Read, in both SDKs. | Nothing lost. A host that dials while its token's source hangs waits for that, for up to 10 s in Go and 5 s in TypeScript, even if its last token is still good. |
+| A host's token runs out | Read, in both SDKs. | Nothing lost. [A dial waited for a source that hung](bug-dial-waits-for-token.md). |

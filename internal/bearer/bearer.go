@@ -20,6 +20,8 @@ const (
 	minRest, maxRest = 250 * time.Millisecond, time.Minute
 	// patience bounds the wait for the source.
 	patience = 10 * time.Second
+	// dialPatience bounds it for a dial that has a good token. It is a small part of a host's lease.
+	dialPatience = 250 * time.Millisecond
 )
 
 // A Source returns the token to use now.
@@ -55,6 +57,7 @@ type Keeper struct {
 	mu         sync.Mutex
 	token      string
 	asked, due time.Time
+	doubted    bool // a node has refused a token since the source last answered
 }
 
 // Keep returns a Keeper of a source. The default is FromEnvironment.
@@ -99,12 +102,36 @@ func (k *Keeper) Token(ctx context.Context) (string, error) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.token, k.asked = token, time.Now()
+	k.token, k.asked, k.doubted = token, time.Now(), false
 	rest = maxRest // one that seems to have expired, as by a wrong clock, is used until a node refuses it
 	if left := time.Until(expiry(token)); left > 0 || token == "" {
 		rest = min(max(left/2, minRest), maxRest)
 	}
 	k.due = k.asked.Add(rest)
+	return token, nil
+}
+
+// ForDial is Token, but hardly waits for the source while the last token is good, or a host would lose its lease meanwhile.
+// The source is still given its time, and Follow passes on what it returns.
+func (k *Keeper) ForDial(ctx context.Context) (string, error) {
+	k.mu.Lock()
+	good := !k.doubted && time.Until(expiry(k.token)) > time.Second
+	k.mu.Unlock()
+	if !good {
+		return k.Token(ctx)
+	}
+	asked := make(chan struct{})
+	go func() {
+		defer close(asked)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		_, _ = k.Token(ctx) // if it fails, the last has to do
+	}()
+	select {
+	case <-asked:
+	case <-time.After(dialPatience):
+	}
+	token, _ := k.last()
 	return token, nil
 }
 
@@ -121,13 +148,16 @@ func (k *Keeper) Doubt() {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.due = k.asked.Add(minRest)
+	k.due, k.doubted = k.asked.Add(minRest), true
 }
 
 // Follow calls send with each token that comes after the one that was sent, until ctx ends.
 func (k *Keeper) Follow(ctx context.Context, sent string, send func(token string)) {
 	for k != nil {
-		_, rest := k.last()
+		last, rest := k.last()
+		if last != sent { // it came during the dial
+			rest = 0
+		}
 		select {
 		case <-ctx.Done():
 			return

@@ -49,7 +49,8 @@ func (s *Session) act(ctx context.Context, a Action, method, suffix string, body
 func (s *Session) send(ctx context.Context, a Action, method, suffix string, body []byte) (outcome, []byte, error) {
 	header := http.Header{}
 	if a.IdempotencyKey != "" {
-		header.Set("Idempotency-Key", a.IdempotencyKey)
+		// Under its usual spelling, net/http would send the request again by itself if a connection that it had used broke.
+		header["idempotency-key"] = []string{a.IdempotencyKey} //nolint:staticcheck // not canonical, on purpose
 	}
 	if a.ID != "" {
 		header.Set("Berth-Actor-Id", a.ID)

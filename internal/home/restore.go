@@ -233,6 +233,7 @@ func (h *Home) fill(c *change) {
 		return
 	}
 	h.t.Note("restored an actor")
+	h.countSave() // or a host that loads this state would be no witness of its loss
 	h.saveAlarm(b, in.due)
 	if _, last := h.placement(b); last.hostVersion < r.HostVersion {
 		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)

@@ -127,3 +127,23 @@ func TestSalvageLeavesOutAndNamesAnActorThatAMissingFileMayHaveWrittenTo(t *test
 		}
 	}
 }
+
+// The other datacenters hear no later beat before the disks go back, and the host saves nothing.
+func TestAHostWitnessesRestoredStateThatItHasOnlyLoaded(t *testing.T) {
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.run(time.Second)
+	file := s.homeBackUp()
+	s.write(s.call(0), 2, savedPages)
+	s.run(2*time.Second - s.now%time.Second + 50*time.Millisecond)
+	disks := s.copyDisk(0)
+	if got := s.overwrite(file, 1, 2*savedPages); got != wire.Verdict_RESTORED {
+		t.Fatal(got)
+	}
+	h := s.call(0)
+	h.beat, h.seal = h.woken.Beat, h.woken.Seal
+	s.leadOn(t, 0, disks.data, true)
+	if s.run(2 * prologue); len(s.leaders[0].home.Losses().GetLosses()) == 0 {
+		t.Error("not told: a restore was lost, and a host that had loaded its state never stopped")
+	}
+}

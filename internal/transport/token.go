@@ -30,7 +30,7 @@ func DialAs(ctx context.Context, address string, config *tls.Config, hello *wire
 	if tokens == nil {
 		return Dial(ctx, address, config, hello)
 	}
-	token, err := tokens.Token(ctx)
+	token, err := tokens.ForDial(ctx)
 	if err != nil {
 		return nil, nil, &Refusal{wire.CodeUnauthenticated, err.Error()}
 	}

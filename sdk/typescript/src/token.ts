@@ -12,6 +12,8 @@ const MIN_REST = 250;
 const BLIND_REST = 60_000;
 /** Bounds the wait for the source. */
 const PATIENCE = 5000;
+/** Bounds it for a dial that has a good token. It is a small part of a host's lease. */
+const DIAL_PATIENCE = 250;
 
 export class Tokens {
   readonly #source: TokenSource;
@@ -19,6 +21,8 @@ export class Tokens {
   #token = "";
   #asked = 0;
   #due = 0;
+  /** A node has refused a token since the source last answered. */
+  #doubted = false;
   #asking: Promise<string> | undefined;
 
   constructor(source: TokenSource, longestRest: number) {
@@ -63,16 +67,24 @@ export class Tokens {
     }
   }
 
+  /** Is `get`, but hardly waits while the last token is good, or a host would lose its lease meanwhile. */
+  getForDial(): Promise<string> {
+    const good = !this.#doubted && expiry(this.#token) > Date.now() + 1000;
+    return good ? this.getWithin(2 * DIAL_PATIENCE, undefined) : this.get();
+  }
+
   /** Has the source asked again soon, since a node has refused the token. */
   doubt(): void {
     this.#due = this.#asked + MIN_REST;
+    this.#doubted = true;
   }
 
   /** Calls `send` with each token that comes after the one that was sent, until the function that it returns is called. */
   follow(sent: string, send: (token: string) => void, { keepAlive = true } = {}): () => void {
     let [last, stopped] = [sent, !this.renewable];
     const wait = () => {
-      const timer = setTimeout(renew, Math.max(this.#due - Date.now(), MIN_REST));
+      const rest = this.#token === last ? this.#due - Date.now() : 0; // another may have come during the dial
+      const timer = setTimeout(renew, Math.max(rest, MIN_REST));
       if (!keepAlive) (timer as { unref?(): void }).unref?.(); // a browser's timers have none
       return timer;
     };
@@ -104,6 +116,7 @@ export class Tokens {
       clearTimeout(timer);
     }
     this.#asked = Date.now();
+    this.#doubted = false;
     const left = expiry(this.#token) - this.#asked;
     const rest = left > 0 || !this.#token ? Math.max(left / 2, MIN_REST) : BLIND_REST;
     this.#due = this.#asked + Math.min(rest, this.#longestRest);

@@ -3,7 +3,7 @@ import { type TestContext, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Client } from "../src/client/index.js";
 import type { BerthError } from "../src/errors.js";
-import type { TokenSource } from "../src/token.js";
+import { type TokenSource, Tokens } from "../src/token.js";
 
 const never = () => new Promise<string>(() => {});
 
@@ -72,4 +72,32 @@ test("calls that one failure of the source ends each get an error of their own",
   await pass(1);
   deepEqual([a.error?.actorId, b.error?.actorId], ["a", "b"]);
   ok(a.error?.code === "unauthenticated" && a.error.cause instanceof Error);
+});
+
+test("a dial goes ahead with a good token while its source hangs, but not with one that was refused", async (t) => {
+  const { pass } = setUp(t, never);
+  const good = `h.${Buffer.from('{"exp": 3600}').toString("base64url")}.s`;
+  let asked = 0;
+  const tokens = new Tokens(() => (asked++ === 0 ? good : never()), 60_000);
+  const dialled: string[] = [];
+  const dial = () => void tokens.getForDial().then((token) => dialled.push(token));
+  dial();
+  await pass(60_000);
+  dial();
+  await pass(250);
+  deepEqual([dialled, asked], [[good, good], 2]);
+  tokens.doubt();
+  dial();
+  await pass(1000);
+  equal(dialled.length, 2);
+});
+
+test("a token that came during a dial is sent at once", async (t) => {
+  const { pass } = setUp(t, never);
+  const tokens = new Tokens(() => "new", 60_000);
+  await tokens.get();
+  const sent: string[] = [];
+  t.after(tokens.follow("old", (token) => sent.push(token)));
+  await pass(250);
+  deepEqual(sent, ["new"]);
 });

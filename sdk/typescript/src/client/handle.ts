@@ -227,7 +227,7 @@ export class ActorHandle<D> {
           "Idempotency-Key": idempotencyKey,
           "Berth-Actor-Id": id,
         };
-        if (request.calls) headers["Berth-Attempt"] = repeat ? "repeat" : "first";
+        if (request.calls) headers["Berth-Attempt"] = repeat || this.#shared.nodes.mayResend ? "repeat" : "first";
         if (fence) headers["Berth-Fence"] = String(fence);
         return this.#shared.nodes.send({ ...request, path, headers, left, signal }, read);
       },

@@ -41,6 +41,8 @@ export interface Attempt {
 /** The nodes that a client knows. It stays with one until that fails, or says that it is slow. */
 export class Nodes {
   readonly tokens: Tokens | undefined;
+  /** Outside Node.js a request may be sent twice with no sign, as a browser does when a connection that it has used breaks. */
+  readonly mayResend = overNode() === undefined;
   readonly #list: NodeList;
   readonly #forStreams: Http;
   readonly #http: Http;

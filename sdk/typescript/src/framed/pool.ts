@@ -150,7 +150,7 @@ export class Pool {
     const tokens = this.#tokens;
     let [duplicate, stopRefreshing] = [false, () => {}];
     try {
-      const token = await tokens?.get();
+      const token = await tokens?.getForDial();
       if (!this.#dialers.has(dialer)) return false;
       const link = new Link(dialer.url, token, {
         replied: (reply) => this.#listener.replied(reply),

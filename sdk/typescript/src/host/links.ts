@@ -84,7 +84,7 @@ export class Links {
       let node = 0;
       let trouble: string | undefined;
       let stopRefreshing: (() => void) | undefined;
-      const token = await tokens?.get().catch((error) => {
+      const token = await tokens?.getForDial().catch((error) => {
         trouble = `${error.message}: ${error.cause}`;
       });
       if (this.#closed) return;
