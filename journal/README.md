@@ -98,6 +98,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
+- [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
 - [handshake-flood-shuts-out-newcomers](bug-handshake-flood-shuts-out-newcomers.md): A flood of handshakes shuts out newcomers that have its address
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
@@ -106,6 +107,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
+- [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser or proxy sent twice can be told "no"
+- [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that kills its host can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
@@ -138,6 +141,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [deposed-leader-state](bug-deposed-leader-state.md): A deposed leader gave a host old state
 - [destroy-blocks-restore](bug-destroy-blocks-restore.md): A destroy kept a restore out
 - [destroy-skips-hook](bug-destroy-skips-hook.md): Destroys skipped their hook
+- [dial-waits-for-token](bug-dial-waits-for-token.md): A dial waited for a token's source that hung, though the last token was good
 - [dropped-save-hangs](bug-dropped-save-hangs.md): A home dropped an honest host's Save for ever
 - [dropped-save-starves](bug-dropped-save-starves.md): A dropped Save could wait for as long as others kept saving
 - [empty-backup-replaces-good](bug-empty-backup-replaces-good.md): The next scheduled backup replaced the only good file
@@ -208,6 +212,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
+- [resent-read-writes-later](bug-resent-read-writes-later.md): A browser's second copy of a call was answered, and its first could then write
+- [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
 - [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
