@@ -14,6 +14,7 @@ The checker's allowance is now only for a request that was sent again by hand, w
 **What is left.** An actor that has not been told cannot do this: the loss has no witness, or its witness is still away.
 
 **Tests.** `TestNoAttemptFromBeforeALossRuns` in `internal/host`, "no attempt from before a loss runs" in TypeScript, and the mutants `host_lets_old_attempts_run_after_a_loss` and `host_forgets_the_fence_after_a_loss`.
+With the fix, the seed's two repeats are refused, and it passes.
 Four tests of lost state in `internal/host/run_test.go` expected the waiting call to run at once. They now expect the notice and the refusal, and then that the call runs. The stand-ins for a gateway in the tests of `actor` and `internal/shard` now pass a fence.
 
 **The cost.** For its first 30 s awake after a loss or a restore, each call to an actor is refused once and repeated. No format changes.

@@ -19,7 +19,7 @@ func noticedStory(t *testing.T) *story {
 func (s *story) refusal(name string, fence uint64) uint64 {
 	s.t.Helper()
 	s.again(name, fence)
-	if len(s.log) != 1 || s.reply.Error.GetFence() == 0 || s.reply.Error.Fence == fence {
+	if len(s.log) != 1 || s.reply.Seq != s.seq || s.reply.Error.GetFence() == 0 || s.reply.Error.Fence == fence {
 		s.t.Fatalf("the host did %q; want a refusal with a fence", s.log)
 	}
 	s.skip()
