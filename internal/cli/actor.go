@@ -50,7 +50,7 @@ func (s *Session) send(ctx context.Context, a Action, method, suffix string, bod
 	header := http.Header{}
 	if a.IdempotencyKey != "" {
 		// Under its usual spelling, net/http would send the request again by itself if a connection that it had used broke.
-		header["idempotency-key"] = []string{a.IdempotencyKey} //nolint:staticcheck // not canonical, on purpose
+		header["idempotency-key"] = []string{a.IdempotencyKey}
 	}
 	if a.ID != "" {
 		header.Set("Berth-Actor-Id", a.ID)
