@@ -41,6 +41,26 @@ type stateCopy[S any] struct {
 	state *S
 	// partial means that the two still have memory in common, so they may be equal after the handler has made a change.
 	partial bool
+	keys    []copiedKey
+	// encoded is the encoding of what the handler was given. It is set only if the copy cannot show that nothing has changed.
+	encoded []byte
+}
+
+// copiedKey is a map's key that has pointers, and a copy of all that it refers to.
+// The map's copy keeps the key itself, since with other pointers it would be another key.
+type copiedKey struct{ key, was any }
+
+// provesUnchanged reports whether a state is surely as it was when it was copied.
+func (g *stateCopy[S]) provesUnchanged(state *S) bool {
+	return !g.partial && reflect.DeepEqual(state, g.state) &&
+		!slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !reflect.DeepEqual(k.key, k.was) })
+}
+
+// looksUnchanged compares only what reflection can see, and passes over functions, channels and what need not be saved.
+func (g *stateCopy[S]) looksUnchanged(state *S) bool {
+	old := reflect.ValueOf(g.state)
+	_, differs := comparison{}.altered(old, reflect.ValueOf(state), old)
+	return !differs
 }
 
 // copyGiven copies a state that has just been decoded from saved.
@@ -49,9 +69,24 @@ func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 	if json.Unmarshal(saved, again) == nil && reflect.DeepEqual(state, again) {
 		return &stateCopy[S]{state: again}
 	}
-	c := copier{made: map[extent]reflect.Value{}, shared: sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))}
+	shared := sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))
+	given := copyState(state, shared)
+	if given.provesUnchanged(state) {
+		return given
+	}
+	// Without the encoding, even a read could fail. The encoder is tried on the spare first, since one that
+	// stamps the value itself would change what the handler is given.
+	spare := copyState(again, shared)
+	if _, err := json.Marshal(again); err == nil && spare.looksUnchanged(again) {
+		given.encoded, _ = json.Marshal(state) // if that fails there is none
+	}
+	return given
+}
+
+func copyState[S any](state *S, shared map[extent]bool) *stateCopy[S] {
+	c := copier{made: map[extent]reflect.Value{}, shared: shared}
 	c.unshare(reflect.ValueOf(&state).Elem())
-	return &stateCopy[S]{state, c.partial}
+	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys}
 }
 
 // extent names the memory that a reference leads to.
@@ -144,6 +179,7 @@ type copier struct {
 	made    map[extent]reflect.Value // since a type with its own encoding may have a cycle
 	shared  map[extent]bool
 	partial bool
+	keys    []copiedKey
 }
 
 // unshare replaces all that a variable refers to with copies.
@@ -167,15 +203,19 @@ func (c *copier) unshare(v reflect.Value) {
 			v.Set(c.copyTarget(v))
 		}
 	case reflect.Chan, reflect.UnsafePointer:
-		c.leave(v)
+		c.partial = c.partial || !v.IsNil() && !c.shared[extentOf(v)]
 	case reflect.Uintptr: // it may be an address
 		c.partial = c.partial || !v.IsZero()
 	}
 }
 
-// leave is for a value whose targets cannot be copied.
-func (c *copier) leave(v reflect.Value) {
-	eachReference(v, func(found reflect.Value) { c.partial = c.partial || !c.shared[extentOf(found)] })
+func (c *copier) copyKey(key reflect.Value) {
+	refers := false
+	eachReference(key, func(reflect.Value) { refers = true })
+	if refers {
+		was := c.copyOf(key) // first, since it may add keys
+		c.keys = append(c.keys, copiedKey{key.Interface(), was.Interface()})
+	}
 }
 
 func (c *copier) copyOf(v reflect.Value) reflect.Value {
@@ -202,7 +242,7 @@ func (c *copier) copyTarget(v reflect.Value) reflect.Value {
 	default:
 		c.made[at] = reflect.MakeMapWithSize(v.Type(), v.Len())
 		for key, value := range v.Seq2() {
-			c.leave(key) // with other pointers it would be another key
+			c.copyKey(key)
 			c.made[at].SetMapIndex(key, c.copyOf(value))
 		}
 	}

@@ -78,3 +78,33 @@ func TestTheProgramsOwnValuesAreNotCopiedThoughTheirOrderChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestASetOfPointersCanBeReadThoughItsOrderChanges(t *testing.T) {
+	for range 20 {
+		saves(t, `[{"Score":1},{"Score":2},{"Score":3}]`, func(*league) {}, "")
+	}
+}
+
+// revised counts its encodings in the value itself, and has a field that no copy equals.
+type revised struct {
+	Revision int
+	notify   func()
+}
+
+func (r *revised) MarshalJSON() ([]byte, error) {
+	r.Revision++
+	return json.Marshal(r.Revision)
+}
+
+func (r *revised) UnmarshalJSON(data []byte) error {
+	r.notify = func() {}
+	return json.Unmarshal(data, &r.Revision)
+}
+
+func TestAnEncoderDoesNotChangeWhatTheHandlerIsGiven(t *testing.T) {
+	_, _ = change(t, `7`, func(r *revised) {
+		if r.Revision != 7 {
+			t.Errorf("the handler was given revision %d, and 7 was saved", r.Revision)
+		}
+	})
+}

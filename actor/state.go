@@ -20,7 +20,7 @@ import (
 // encodeChange returns what to save for a state that was decoded from saved, or nil if the handler has not changed it.
 // Given is from copyGiven, and may be nil if S has no decoder of its own.
 func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, error) {
-	if given != nil && !given.partial && reflect.DeepEqual(state, given.state) {
+	if given != nil && given.provesUnchanged(state) {
 		return nil, nil
 	}
 	found := new(S)
@@ -33,6 +33,9 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 	after, err := json.Marshal(state)
 	if err != nil {
 		return nil, err
+	}
+	if given != nil && bytes.Equal(given.encoded, after) && given.looksUnchanged(state) {
+		return nil, nil
 	}
 	before := saved
 	// Another version or language may have saved it, so other bytes need not mean another state.
