@@ -20,9 +20,17 @@ An actor that is awake answers reads without a commit, but one that is asleep ne
 
 The code at fault is old. The test fails only if such a moment comes after its destroys, and before the node has erased its old copies. The failing runs were all without the race detector, which slows the writes.
 
-**Fix.** A replica whose node has been full is not ready until it has applied all that its leader had at some later time (`missedWhileFull` in `internal/store/space.go`).
-It learns that from the answers that it gets twice a second anyway. Only an answer to a question asked since the disk was full counts. The leader need not pause, since the replica has until the next answer to reach the last.
+**Fix.** A replica whose node has been full is not ready until it has applied all that its leader had at some later time (`internal/store/lag.go`).
+It learns that from the answers that it gets twice a second anyway. Only an answer to a question asked since the disk was full counts. The leader need not pause, since the replica has 2 s to reach an answer.
 
 **Tests.** `TestANodeThatWasFullIsNotReadyUntilItHasCaughtUp` and `TestAnAnswerFromBeforeItHadRoomDoesNotMakeANodeReady`, in `internal/store`, fail without the fix. The test of real processes is unchanged.
 
-**Cost.** After a full disk, `/readyz` and `/servingz` stay off until the node has caught up, and for up to half a second more. No format has changed.
+**Found in review.** A full disk was only one way to fall behind within a term. A node whose flush had hung was ready the moment that the flush ended, and a follower whose entries came slowly was ready throughout.
+Both answer, so neither is suspended, and nothing bounded what they lacked. With another node stopped, the shard would commit nothing until they had caught up.
+Now any follower that takes more than 5 s to reach an answer of its leader's is not ready until it has caught up. A frozen node is suspended after as long, and is not ready until it votes again.
+`TestAFollowerThatIsFarBehindIsNotReady`, which has a mutant, and `TestANodeWhoseFlushHungIsNotReadyUntilItHasCaughtUp` failed before.
+
+The other tests of `lag_test.go` found nothing: a restart, a lone replica, steady writes, and nodes that are full in turn.
+No vote, commit or move of a replica depends on readiness. A node that is not ready does not see a leaving node out, but any other may.
+
+**Cost.** After a full disk, or 5 s of lag, `/readyz` and `/servingz` stay off until the node has caught up, and for up to half a second more. A ready node may still lack about 5 s of writes, or twice that for a moment. No format has changed.

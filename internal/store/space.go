@@ -105,19 +105,6 @@ func (n *node) checkSpace() {
 	}
 }
 
-// missedWhileFull reports whether the replica may still lack entries that it refused for lack of room. Its term does not show
-// that, and they may fill the disk again. If the node were ready meanwhile, stopping another could stop the shard.
-func (r *replica) missedWhileFull() bool { return r.caughtUpAt < r.node.fullAt }
-
-// noteCatchingUp compares the replica with the leader's last answer, which is no older than its question.
-func (r *replica) noteCatchingUp() {
-	if r.leading() {
-		r.caughtUpAt = r.node.Now()
-	} else if a, ok := r.answers[r.leader]; ok && a.term == r.hard.Term && !r.applied.Before(a.end) {
-		r.caughtUpAt = max(r.caughtUpAt, a.askedAt)
-	}
-}
-
 // retainable returns how many segments of log the node may keep for peers that are behind, of those that it would like to.
 func (n *node) retainable(segments uint32) uint32 {
 	if !n.space.known() {
