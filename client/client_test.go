@@ -104,6 +104,28 @@ func TestOptionsAndJSON(t *testing.T) {
 	}
 }
 
+// A fence against creates holds in one datacenter, and the address that a client was given may lead to another after a failover.
+func TestAFenceEndsDoubtOfACreateOnlyInItsOwnDatacenter(t *testing.T) {
+	for name, astray := range map[string]bool{"one datacenter": false, "two datacenters": true} {
+		t.Run(name, func(t *testing.T) {
+			var reached [2]atomic.Bool
+			d := newDatacenter(t, 2, func(a arrival) {
+				reached[a.node].Store(true)
+				if reached[1-a.node].Load() {
+					a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeDiskFull, EndsDoubt: true}})
+				} else {
+					a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeUnavailable, Maybe: true}})
+				}
+			})
+			d.astray.Store(astray)
+			_, err := begin(t.Context(), counter(d.dial(t)), client.Request{Op: client.OpGetOrCreate})()
+			if e, ok := errors.AsType[*client.Error](err); !ok || e.Maybe != astray {
+				t.Fatalf("got %v, want maybe to be %v", err, astray)
+			}
+		})
+	}
+}
+
 func TestCallFailsOver(t *testing.T) {
 	for name, fault := range map[string]func(arrival){
 		"closed": func(a arrival) { a.conn.Close() },

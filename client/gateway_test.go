@@ -36,6 +36,7 @@ type datacenter struct {
 	config   client.Config
 	arrivals chan arrival
 	door     func(knock) // answers connects
+	astray   atomic.Bool // the first node's address leads to another datacenter
 }
 
 // newDatacenter's gateways answer lookups under the namespace "probe" with their index, and hand the rest to serve.
@@ -60,7 +61,11 @@ func newDatacenter(t testing.TB, nodes int, serve func(arrival)) *datacenter {
 	config := ca.Node("eu-west", "node")
 	for i, l := range listeners {
 		admit := func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error) {
-			return &wire.Welcome{Addr: uint64(wire.NodeAddr(0, i)), Datacenter: "eu-west", Shards: shards, Nodes: addresses}, nil
+			addr := wire.NodeAddr(0, i)
+			if i == 0 && d.astray.Load() {
+				addr = wire.NodeAddr(1, i)
+			}
+			return &wire.Welcome{Addr: uint64(addr), Datacenter: "eu-west", Shards: shards, Nodes: addresses}, nil
 		}
 		serving.Go(func() {
 			if err := transport.Serve(t.Context(), l, config, admit, func(conn *transport.Conn, hello *wire.Hello) {

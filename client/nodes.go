@@ -56,12 +56,13 @@ func (n *node) callRoll() {
 type link struct {
 	conn          *transport.Conn
 	address       string
+	dc            wire.DC // an address may lead to another after a failover
 	silent, ended atomic.Bool
 	leads         atomic.Pointer[wire.Status]
 }
 
-func newLink(conn *transport.Conn, address string) *link {
-	return &link{conn: conn, address: address}
+func newLink(conn *transport.Conn, address string, welcome *wire.Welcome) *link {
+	return &link{conn: conn, address: address, dc: wire.Addr(welcome.Addr).DC()}
 }
 
 func (l *link) healthy() bool { return l != nil && !l.silent.Load() }
@@ -97,8 +98,8 @@ func (c *Client) keep(n *node) {
 		c.serve(n, first)
 		stop()
 	}
-	transport.KeepAs(n.life, n.address, c.tls, hello, c.tokens, func(conn *transport.Conn, _ *wire.Welcome) {
-		c.serve(n, newLink(conn, n.address))
+	transport.KeepAs(n.life, n.address, c.tls, hello, c.tokens, func(conn *transport.Conn, welcome *wire.Welcome) {
+		c.serve(n, newLink(conn, n.address, welcome))
 	}, c.refusal.Store)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -48,6 +49,8 @@ type request struct {
 	detours  int      // how many nodes to pass over, after the one that leads the shard
 	link     *link    // that the attempt in flight was sent on, if there is one
 	traced   *Attempt // that attempt, if anyone is watching
+
+	datacenters uint64 // a bit for each that has been sent a get-or-create
 
 	result *wire.Reply
 	cause  error // of giving up, if it was not Berth's doing
@@ -190,6 +193,9 @@ func (r *request) attempt(now time.Duration) {
 		r.unsent(now)
 		return
 	}
+	if req.Op == wire.Op_GET_OR_CREATE {
+		r.datacenters |= 1 << r.link.dc
+	}
 	r.window.Sent(r.plan.BodySize())
 	r.traceSent()
 }
@@ -210,6 +216,10 @@ func overloaded(why string) *wire.Reply {
 
 func (r *request) answered(reply *wire.Reply, now time.Duration) {
 	r.land(reply, now)
+	// A fence against creates holds only in its own datacenter, and an attempt that went to another may still create.
+	if reply.Error.GetEndsDoubt() && bits.OnesCount64(r.datacenters) > 1 {
+		reply.Error.EndsDoubt = false
+	}
 	if reply.Error.GetCode() == wire.CodeUnavailable && !reply.Error.CutOff {
 		r.detours++ // the trouble may be that node's alone
 	}

@@ -33,7 +33,7 @@ func (c *Client) learn(welcome *wire.Welcome, first *contact) {
 	if first != nil { // the address that worked is kept: the node's own idea of it may not be reachable from here
 		reached := nodes[first.index()]
 		reached.address = first.address
-		reached.link.Store(newLink(first.conn, first.address))
+		reached.link.Store(newLink(first.conn, first.address, first.welcome))
 	}
 	c.roster.Store(&nodes)
 	for _, n := range nodes[len(known):] {
