@@ -53,3 +53,8 @@ A second run of `agents.json`, at scale 0.085, was past it, and **422,131 of its
 The generator shared the five cores and fell the whole 10 s behind, so it sent many operations with little or no time left. The run therefore cannot show whether the nodes would have refused them in time. That needs a generator with cores of its own.
 
 [A crowd of large calls on a starved machine](bug-large-calls-crowd-out-work.md) still times out.
+
+## What a second check found
+
+No way was found to a false "no" from late refusals, but no test of the simulator aimed at them. `crowdSlowActors` in `TestRareBranches` now does.
+Within 30 seeds it catches a gateway that says "no" while an earlier or a newer attempt is unanswered.
