@@ -108,13 +108,19 @@ func TestOptionsAndJSON(t *testing.T) {
 func TestAFenceEndsDoubtOfACreateOnlyInItsOwnDatacenter(t *testing.T) {
 	for name, astray := range map[string]bool{"one datacenter": false, "two datacenters": true} {
 		t.Run(name, func(t *testing.T) {
-			var reached [2]atomic.Bool
+			var (
+				reached [2]atomic.Bool
+				fenced  atomic.Bool
+			)
 			d := newDatacenter(t, 2, func(a arrival) {
 				reached[a.node].Store(true)
-				if reached[1-a.node].Load() {
-					a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeDiskFull, EndsDoubt: true}})
-				} else {
+				switch {
+				case !reached[1-a.node].Load():
 					a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeUnavailable, Maybe: true}})
+				case !fenced.Swap(true):
+					a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeDiskFull, EndsDoubt: true}})
+				default: // or a client in doubt would go on until its deadline
+					a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeForbidden}})
 				}
 			})
 			d.astray.Store(astray)
