@@ -24,6 +24,7 @@ The code at fault is old. The test fails only if such a moment comes after its d
 It learns that from the answers that it gets twice a second anyway. Only an answer to a question asked since the disk was full counts. The leader need not pause, since the replica has 2 s to reach an answer.
 
 **Tests.** `TestANodeThatWasFullIsNotReadyUntilItHasCaughtUp` and `TestAnAnswerFromBeforeItHadRoomDoesNotMakeANodeReady`, in `internal/store`, fail without the fix. The test of real processes is unchanged.
+The story `parting` of `TestConformance` now waits for its second actor's shard too. That was checked independently, and is as strict.
 
 **Found in review.** A full disk was only one way to fall behind within a term. A node whose flush had hung was ready the moment that the flush ended, and a follower whose entries came slowly was ready throughout.
 Both answer, so neither is suspended, and nothing bounded what they lacked. With another node stopped, the shard would commit nothing until they had caught up.
