@@ -9,7 +9,7 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 
 - **A call.** The host has found no receipt, so no attempt has been saved. It puts up the fence of [a repeated read](bug-answered-call-writes-later.md), which no attempt so far can pass.
 - **A get-or-create.** A majority has shown that the key has no actor, the shard has no claim in flight, and no actor of the key has ended lately. The leader then creates none for that key for 15 s (`directory/createfence.go`).
-  The keys are only in its memory, so it commits one flag, and a later leader that finds the flag creates nothing for 15 s. A fence is never renewed while there is room.
+  The keys are only in its memory, so it commits one flag, and a later leader that finds the flag creates nothing for 15 s. No request renews a fence while there is room, but [a change of leader does](bug-create-fence-outlasts-full-disk.md).
 
 **Where "no" cannot be said.** These requests stay in doubt. They were not refused, so they no longer fail as `disk_full`, but as `unavailable` with `"maybe"` and the same detail. That is another name for the same doubt, and tells the caller no more.
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -54,5 +55,39 @@ func TestARefusedCreateEndsNoDoubtJustAfterADestroy(t *testing.T) {
 			t.Fatalf("the repeat got {%v}", err)
 		}
 		s.run(attemptLife + 2*time.Second)
+	}
+}
+
+// Writes resume by themselves, though leaders keep changing, as they do in a rolling restart.
+func TestChangesOfLeaderDoNotKeepAFenceUp(t *testing.T) {
+	knownbug.Expect(t, "create-fence-outlasts-full-disk")
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	if err := s.tryCreate("k", true); !err.GetEndsDoubt() {
+		t.Fatalf("the repeat got {%v}", err)
+	}
+	s.setSpace(0, 1<<30, 1<<30)
+	for range 6 {
+		s.leadOn(t, 0, s.disk(0), false)
+		s.run(10 * time.Second)
+	}
+	if err := s.tryCreate("other", false); err != nil {
+		t.Fatalf("after a minute with room, a create of another key gets {%v}", err)
+	}
+}
+
+// No attempt at another key was in doubt, so that key has nothing to wait for.
+func TestANewLeaderFencesOnlyTheKeysThatWereFenced(t *testing.T) {
+	knownbug.Expect(t, "create-fence-outlasts-full-disk")
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	if err := s.tryCreate("k", true); !err.GetEndsDoubt() {
+		t.Fatalf("the repeat got {%v}", err)
+	}
+	s.setSpace(0, 1<<30, 1<<30)
+	s.leadOn(t, 0, s.disk(0), false)
+	s.run(11 * time.Second)
+	if err := s.tryCreate("other", false); err != nil {
+		t.Fatalf("after 11 s with room, a create of another key gets {%v}", err)
 	}
 }
