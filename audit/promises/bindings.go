@@ -375,7 +375,7 @@ func (v *verdict) answers() {
 			v.fail("E1", fmt.Sprint("an error is not as the API says: status ", a.Status, ", retryable ", a.Retryable), a)
 		}
 		switch {
-		case a.Code == "disk_full" && (a.Outcome != "no" || v.during(0, a.Done, func(f *Fault) bool { return f.Verb == "fill" }) == nil):
+		case a.foundDiskFull() && (a.Outcome != "no" || v.during(0, a.Done, func(f *Fault) bool { return f.Verb == "fill" }) == nil):
 			v.fail("R11", "no disk was full, or the refusal may have been executed", a)
 		case a.Kind == "unsavable" && (a.Code == "actor_error" || a.Code == "actor_panic"), a.Kind == "hang" && a.Code == "actor_timeout":
 		case a.Retryable, a.Code == "not_found" && !a.creates():
@@ -392,6 +392,13 @@ func (v *verdict) answers() {
 			v.fail("E4", "a valid request failed, and not as retryable", a)
 		}
 	}
+}
+
+// foundDiskFull goes by the detail too, since such a refusal has another code if it is in doubt.
+// A relay's own error may quote the refusal of a call that it made.
+func (a *Attempt) foundDiskFull() bool {
+	quoted := a.Kind == "relay" && a.Code == "actor_error"
+	return a.Code == "disk_full" || !quoted && (strings.Contains(a.Detail, "add disk space") || strings.Contains(a.Detail, "shard was full"))
 }
 
 func (a *Attempt) deadline() T {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	protocol "berth.dev/berth/internal/wire"
 )
 
 // sound is a short record with nothing wrong in it. Attempt i takes the second half of second i, and its handler runs at its start.
@@ -188,6 +190,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			r.Phases[0].Waits, a[4].Outcome = "x", "maybe"
 		}},
 		{"R11", "refused for a disk that is not full", func(r *Record, a []*Attempt) { refuse(a[4], "disk_full") }},
+		{"R11", "a refusal in doubt, under another code", func(r *Record, a []*Attempt) {
+			refuse(a[4], "unavailable")
+			r.Faults, a[4].Outcome, a[4].Detail = []*Fault{{"fill", "y", sec, never}}, "maybe", new(protocol.Space).Refusal().Detail
+		}},
 		{"D12", "a state that JSON cannot keep", func(r *Record, a []*Attempt) { a[1].Reply.What = "unsavable" }},
 		{"H3", "a lower version", func(r *Record, a []*Attempt) { a[1].Reply.Version = 2 }},
 		{"H5", "an innocent is locked out", func(r *Record, a []*Attempt) { refuse(a[4], "unavailable"); a[4].Detail = "the actor is quarantined" }},

@@ -1,9 +1,12 @@
 package directory
 
 import (
+	"crypto/sha256"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -11,29 +14,53 @@ import (
 // So before the shard says that none has created or will, it fences the key: no get-or-create makes its actor while any attempt
 // can live. No other datacenter knows of that, so a client that has tried another must stay in doubt.
 //
-// A full disk has no room for the keys. They stay in memory, and Progress says only when the last fence ends. A later leader
-// fences every key until then. Times are ages of the shard, so that a change of leader does not start them again.
+// Each fence is a small record in the store's reserve, and stops only its own key. Its end is an age of the shard, so that a
+// change of leader does not start it again.
 
-// maxCreateFences is how many keys are told apart. Beyond that, every key is fenced.
-const maxCreateFences = 4 << 10
+// maxCreateFences bounds the room that they take. Beyond it a repeat stays in doubt: a fence for many keys at once would let
+// one caller stop the creates of others.
+const maxCreateFences = 1 << 10
+
+// fencePrefix starts the keys of fences in lead.Progress.
+const fencePrefix = "fence/"
 
 // createLife is how long after a request began an attempt at it may still make a claim. A deadline may not count the time
 // that its frame took, so the attempt may be held up on its way to a gateway, on its way here, and in a read.
 var createLife = clock.Outlast(wire.MaxTimeout + 3*wire.MaxFrameAge)
 
-type createFences struct {
-	until    map[uint64]time.Duration // by the hash of the key
-	allUntil time.Duration
+// fenceName is short, and unlike wire.HashKey, nobody can make up a key that has another's.
+func fenceName(key string) string {
+	sum := sha256.Sum256([]byte(key))
+	return string(sum[:16])
 }
 
 func (d *Directory) loadCreateFences() {
-	d.fences.allUntil = time.Duration(d.t.Progress.CreatesFencedUntil)
+	d.fences = map[string]time.Duration{}
+	d.t.Scan(lead.Progress, fencePrefix, nil, func(name, until []byte) bool {
+		d.fences[string(name)] = time.Duration(lead.ParseNumber(until))
+		return true
+	})
+	d.dropEndedFences()
+}
+
+func (d *Directory) dropEndedFences() {
+	var ended []string
+	for name, until := range d.fences {
+		if until <= d.t.Age() {
+			ended = append(ended, name)
+		}
+	}
+	slices.Sort(ended)
+	for _, name := range ended {
+		delete(d.fences, name)
+		d.t.Delete(lead.Progress, fencePrefix+name)
+	}
 }
 
 // needNoFence lets a call's query through, since that is no attempt at a get-or-create.
 func (d *Directory) needNoFence(q *Query) *wire.Error {
-	if f := &d.fences; q.Need != Routable && d.t.Age() < max(f.allUntil, f.until[wire.HashKey(q.Key)]) {
-		return wire.Errorf(wire.CodeDiskFull, "a disk of the key's shard was full a moment ago, and creates resume within about %.0f s", createLife.Seconds())
+	if q.Need != Routable && len(d.fences) > 0 && d.t.Age() < d.fences[fenceName(q.Key)] {
+		return wire.Errorf(wire.CodeDiskFull, "a disk of the key's shard was full a moment ago, and creates of this key resume within about %.0f s", createLife.Seconds())
 	}
 	return nil
 }
@@ -44,28 +71,29 @@ func (d *Directory) needNoFence(q *Query) *wire.Error {
 // actor has only just ended, an earlier attempt may have created it.
 func (d *Directory) refuseCreate(q *Query, record *wire.Record, err *wire.Error) {
 	full := err.Code == wire.CodeDiskFull && d.t.DiskSpace().RefusesGrowth()
-	if !q.Repeat || !full || time.Duration(d.Since(record.VacatedAt))*time.Millisecond < createLife {
+	if !q.Repeat || !full || time.Duration(d.Since(record.VacatedAt))*time.Millisecond < createLife || !d.fenceCreates(q.Key) {
 		q.fail(err)
 		return
 	}
 	d.t.Note("fenced a key against creates")
-	d.fenceCreates(q.Key)
 	err.EndsDoubt = true
 	d.t.Confirm(func() { q.Done(Result{Err: err}) }) // a leader that has been deposed can fence nothing
 }
 
-func (d *Directory) fenceCreates(key string) {
-	f, until := &d.fences, d.t.Age()+createLife
-	saved := time.Duration(d.t.Progress.CreatesFencedUntil)
-	if len(f.until) >= maxCreateFences && d.t.Age() < saved {
-		f.allUntil = until
+// fenceCreates reports false if there are too many fences for one more.
+func (d *Directory) fenceCreates(key string) bool {
+	name, until := fenceName(key), d.t.Age()+createLife
+	if d.fences[name] >= until {
+		return true
 	}
-	if f.until == nil || len(f.until) >= maxCreateFences || d.t.Age() >= saved {
-		f.until = map[uint64]time.Duration{}
+	if len(d.fences) >= maxCreateFences {
+		d.dropEndedFences()
 	}
-	f.until[wire.HashKey(key)] = until
-	if saved < until {
-		d.t.Progress.CreatesFencedUntil = int64(until + time.Second) // so that a flood of refusals writes only once a second
-		d.t.SaveProgress()
+	if _, renewed := d.fences[name]; !renewed && len(d.fences) >= maxCreateFences {
+		return false
 	}
+	until += time.Second // so that a flood of refusals writes only once a second
+	d.fences[name] = until
+	d.t.PutValue(lead.Progress, fencePrefix+name, []byte(lead.Number(uint64(until))))
+	return true
 }

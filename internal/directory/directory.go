@@ -59,7 +59,7 @@ type Directory struct {
 	deadVotes bool                // some have been deleted since the last sweep
 	reads     map[uint64]*read
 	readSeq   uint64
-	fences    createFences
+	fences    map[string]time.Duration // the age at which each ends, by fenceName
 
 	marks      []*mark
 	remind     timer.Timer // sends them to the holders of leases again

@@ -17,7 +17,7 @@ const (
 	Bindings   Table = 'b' // key → Record: its last decided version
 	Catalog    Table = 'c' // "namespace/name/method" → nothing
 	Feed       Table = 'f' // position → Binding: what other datacenters must hear of
-	Progress   Table = 'g' // one Progress: how this shard stands with the other datacenters. See also Term.Beat and Term.SkipBeats
+	Progress   Table = 'g' // one Progress: how this shard stands with the other datacenters. See also Term.Beat, Term.SkipBeats and createfence.go
 	Arrivals   Table = 'i' // key → Arrival: a move to here that is not yet decided
 	Changes    Table = 'j' // position → Binding: every decision, in the order in which it was learned here
 	PeerMarks  Table = 'k' // datacenter → Grant: that home's latest marks

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
@@ -70,7 +72,7 @@ func TestAFenceOfCreatesEndsThoughLeadersKeepChanging(t *testing.T) {
 		s.leadOn(t, 0, s.disk(0), false)
 		s.run(10 * time.Second)
 	}
-	if err := s.tryCreate("other", false); err != nil {
+	if err := s.tryCreate("k", false); err != nil {
 		t.Fatalf("after a minute with room, a create gets {%v}", err)
 	}
 }
@@ -89,7 +91,6 @@ func TestAFenceOfCreatesStopsNoCall(t *testing.T) {
 
 // Writes resume by themselves, though leaders keep changing, as they do in a rolling restart.
 func TestChangesOfLeaderDoNotKeepAFenceUp(t *testing.T) {
-	knownbug.Expect(t, "create-fence-outlasts-full-disk")
 	s := newSpaceStage(t)
 	s.setSpace(0, 0, 0)
 	if err := s.tryCreate("k", true); !err.GetEndsDoubt() {
@@ -107,7 +108,6 @@ func TestChangesOfLeaderDoNotKeepAFenceUp(t *testing.T) {
 
 // No attempt at another key was in doubt, so that key has nothing to wait for.
 func TestANewLeaderFencesOnlyTheKeysThatWereFenced(t *testing.T) {
-	knownbug.Expect(t, "create-fence-outlasts-full-disk")
 	s := newSpaceStage(t)
 	s.setSpace(0, 0, 0)
 	if err := s.tryCreate("k", true); !err.GetEndsDoubt() {
@@ -118,5 +118,75 @@ func TestANewLeaderFencesOnlyTheKeysThatWereFenced(t *testing.T) {
 	s.run(11 * time.Second)
 	if err := s.tryCreate("other", false); err != nil {
 		t.Fatalf("after 11 s with room, a create of another key gets {%v}", err)
+	}
+}
+
+// However many keys one caller has had refused, each that was told "no" is fenced, and no other is.
+func TestAFloodOfRefusedCreatesStopsNoOtherKey(t *testing.T) {
+	s := newSpaceStage(t)
+	s.setSpace(0, 0, 0)
+	var fenced []string
+	for i := range 5000 {
+		key := strconv.Itoa(i)
+		s.leaders[0].dir.Resolve(&directory.Query{
+			Key: kind + key, Need: directory.Current, Create: true, Repeat: true, Expires: s.now + askLife,
+			Done: func(r directory.Result) {
+				if r.Err.GetEndsDoubt() {
+					fenced = append(fenced, key)
+				}
+			},
+		})
+		if i%250 == 249 {
+			s.run(250 * time.Millisecond)
+		}
+	}
+	s.setSpace(0, 1<<30, 1<<30)
+	for _, other := range []string{"under this leader", "under the next"} {
+		if err := s.tryCreate(other, false); err != nil {
+			t.Fatalf("another key gets {%v}", err)
+		}
+		for _, key := range []string{fenced[0], fenced[len(fenced)-1]} {
+			if err := s.tryCreate(key, false); err.GetCode() != wire.CodeDiskFull {
+				t.Fatalf("a late attempt got {%v}", err)
+			}
+		}
+		s.changeLeader(0)
+	}
+	if len(fenced) != 1024 {
+		t.Errorf("%d fences took room on a full disk", len(fenced))
+	}
+	s.run(attemptLife + 4*time.Second)
+	if s.setSpace(0, 0, 0); !s.tryCreate("later", true).GetEndsDoubt() {
+		t.Error("fences that have ended leave no room for another")
+	}
+}
+
+// The disks go back to just before the fence, and the shard rejoins while another gateway is still repeating an attempt.
+func TestNoAttemptCreatesThoughTheDisksLoseItsFence(t *testing.T) {
+	knownbug.Expect(t, "rollback-loses-fence")
+	s := newSpaceStage(t)
+	old, began := s.copyDisk(0), s.now
+	s.setSpace(0, 0, 0)
+	if err := s.tryCreate("k", true); !err.GetEndsDoubt() {
+		t.Fatalf("the repeat got {%v}", err)
+	}
+	s.run(time.Second)
+	s.leadOn(t, 0, old.data, true)
+	for s.now-began < wire.MaxTimeout {
+		if s.run(500 * time.Millisecond); s.leaders[0].dir.Serving() && s.tryCreate("k", false) == nil {
+			t.Fatalf("an attempt created the actor %v after another was refused for certain", s.now-began)
+		}
+	}
+}
+
+func TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
+	knownbug.Expect(t, "full-disk-leaves-doubt")
+	s := newSpaceStage(t)
+	s.call(0)
+	s.setSpace(1, 0, 0)
+	b := s.leaders[0].dir.Binding(savedKey)
+	answer := s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 6, Repeat: true})
+	if s.wantDiskFull(answer); !answer.(*wire.Answer).Error.EndsDoubt {
+		t.Error("the refusal does not rule out an earlier attempt, so the caller is told maybe")
 	}
 }

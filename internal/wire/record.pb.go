@@ -883,11 +883,9 @@ type Progress struct {
 	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
 	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
-	LongHorizon bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
-	// A leader may have promised not to create some keys until the shard has this age, in nanoseconds. See internal/directory/createfence.go.
-	CreatesFencedUntil int64 `protobuf:"varint,160,opt,name=creates_fenced_until,json=createsFencedUntil,proto3" json:"creates_fenced_until,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1100,13 +1098,6 @@ func (x *Progress) GetLongHorizon() bool {
 		return x.LongHorizon
 	}
 	return false
-}
-
-func (x *Progress) GetCreatesFencedUntil() int64 {
-	if x != nil {
-		return x.CreatesFencedUntil
-	}
-	return 0
 }
 
 // SkippedBeats is a jump in a shard's beat. If the shard ever had a beat that lies strictly between the two, its disks have gone back.
@@ -1583,7 +1574,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xba\a\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\x87\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1611,8 +1602,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
 	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
-	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x121\n" +
-	"\x14creates_fenced_until\x18\xa0\x01 \x01(\x03R\x12createsFencedUntil\"2\n" +
+	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +

@@ -258,7 +258,6 @@ func (m *Progress) CloneVT() *Progress {
 	r.Founded = m.Founded
 	r.EmptyUntilLife = m.EmptyUntilLife
 	r.LongHorizon = m.LongHorizon
-	r.CreatesFencedUntil = m.CreatesFencedUntil
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -1138,13 +1137,6 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.CreatesFencedUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatesFencedUntil))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.EmptyUntilLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyUntilLife))
@@ -2072,9 +2064,6 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.EmptyUntilLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyUntilLife))
-	}
-	if m.CreatesFencedUntil != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatesFencedUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4593,25 +4582,6 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EmptyUntilLife |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CreatesFencedUntil", wireType)
-			}
-			m.CreatesFencedUntil = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CreatesFencedUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
