@@ -96,7 +96,7 @@ Someone who wrote none of the fixes ran the whole plan with `SEED=165815`, seven
 |---|---|---|
 | D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). No other run lost a write untold. |
 | H5 | `hostkills` | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md) |
-| R11 | `fulldisk`, `fulllocks` | Eight refusals as `disk_full` said `"maybe"`, during or just after a fault. Berth did that when an earlier attempt was in doubt, as E2 requires. That is less than R11 promises, and has since been fixed: [`full-disk-leaves-doubt`](bug-full-disk-leaves-doubt.md). |
+| R11 | `fulldisk`, `fulllocks` | Eight refusals as `disk_full` said `"maybe"`, during or just after a fault. Berth did that when an earlier attempt was in doubt, as E2 requires. That is less than R11 promises, and has since been fixed in part: [`full-disk-leaves-doubt`](bug-full-disk-leaves-doubt.md). |
 | E12 | `overload` | 1,350 calls were refused as `overloaded`, but 383 timed out in doubt, and 58 of a burst were refused. The actor's rate had fallen from 85 to about 45 calls a second, which suggests the machine. **So this run does not confirm [the fix](bug-overload-not-refused.md).** |
 | X3, and so X1 | `pauses 0` | One handler started 26 ms after its host thawed, and 83 ms after its successor. It saved nothing. It probably [had its turn before the pause](#what-cannot-hold-in-full), but the audit dates a turn by its deadline, which a pause now moves. Not proven. |
 | W1, W3 | `unheld 2` and `pauses`, with TypeScript | Eight sockets waited 45 s for an echo, and eleven were closed with 1012. No message was skipped or doubled. In `pauses` one message waited 29 s to be repeated, amid faults, though other sockets of its actor were served for part of that time. The cause is not proven. |

@@ -1,13 +1,17 @@
-# Creates are refused for a full disk long after there is room
+# Creates were refused for a full disk long after there was room
 
 **How it showed.** In the audit's `fulllocks` with TypeScript, seed 443714040, creates of new keys failed as `disk_full` for 14 s after there was room again. Promise R11 says that writes resume by themselves, and the audit allows that 11 s.
 A paused node had been resumed, and two shards were handed back to it just before the disks had room. The refusals said `"no"`, and were retryable. Nothing was lost.
 
-**The cause.** [A repeated create that finds the disk full](bug-full-disk-leaves-doubt.md) fences its key for 15 s. The shard saves only that some key is fenced: neither which, nor since when (`directory/createfence.go`).
+**The cause.** [A repeated create that finds the disk full](bug-full-disk-leaves-doubt.md) fences its key. The shard saved only that some key was fenced: neither which, nor since when (`directory/createfence.go`).
 
-- A new leader therefore refuses every create of its shard, though no attempt at those keys was in doubt.
-- It starts the 15 s again, even if there is room, and clears the flag only at their end. So leaders that each last less than 15 s keep the fence up without end.
+- A new leader therefore refused every create of its shard, though no attempt at those keys was in doubt. So did a leader that had fenced 4,096 keys, which one tenant could bring about.
+- It started the fence again, even with room, so leaders that kept changing kept it up without end.
 
-**Still open.** Nothing has been tried yet. The shard could save the hashes of the first few keys, and now and then the time that is left.
+**The fix.** Each fence is saved as a record of about 30 bytes, with its end as an age of the shard. Nothing fences a whole shard any more. A shard keeps at most 1,024, and beyond that leaves a repeat in doubt, which stops nobody.
+The record is named by SHA-256, since a tenant could make up a key with the `HashKey` of another's.
 
-**Tests.** `TestANewLeaderFencesOnlyTheKeysThatWereFenced` and `TestChangesOfLeaderDoNotKeepAFenceUp`, in `internal/shard`, are expected to fail.
+**Tests.** `TestANewLeaderFencesOnlyTheKeysThatWereFenced`, `TestChangesOfLeaderDoNotKeepAFenceUp` and `TestAFloodOfRefusedCreatesStopsNoOtherKey`, in `internal/shard`. There are mutants.
+
+**The cost.** Fences take up to about 30 KB of a shard's reserve. Those that have ended stay until the shard changes its leader or needs their place.
+A tenant that uses up all 1,024 leaves others' repeated creates with `"maybe"` for `"no"` while the disk is full. The fenced key itself still waits about 23 s.

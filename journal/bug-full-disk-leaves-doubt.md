@@ -5,23 +5,28 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 
 **The cause.** An earlier attempt at the request had got no answer. It could still arrive, and save if there was room by then, so "maybe" was the true answer.
 
-**The fix.** A repeat is refused behind a fence, and the error then says `ends_doubt`. A gateway or a client that gets that for its latest attempt says "no".
+**The fix, which is partial.** A repeat is refused behind a fence, and the error then says `ends_doubt`. A gateway or a client that gets that for its latest attempt says "no".
 
 - **A call.** The host has found no receipt, so no attempt has been saved. It puts up the fence of [a repeated read](bug-answered-call-writes-later.md), which no attempt so far can pass.
 - **A get-or-create.** A majority has shown that the key has no actor, the shard has no claim in flight, and no actor of the key has ended lately. The leader then lets no get-or-create make one for 23 s (`directory/createfence.go`).
-  The keys are only in its memory, so it commits only the time at which the last fence ends, and a later leader fences every key until then. A fence is never renewed while there is room.
+  It commits a small record for [that key alone](bug-create-fence-outlasts-full-disk.md). A fence is never renewed while there is room.
 
-**Where "no" cannot be said.** These requests stay in doubt. They were not refused, so they no longer fail as `disk_full`, but as `unavailable` with `"maybe"` and the same detail. That is another name for the same doubt, and tells the caller no more.
+**Still open.** These requests stay in doubt. They fail as `unavailable` with `"maybe"` and the same detail. That is true, but it is only another name for the same doubt, and R11 does not hold for them.
 
 - A client has lost an attempt at a call to a key that has no actor. A datacenter with room may create the actor at any moment, and the lost attempt may reach it, perhaps as an early copy. No fence in the full datacenter stops that.
-- The actor has once lost its state, perhaps with the receipt. Or the key's last actor ended in the last 15 s, and may have been this request's work.
+- The actor has once lost its state, perhaps with the receipt. Or the key's last actor ended in the last 22 s, and may have been this request's work.
 - A stream, a WebSocket's message, a move, and a get-or-create that the TypeScript client repeats over HTTP. No fence was built for those.
+- A get-or-create that has been tried in two datacenters, or whose shard already has 1,024 fences.
+
+A fenced key also cannot be created for up to 23 s after there is room, where the audit allows writes 11 s to resume. The fence must outlast every attempt, and cannot tell a new request from an old one.
+
+`TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt` is expected to fail. The audit counts a `"maybe"` with a full disk's detail against R11 under any code, so it can report that promise as broken.
 
 **Tests.** `TestNoAttemptWritesAfterARepeatHasFoundTheDiskFull` and its neighbours in `internal/host`, `create_fence_test.go` in `internal/shard`, `fence_test.go` in `internal/gateway`, `full-disk.test.ts`, and two directions of `TestRareBranches`. There are mutants.
 `TestARepeatThatFindsTheDiskFullIsNotLeftInDoubt` asked a gateway for "no" after a refusal with no fence, which would be untrue. It now has both cases. The tests in `e2e/space_test.go` allowed a "maybe" for each write that a kill cut off, and now allow none as `disk_full`.
 
-**The cost.** Such a refusal waits for a commit, unless its fence can stay in memory. Once there is room, get-or-creates may resume about 23 s later, as above.
-`Error`, `Ask`, `Progress` and the API's problem each have one more field.
+**The cost.** Such a refusal waits for a commit, unless its fence can stay in memory. Once there is room, get-or-creates of a fenced key may resume about 23 s later.
+`Error`, `Ask` and the API's problem each have one more field.
 
 ## What a second check found
 
@@ -33,7 +38,7 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 - **The checker could not see a false "no" for a create.** It let any failed get-or-create make an actor at any later time, and `TestP1` demanded that. Now only one that said "maybe" may.
   `TestACreateThatIsRefusedForAFullDiskCreatesNothingLater` then fails at its first seed without the fence. For calls, the simulator already caught a refusal with no fence.
 
-A fence is a write like any other. If a shard's disks go back to before it while an attempt still lives, that attempt runs. The guarantees say so.
-A tenant can have every key of a shard fenced, but only while the disk is full, so others' get-or-creates resume at most about 23 s late.
+A fence is a write like any other. If a shard's disks go back to before it while an attempt still lives, that attempt runs: see [rollback-loses-fence](bug-rollback-loses-fence.md).
 
 The replaced tests were checked independently. `e2e/space_test.go` had become weaker, since it counted only a "maybe" under the code that no longer has one. It again bounds them under any code. The others are as strict as before.
+The changes to `TestP1`, the checker's model and `create_fence_test.go` were then checked by someone else. The first two forbid more than they did. The last follows the fence's longer life, at both ends.
