@@ -100,6 +100,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
+- [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk could leave its call in doubt
 - [handshake-flood-shuts-out-newcomers](bug-handshake-flood-shuts-out-newcomers.md): A flood of handshakes shuts out newcomers that have its address
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
 - [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep memory
@@ -108,6 +109,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser or proxy sent twice can be told "no"
+- [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lose the fence behind a "no"
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that kills its host can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -135,6 +137,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
 - [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` was taken for an empty one
@@ -154,7 +157,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
-- [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk could leave its call in doubt
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
 - [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
