@@ -14,11 +14,11 @@ Most were creates whose shard had changed its leader. The rest were calls by a c
 **Still open.** These requests stay in doubt. They fail as `unavailable` with `"maybe"` and the same detail. That is true, but it is only another name for the same doubt, and R11 does not hold for them.
 
 - A client has lost an attempt at a call to a key that has no actor. A datacenter with room may create the actor at any moment, and the lost attempt may reach it, perhaps as an early copy. No fence in the full datacenter stops that.
-- The actor has once lost its state, perhaps with the receipt. Or the key's last actor ended in the last 22 s, and may have been this request's work.
+- The actor has once lost its state, perhaps with the receipt. Or the key's last actor ended in the last 23 s, and may have been this request's work.
 - A stream, a WebSocket's message, a move, and a get-or-create that the TypeScript client repeats over HTTP. No fence was built for those.
 - A get-or-create that has been tried in two datacenters, or whose shard already has 1,024 fences.
 
-A fenced key also cannot be created for up to 23 s after there is room, where the audit allows writes 11 s to resume. The fence must outlast every attempt, and cannot tell a new request from an old one.
+A fenced key also cannot be created for about 23 s after there is room, where the audit allows writes 11 s to resume. The fence must outlast every attempt, and cannot tell a new request from an old one.
 
 `TestARepeatedMoveThatFindsTheDiskFullIsNotLeftInDoubt` is expected to fail. The audit counts a `"maybe"` with a full disk's detail against R11 under any code, so it can report that promise as broken.
 
