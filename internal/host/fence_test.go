@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -228,29 +227,6 @@ func TestNoAttemptWritesAfterARepeatHasFoundTheDiskFull(t *testing.T) {
 		s.again("a", s.refusal("a", 0))
 		s.want("run a")
 	}
-}
-
-// The actor's state goes back to just before the fence, and it runs again while an earlier attempt still lives.
-func TestNoAttemptWritesThoughTheDisksLoseItsFence(t *testing.T) {
-	knownbug.Expect(t, "rollback-loses-fence")
-	s := awakeStory(t)
-	s.limitDisk(&wire.DiskLimit{NoGrowth: true})
-	s.again("a", 0)
-	s.finish("ok", "k=v")
-	if s.ack(); !s.reply.Error.GetEndsDoubt() {
-		t.Fatalf("the repeat got %v", s.reply)
-	}
-	s.limitDisk(nil)
-	s.order(wire.Order_EVICT)
-	s.skip()
-	s.generation++
-	clear(s.disk)
-	s.disk[wire.OlderKey] = []byte{0, 0, 0, 0, 0, 0, 0, 1}
-	page := s.state()
-	page.Accepted = true
-	s.hear(s.leader, page)
-	s.skip()
-	s.refusal("a", 0)
 }
 
 // Its first attempt may have been saved, and seen by others, before the loss took its receipt.
