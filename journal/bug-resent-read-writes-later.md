@@ -6,7 +6,7 @@ Both copies said `Berth-Attempt: first`. So if the second only read, it left no 
 **Cause.** The TypeScript client took each request that it made for one attempt.
 
 **Fix.** Outside Node.js it marks every call and stream as a repeat. The other routes already gave one outcome for a success: a destroy, move or reschedule is remembered under its key, and a get-or-create names a tombstone.
-What an *error* means after such a resend is [still open](bug-resent-request-told-no.md).
+What an *error* means after such a resend was [another bug](bug-resent-request-told-no.md).
 
 Go's `net/http` does the same with a request that has an `Idempotency-Key`. No `berth actor` command was affected, since each sends its request on a new connection. It now spells the header so that `net/http` does not see it, in case one ever sends a question first.
 

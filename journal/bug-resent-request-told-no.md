@@ -1,19 +1,28 @@
-# A request that a browser or proxy sent twice can be told "no"
+# A request that a browser sent twice was told "no"
 
-This bug is open.
+**How it showed.** A browser [sends a request again by itself](bug-resent-read-writes-later.md) if a used connection breaks with no answer. Chromium 156 does:
+a small server read a POST and dropped its connection, the same POST came on a new one, and `fetch` gave the page only the second answer.
 
-**How it shows.** A browser [sends a request again by itself](bug-resent-read-writes-later.md) if a used connection breaks with no answer, and some proxies do. The caller sees only the answer to the second copy.
-
-- If that is refused, as for overload, it says `"no"`, though the first took effect or may yet. That holds for calls, creates, destroys, moves and reschedules.
-- If the actor was destroyed between the two, the second gets `stale_actor` and `"no"`. The TypeScript client then goes on to the key's next actor, so the call may take effect on both.
-- A stream's handler may start once for each copy. Its writes are saved once.
-- Behind such a proxy, the client on Node.js says `Berth-Attempt: first` in both copies if it has to use HTTP. The first may then write after the second has only read.
+- If that was a refusal, as for overload, it said `"no"`, though the first copy had taken effect or might yet. That held for calls, streams, creates, destroys, moves and reschedules.
+- If the actor was destroyed between the two, the second got `stale_actor` and `"no"`. The TypeScript client then went on to the key's next actor, so the call took effect on both.
 
 **Cause.** The two copies are the same bytes. The second may reach another node, or one that has restarted, and a refusal leaves no record. So neither the node nor the page can tell that there was a first.
 
-**What was tried.** Marking every call from a browser as a repeat made successes right. For errors, the only sound rule is that a client in a browser never says `"no"`, and never leaves an actor that it has tried.
-Every error of a handler would then be in doubt, and each call would have to look its actor up first, or fail once after every destroy. That was not built.
+**Fix.** Outside Node.js the client takes every request that it sends for several.
 
-**What to do.** Turn a proxy's retries off, except for a failure to connect. In a browser, where it matters, pin the handle with `id`, choose the idempotency key, and repeat a call that failed as retryable until it is answered.
+- Once a request that changes something has been sent, its error says `"maybe"`, unless it has `ends_doubt`. That is applied to the final error, so its code, the retries and their budget are as before.
+  No code is exempt: a handler can throw `bad_request`, a token can expire between two copies, and a deploy can remove a method.
+- It never leaves an actor to which it has sent the request. It finds the ID anew for each request, or the first call after every destroy would fail.
 
-**Test.** The second of `sdk/typescript/test/resent-request.test.ts`, which is expected to fail.
+The console has its own code for requests, and had both this bug and the earlier one. It now says of any change that failed that it may have taken effect, and marks its calls as repeats. Its changes were pinned already.
+
+**What is left.** A [stream's handler may start twice](bug-resent-stream-starts-twice.md). A proxy that resends does the same harm to a client on Node.js, or to any user of the HTTP API, and none of them can know of it.
+The guarantees now assume that proxies do not, and the guide to load balancers says so.
+
+**Tests.** `sdk/typescript/test/resent-request.test.ts`, which plays the browser's part, and two checks in `e2e/browser/console.test.js`.
+
+**Cost.** All of it is outside Node.js, so in browsers and edge runtimes.
+
+- Nearly every error of a request that was sent is in doubt, even a handler's own.
+- A request with no pin takes one more trip, to a node of the client's datacenter. With `create: false`, and for a destroy, move or reschedule, that is a consistent lookup, which also goes to the actor's home.
+- A request whose actor is destroyed between that lookup and its arrival fails with `stale_actor`, where it went on to the next actor.

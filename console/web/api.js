@@ -27,9 +27,10 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}) {
   }
   if (response.ok) return { headers: response.headers, text };
   if (response.headers.get("Content-Type") === "application/problem+json") {
-    const { code, detail, executed } = JSON.parse(text);
+    const { code, detail } = JSON.parse(text);
     if (code === "unauthenticated" || (code === "forbidden" && url.endsWith("/status"))) session.refused(token, detail);
-    throw new Failure(code, detail, executed === "maybe");
+    // A browser sends a request again by itself if its connection breaks, and a refusal speaks of one copy only.
+    throw new Failure(code, detail, changes);
   }
   throw response.status === 502
     ? new Failure("unreachable", text.trim(), changes)

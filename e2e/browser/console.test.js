@@ -95,8 +95,11 @@ test("an actor is found, called, moved and destroyed, and its key is only text",
   await fact(page, "Generation", /^[1-9]/);
   await screenshot(page, "actor");
   await page.getByLabel("Method").fill("subtract");
-  await click(page, "Call");
+  const [sent] = await Promise.all([page.waitForRequest("**/call/subtract"), click(page, "Call")]);
   await see(page, ".answer", "unknown_method");
+  // The browser may have sent it twice.
+  assert.equal(sent.headers()["berth-attempt"], "repeat");
+  await see(page, ".answer", "It may have taken effect.");
 
   await page.getByLabel("New home").selectOption("us-west");
   await click(page, "Move");

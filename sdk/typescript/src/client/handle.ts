@@ -61,7 +61,7 @@ export interface Connections {
 }
 
 type Details = Pick<Operation, "home" | "method" | "body">;
-type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls">;
+type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls" | "onSend">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
 export class ActorHandle<D> {
@@ -100,7 +100,9 @@ export class ActorHandle<D> {
     if (this.#options.id) throw new BerthError("bad_request", "a pinned request never creates");
     const { pursuer } = this.#shared;
     const { id, home, created } = await this.#do("getOrCreate", { home: this.#options.home }, options, async (rest) => {
-      const found = await pursuer.repeat(this.#limits(rest), (left) => this.#find("create", left(), rest.signal));
+      const found = await this.#forAllCopies(false, (onSend) =>
+        pursuer.repeat(this.#limits(rest), (left) => this.#create(left(), rest.signal, onSend)),
+      );
       pursuer.remember(this.#path, found.id);
       return found;
     });
@@ -203,7 +205,26 @@ export class ActorHandle<D> {
     const response = await this.#change(request, this.#creates, options, async (response) => response);
     const from = replyInfo(response);
     options.onReply?.(from);
-    return yield* readParts(response, from.id, options.signal);
+    try {
+      return yield* readParts(response, from.id, options.signal);
+    } catch (error) {
+      throw this.#shared.nodes.mayResend ? ofAnyCopy(error, true) : error;
+    }
+  }
+
+  /**
+   * Runs a request that changes something, and makes its error true of copies that a browser may have sent unseen.
+   * That is done last, so that retries and their budget still go by what the nodes said.
+   */
+  async #forAllCopies<T>(streams: boolean, run: (onSend: () => void) => Promise<T>): Promise<T> {
+    let sent = false;
+    try {
+      return await run(() => {
+        sent = true;
+      });
+    } catch (error) {
+      throw sent && this.#shared.nodes.mayResend ? ofAnyCopy(error, streams) : error;
+    }
   }
 
   #change<T>(
@@ -216,10 +237,12 @@ export class ActorHandle<D> {
     const { signal, idempotencyKey = this.#shared.nextKey() } = options;
     checkIdempotencyKey(idempotencyKey);
     const path = this.#path + request.path;
-    return this.#shared.pursuer.pinned({
+    const { nodes, pursuer } = this.#shared;
+    const errand = (onSend: () => void): Errand<T> => ({
       ...this.#limits(options),
       key: this.#path,
       pin: this.#options.id,
+      mayResend: nodes.mayResend,
       resolve: async (left) => (await this.#find(create ? "create" : "consistent", left, signal)).id,
       attempt: (id, left, { repeat, fence }) => {
         const headers: Record<string, string> = {
@@ -227,13 +250,14 @@ export class ActorHandle<D> {
           "Idempotency-Key": idempotencyKey,
           "Berth-Actor-Id": id,
         };
-        if (request.calls) headers["Berth-Attempt"] = repeat || this.#shared.nodes.mayResend ? "repeat" : "first";
+        if (request.calls) headers["Berth-Attempt"] = repeat || nodes.mayResend ? "repeat" : "first";
         if (fence) headers["Berth-Fence"] = String(fence);
-        return this.#shared.nodes.send({ ...request, path, headers, left, signal }, read);
+        return nodes.send({ ...request, path, headers, left, signal, onSend }, read);
       },
       doneBefore,
       isFinal: (error) => error.streamOpened,
     });
+    return this.#forAllCopies(request.streams ?? false, (onSend) => pursuer.pinned(errand(onSend)));
   }
 
   #find(how: "create" | "consistent" | "routine", left: number, signal: AbortSignal | undefined) {
@@ -242,13 +266,13 @@ export class ActorHandle<D> {
   }
 
   /** It creates only after a tombstone that it names, so that an attempt which comes late cannot bring a key back. */
-  async #create(left: number, signal: AbortSignal | undefined) {
+  async #create(left: number, signal: AbortSignal | undefined, onSend?: () => void) {
     const deadline = performance.now() + left;
     let doubt = false;
     for (let tombstone = "0"; ; left = deadline - performance.now()) {
       const body = JSON.stringify({ home: this.#options.home, tombstone });
       try {
-        return await this.#ask({ method: "PUT", path: this.#path, body }, left, signal);
+        return await this.#ask({ method: "PUT", path: this.#path, body, onSend }, left, signal);
       } catch (error) {
         if (!(error instanceof BerthError)) throw error;
         doubt ||= error.executed === "maybe";
@@ -269,6 +293,12 @@ export class ActorHandle<D> {
       created: response.status === 201,
     }));
   }
+}
+
+/** A refusal speaks of one copy. Another may have taken effect before it, or may yet, unless a fence rules that out. */
+function ofAnyCopy(error: unknown, streams: boolean): unknown {
+  if (!(error instanceof BerthError) || error.endsDoubt) return error;
+  return Object.assign(error, { executed: "maybe", streamOpened: error.streamOpened || streams });
 }
 
 const callRequest = (method: string, body: Uint8Array): Request => ({

@@ -36,6 +36,8 @@ export interface Attempt {
   readonly streams?: boolean;
   /** It calls a method, so a copy to a second node must say that it is a repeat. */
   readonly calls?: boolean;
+  /** Hears that a request is about to leave. */
+  readonly onSend?: (() => void) | undefined;
 }
 
 /** The nodes that a client knows. It stays with one until that fails, or says that it is slow. */
@@ -174,6 +176,7 @@ export class Nodes {
     try {
       signal?.throwIfAborted();
       const headers = { ...attempt.headers, ...traceHeaders(), "Berth-Timeout-Ms": String(timeout) };
+      attempt.onSend?.();
       const { answer, hangUp } = (attempt.streams ? this.#forStreams : this.#http)(url + path, {
         method,
         headers,

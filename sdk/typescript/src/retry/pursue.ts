@@ -27,6 +27,8 @@ export interface Errand<T> {
   readonly key: string;
   /** The only actor that the caller will have. */
   readonly pin?: string | undefined;
+  /** Each attempt may be sent twice with no sign, so no refusal shows that the errand has not reached that actor. */
+  readonly mayResend?: boolean;
   readonly timeout: number;
   readonly signal?: AbortSignal | undefined;
   /** Finds the ID of the key's actor. */
@@ -46,8 +48,9 @@ export class Pursuer {
 
   /** Gets an errand done that changes an actor, and has the same idempotency key in every attempt. */
   pinned<T>(errand: Errand<T>): Promise<T> {
-    const { key, pin } = errand;
-    let id = pin ?? this.#recent.get(key) ?? this.#older.get(key);
+    const { key, pin, mayResend } = errand;
+    // An errand that can never leave its first actor must not start with a remembered one, which may have been destroyed.
+    let id = pin ?? (mayResend ? undefined : (this.#recent.get(key) ?? this.#older.get(key)));
     let doubt = false;
     let fence = 0n;
     return this.repeat(errand, async (left) => {
@@ -68,7 +71,7 @@ export class Pursuer {
         if (errand.isFinal?.(error)) throw new Final(amend(error, { actorId: id }));
         if (error.code !== "stale_actor") throw amend(error, { actorId: id });
         this.forget(key);
-        if (pin || doubt) throw new Final(amend(error, { actorId: id }));
+        if (pin || doubt || mayResend) throw new Final(amend(error, { actorId: id }));
         id = undefined; // the pin was our own, and nothing has happened under it
         throw error;
       }
