@@ -113,6 +113,18 @@ test("an actor's life", async () => {
   notEqual((await handle.lookup())?.id, id);
 });
 
+test("a browser's call by key reaches the next actor after a destroy", async () => {
+  const { getBuiltinModule } = process;
+  Object.assign(process, { getBuiltinModule: undefined }); // by which the client knows that it is not on Node.js
+  const browser = new Client({ url: nodesOf("us-east").map(({ url }) => url as string), fetch });
+  Object.assign(process, { getBuiltinModule });
+  const handle = browser.actor<typeof notes>("notes", "in a browser");
+  for (let life = 0; life < 2; life++) {
+    deepEqual([await handle.call.add(), await handle.call.add()], [1, 2]);
+    await east.actor("notes", "in a browser").destroy();
+  }
+});
+
 test("a stream, and its cancellation", async () => {
   const handle = east.actor<typeof notes>("notes", "stream", { home: "us-west" });
   const words = handle.stream.words("one two\nthree");
