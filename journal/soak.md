@@ -8,7 +8,7 @@ The machine had 32 cores and other work: the load average was 40 to 150, and at 
 | Tests | Result |
 |---|---|
 | The 54 tests of `e2e` that run only in a soak, or run longer in one, apart from `TestAnHoursCut` | All passed, one of them after the correction below. None was skipped. They take about 75 minutes of one cluster. |
-| `TestAnHoursCut` | No result yet: it was still running when this was written. An earlier start was stopped by hand after ten minutes, since it had been given the ports of `TestAudit`. |
+| `TestAnHoursCut` | Passed, with no violation, and no failure that the cut does not excuse. An earlier start was stopped by hand after ten minutes, since it had been given the ports of `TestAudit`. |
 | `TestScenarios`, in `audit` | The first 15 of its 36 scenarios passed. The rest, from `past-beside-a-cut` on, were not reached. |
 
 `TestWorkloadsWithFaults` ran in two parts. A limit of 25 minutes that was put on its process, and which `make soak` does not have, ended it during the last of its four workloads. That one was then run by itself.
