@@ -120,6 +120,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
+- [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
