@@ -134,10 +134,43 @@ The lines that had failed were run again with fresh seeds, one or two clusters a
 
 **What was added.**
 
-- `failures` checks parts of D9, E8, H1, H2, T3, T4 and W4 that nothing did: panics, overruns, hooks that fail, a cycle across datacenters, and a destroy that is repeated with no pin. It passes in both SDKs. It has not been run on a build that should fail it.
+- `failures` checks parts of D9, E8, H1, H2, T3, T4 and W4 that nothing did: panics, overruns, hooks that fail, a cycle across datacenters, and a destroy that is repeated with no pin. It passes in both SDKs.
 - `unheld` keeps trying to destroy held actors, and no longer repeats a failed restore in silence. At `1471becb` it broke B2, B3, B6 and W3. With the fix all three variants pass.
 - X3 also fails if the superseded handler's request was first sent during the pause. With a host that does not check its lease, `pauses` broke X3 841 times. With the real host it passes. The new dating was checked independently.
 
+## At `11cb0d3f`: the whole plan again
+
+Someone who wrote none of Berth or its fixes ran the whole plan with `SEED=176076`, four clusters at once. It took 36 minutes.
+101 of the 107 runs passed, with 3,390,144 requests, 2,426,935 runs of handlers and 2,180 faults. There are [each run, with its seed](results/promises-11cb0d3f.txt), and [the verdict for each promise](results/promises-11cb0d3f-verdicts.txt).
+
+The load average was 38 to 143 on 32 cores, and 72 on average, partly from simulations at the lowest priority. The hypervisor took 1% of the time, and 12% at most. No failure is put down to load, and `overload` passed, as did every other bound on time but the one below.
+`afresh 0`, `locks 0` and `twin 0` first could not start, since another cluster had taken one of their ports. They were started again with the same seeds.
+
+| Verdict | Promises |
+|---|---|
+| Held, 76 | K3, K5 to K7, K9, A2, X1, X2, X6, X9, D1 to D3, D5, D7 to D9, D11, D12, E1 to E13, C4 to C6, R1, R5 to R10, L1, L3, L4, B1 to B9, T1 to T4, W1 to W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or one handler that had its turn before a pause, 7 | K4, A3, X3 to X5, X7, X8 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 9 | D6, C1, C2, R2 to R4, L2, H1, H4 |
+| Broken, 10 | The next table has them. D4 is also given up in part. |
+
+| Broken | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The writes were acknowledged in a cut, and then all of the home's processes died and all its disks went back. No other run lost a write untold. |
+| H5 | `hostkills`, with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md). Two hosts were killed 1.2 s apart, each while it ran the same call. |
+| R11 | `fulllocks`, with TypeScript | A new bug, since fixed: [`create-fence-outlasts-full-disk`](bug-create-fence-outlasts-full-disk.md). |
+| K1, K8, A1, and so K2, A4, C3 | `vouch 4` | A false vouch, which the audit failed to note as one. See below. |
+
+**`vouch 4` brought back actors that had been destroyed** after the disks were copied, as a false vouch does. All 13 violations are of three such actors. After their destroys they were served only in that datacenter, from the vouch until 1.1 s after the heal.
+The audit means to note that as `false-vouch`, but `register` dates these by the wrong moment. One call was sent before the vouch and answered after it, and is dated by its sending. Two lives that overlap are dated by the one that was last seen first.
+That may also be the A1 of `5f53012a`. The check was left as it is, so this scenario can fail again in this way.
+
+**The audit's latest changes were checked,** and none loosens a check. `failures` was run on one build with five bugs put in, and found each: a failed hook for waking that counts (H2), a failed alarm that is dropped (T3, T4),
+a failed message that is forgotten (W4), a repeated destroy that is not recognized (E8), and a cycle that is not noticed (H1). Its checks of panics and overruns have still not been seen to fail.
+
+**R11 was checked too loosely in this run.** A refusal for a full disk that stays in doubt had become `unavailable`, and the check went by the code alone. It now goes by the detail too. By that rule the one record that was kept has no such refusal.
+
+**At `337d5994`,** with that fix, that check and later fixes, 22 lines were run with the same seeds: those with full disks, and some with locks, losses, restores and restarts. [All passed](results/promises-337d5994.txt), with 706,263 requests and 705 faults,
+at a load average of up to 145. The other 85 were not run there.
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
