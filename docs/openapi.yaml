@@ -606,7 +606,7 @@ paths:
     get:
       operationId: serving
       summary: Should a load balancer send the node requests?
-      description: "It answers as /readyz does, except while some of the datacenter's shards have stopped and others serve. It then fails only if the node is stopping, is slow, or has yet to hear which namespaces there are."
+      description: "It answers as /readyz does, except while some of the datacenter's shards have stopped and others serve. It then fails only if the node is stopping, is slow, or has yet to hear which namespaces there are. Once it has passed, it also does not fail because a replica of the node's has fallen behind its leader."
       security: []
       responses:
         "200": {description: It should.}
@@ -1046,7 +1046,7 @@ components:
           description: With `unavailable`, the actor's home has been out of reach for seconds, or a shard that the request needs has had no leader for seconds or waits for other datacenters. Wait seconds before a retry, as after `no_majority`.
         fence:
           type: string
-          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has been refused with `ends_doubt`. If you never had its answer, try again at once with this as `Berth-Fence`.
+          description: With `unavailable`, for a call that has `Berth-Attempt`. Another try has succeeded without writing, or has been refused with `ends_doubt`, or the actor cannot rule that out, as after a loss of state. So even a first try may get it. If you never had its answer, try again at once with this as `Berth-Fence`.
         ends_doubt:
           type: boolean
           description: With `disk_full`, for a call whose `Berth-Attempt` is `repeat`. No earlier try has taken effect either, and none will.

@@ -18,3 +18,8 @@ With the fix, the seed's two repeats are refused, and it passes.
 Four tests of lost state in `internal/host/run_test.go` expected the waiting call to run at once. They now expect the notice and the refusal, and then that the call runs. The stand-ins for a gateway in the tests of `actor` and `internal/shard` now pass a fence.
 
 **The cost.** For its first 30 s awake after a loss or a restore, each call to an actor is refused once and repeated. No format changes.
+
+**Found in review.** The console had just begun to send `Berth-Attempt`, so that its gateway leaves fences to it, but it never named one. So every call from the console failed as `unavailable` until the actor had been awake for 30 s after a loss or a restore.
+It now passes the fence (`console/web/api.js`). `console-page.test.ts` failed before.
+
+The change to the checker of P6 was checked independently. It only narrows an allowance, and its test has one more story that must fail. The four changed tests of lost state still require all that they did.

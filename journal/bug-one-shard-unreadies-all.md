@@ -5,7 +5,7 @@
 **Cause.** One probe served both for restarts, which must wait for every shard, and for routing.
 
 **Fix.** `/servingz` is for routing (`node/node.go: Serving`), and the Kubernetes files, the documents and `berth bench --http` use it. `/readyz` is unchanged.
-The two differ only while some shards have stopped and others serve. `/servingz` then fails only if the node is stopping, is slow, or does not know the namespaces.
+Apart from lag, below, the two differ only while some shards have stopped and others serve. `/servingz` then fails only if the node is stopping, is slow, or does not know the namespaces.
 
 A probe that passed as soon as a node could pass a call on would be simpler. But Kubernetes has one probe for routing and for rollouts, and would then stop a second node before the first had caught up.
 For the same reason a node that has just started takes a shard for stopped only once it has been without a leader for three seconds.
@@ -15,3 +15,8 @@ For the same reason a node that has just started takes a shard for stopped only 
 **Cost.** One more route. While a shard has stopped, a disruption budget no longer holds back the eviction of a node, unless another pod is down. Existing load balancers must be pointed at the new probe.
 
 The changes to that test were checked independently: they only add demands.
+
+**Found in review.** [Counting lag against readiness](bug-ready-before-catching-up.md) brought this back by another way. A shard commits on its leader and one follower, so each of three nodes can lag in a different shard while all shards serve. `/servingz` then went off on all three.
+The store now says when lag is all that is amiss, and `/servingz` overlooks that on a node that has served since it started. `/readyz` does not.
+`TestEveryNodeMayLagInADifferentShard` in `internal/store` shows the state, and has a mutant. `TestLagKeepsOnlyANodeThatHasJustStartedFromServing` in `internal/node` has the rule. No test of real processes shows it.
+The cost is that Kubernetes may stop one node while another lags. Their shards then commit nothing until that one has caught up. A node that is so far behind that it is sent a snapshot still fails both probes.

@@ -34,4 +34,4 @@ Now any follower that takes more than 5 s to reach an answer of its leader's is 
 The other tests of `lag_test.go` found nothing: a restart, a lone replica, steady writes, and nodes that are full in turn.
 No vote, commit or move of a replica depends on readiness. A node that is not ready does not see a leaving node out, but any other may.
 
-**Cost.** After a full disk, or 5 s of lag, `/readyz` and `/servingz` stay off until the node has caught up, and for up to half a second more. A ready node may still lack about 5 s of writes, or twice that for a moment. No format has changed.
+**Cost.** After a full disk, or 5 s of lag, `/readyz` stays off until the node has caught up, and for up to half a second more. A ready node may still lack about 5 s of writes, or twice that for a moment. No format has changed.

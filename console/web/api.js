@@ -11,9 +11,10 @@ export class Failure extends Error {
 }
 
 const LONGEST_MS = 15_000; // a node answers within ten seconds
+const MAX_FENCES = 4; // each copy that a browser sends may leave a new one, and so may each new generation
 
 /** Resolves to a successful response's headers and text, or throws a Failure. */
-export async function request(url, { timeout = LONGEST_MS, ...options } = {}) {
+export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fencesMet = 0) {
   const changes = Boolean(options.method);
   const { token } = session;
   const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
@@ -27,7 +28,12 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}) {
   }
   if (response.ok) return { headers: response.headers, text };
   if (response.headers.get("Content-Type") === "application/problem+json") {
-    const { code, detail } = JSON.parse(text);
+    const { code, detail, fence } = JSON.parse(text);
+    // A call that has had no answer may pass a fence. After a loss of state, every call meets one.
+    if (fence && fencesMet < MAX_FENCES) {
+      const past = { ...options.headers, "Berth-Fence": fence };
+      return request(url, { ...options, timeout, headers: past }, fencesMet + 1);
+    }
     if (code === "unauthenticated" || (code === "forbidden" && url.endsWith("/status"))) session.refused(token, detail);
     // A browser sends a request again by itself if its connection breaks, and a refusal speaks of one copy only.
     throw new Failure(code, detail, changes);

@@ -154,11 +154,14 @@ var (
 
 // Ready returns nil once the node has caught up and can serve every shard, and otherwise says what it waits for.
 // While all of a datacenter's nodes are ready, any one of them may be stopped.
-func (n *node) Ready() error {
+func (n *node) Ready() error { return n.readyWith(n.store.Ready()) }
+
+// readyWith is Ready, given what the store waits for.
+func (n *node) readyWith(storeWaits error) error {
 	if n.stopping.Load() {
 		return errStopping
 	}
-	if err := cmp.Or(n.store.Ready(), n.introduced()); err != nil {
+	if err := cmp.Or(storeWaits, n.introduced()); err != nil {
 		return err
 	}
 	for shard, l := range n.leaders {
@@ -178,11 +181,11 @@ func (n *node) Ready() error {
 	return n.slowness()
 }
 
-// Serving returns nil if a load balancer should send the node requests. It differs from Ready only while a shard has stopped.
-// That can make every node unready, and a balancer that dropped them all would cut off the shards that still serve.
+// Serving returns nil if a load balancer should send the node requests. It differs from Ready only while a shard has stopped,
+// or a follower lags. Either can make every node unready, and a balancer that dropped them all would cut off the shards that still serve.
 // Otherwise it is as strict, since Kubernetes paces restarts by the same probe as it routes by.
 func (n *node) Serving() error {
-	err := n.Ready()
+	err := n.readyWith(n.exceptLag(n.store.Ready()))
 	if err != nil && n.someShardsStopped() {
 		switch {
 		case n.stopping.Load():
@@ -196,6 +199,15 @@ func (n *node) Serving() error {
 		n.served.Store(true)
 	}
 	return err
+}
+
+// exceptLag overlooks followers that lag, since under heavy writes each node may lag in a different shard while all shards serve.
+// A node that has just started must still catch up, or a rollout would go on to the next.
+func (n *node) exceptLag(storeWaits error) error {
+	if n.served.Load() && errors.Is(storeWaits, store.ErrOnlyLags) {
+		return nil
+	}
+	return storeWaits
 }
 
 // someShardsStopped reports whether, as far as this node knows, some of its datacenter's shards have stopped and others serve.

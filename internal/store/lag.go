@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"time"
 
 	"berth.dev/berth/internal/store/raftlog"
@@ -16,6 +17,14 @@ const (
 	// It has caught up once it takes no longer than this. Under steady writes it may never have the very last entries.
 	caughtUpTicks = 20
 )
+
+// ErrOnlyLags matches what Ready returns if nothing is amiss but that some followers lag. Their shards serve, and so can the node.
+var ErrOnlyLags = errors.New("some replicas are behind their leaders")
+
+// onlyLags has the words of the error in it.
+type onlyLags struct{ error }
+
+func (onlyLags) Is(target error) bool { return target == ErrOnlyLags }
 
 // following is how well a replica keeps up with its leader. Only readiness depends on it.
 type following struct {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -103,4 +104,36 @@ func TestALoneReplicaIsReadyOnceItHasRoom(t *testing.T) {
 	s.run(2 * absentTicks)
 	s.setFree(a, baseReserve)
 	s.until("it is ready", s.allReady)
+}
+
+// Each shard commits on its leader and one follower, so no node is ready though all shards serve. A load balancer must be able to tell.
+func TestEveryNodeMayLagInADifferentShard(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 3)
+	s.converge()
+	for i, l := range s.ledgers {
+		s.until("each leads its own shard", func() bool { return l.leader() == i })
+	}
+	for _, m := range s.machines {
+		m.stall[replayLane] = math.MaxInt // what a follower misses can only be read back from the log
+	}
+	for i, l := range s.ledgers {
+		s.isolate((i + 1) % len(s.machines))
+		l.write(2) // too brief for an election
+		clear(s.cut)
+		s.run(pollTicks)
+	}
+	s.run(2 * absentTicks)
+	for i, l := range s.ledgers {
+		l.write(1)
+		if err := s.machines[i].node.readiness(); !errors.Is(err, ErrOnlyLags) {
+			t.Fatalf("node %d only lags, and says %v", i, err)
+		}
+	}
+
+	s.isolate(c)
+	s.run(absentTicks)
+	if err := s.machines[c].node.readiness(); err == nil || errors.Is(err, ErrOnlyLags) {
+		t.Fatalf("a node that is cut off says %v", err)
+	}
 }
