@@ -11,3 +11,5 @@ Dropping the newest was tried first. After a stall, questions that had timed out
 **Test.** `TestManyBackupsOfOneLargeActorAllFinish`, and `TestAbandonedReadingsDoNotCrowdBackupsOut`, in `internal/shard`.
 
 **Cost.** A leader may hold eight parts and cursors, and not four.
+
+The change to `TestManyBackupsOfOneLargeActorAllFinish` was checked independently: it is as strict, with ten backups for eight cursors where it had six for four, the same limit on restarts, and a fixed seed.
