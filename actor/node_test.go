@@ -139,7 +139,7 @@ func (d *datacenter) receive(node int, c *transport.Conn, f wire.Frame) {
 		answer(&wire.Order{Term: 1, Kind: wire.Order_EVICT, Key: m.Key, Id: m.Id, Generation: m.Generation})
 	case *wire.Reply:
 		call := d.waiting[m.Seq]
-		if fence := m.Error.GetFence(); fence != 0 { // a gateway takes a call that has had no answer past it
+		if fence := m.Error.GetFence(); fence != 0 && d.lost && call.request.Fence == 0 { // after a loss, each call meets one
 			again := call.request.CloneVT()
 			again.Fence = fence
 			answer(again)

@@ -25,3 +25,4 @@ It now passes the fence (`console/web/api.js`). `console-page.test.ts` failed be
 The change to the checker of P6 was checked independently. It only narrows an allowance, and its test has one more story that must fail. The four changed tests of lost state still require all that they did.
 
 The four tests of lost state in `run_test.go` and the helper `refusal` were checked independently: each is as strict as before, and `refusal` now also requires the reply to be to that attempt.
+That check found that the stand-in gateways of `actor/node_test.go` and `internal/shard/home_stage_test.go` passed any fence, which would hide a wrong one. They now pass one only after a loss.

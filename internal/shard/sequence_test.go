@@ -14,8 +14,7 @@ import (
 // journalStage has an actor whose every write raises a count and adds a line. So each state that it makes has as many lines as its count.
 type journalStage struct {
 	*homeStage
-	count, lines int  // as the last handler found them
-	told         bool // of a loss
+	count, lines int // as the last handler found them
 }
 
 func newJournalStage(t *testing.T) *journalStage {
