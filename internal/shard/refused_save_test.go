@@ -60,13 +60,25 @@ func TestARefusedGenerationEndsThoughItsLeaderIsReplaced(t *testing.T) {
 
 // A hook that overwrites does not grow its actor, but counts against the rate at which a full disk may be written.
 func TestADestroyWhoseHookOverwritesWorksOnAFullDisk(t *testing.T) {
-	s := newHomeStage(t, &hosting.Kind{SleepAfter: time.Hour, Destroys: true})
-	space, hooks := s.homeLimit(new(int64(wire.Unlimited))), 0
+	destroyOverwriters(t, &hosting.Kind{SleepAfter: time.Hour, Destroys: true})
+}
+
+// If the hook for waking were refused for that rate, as it is before a call, the destroy would skip its own hook.
+func TestADestroyWakesItsActorThoughTheHookForWakingOverwrites(t *testing.T) {
+	destroyOverwriters(t, &hosting.Kind{SleepAfter: 100 * time.Millisecond, Wakes: true, Destroys: true})
+}
+
+func destroyOverwriters(t *testing.T, kind *hosting.Kind) {
+	s := newHomeStage(t, kind)
+	space, hooks, runs := s.homeLimit(new(int64(wire.Unlimited))), 0, byte(0)
 	s.handle = func(c *hosting.Call) []byte {
 		if c.Request.Method == hosting.HookDestroy {
 			hooks++
 		}
-		c.Put("document", make([]byte, 1<<20))
+		document := make([]byte, 1<<20)
+		runs++
+		document[0] = runs // a write that changes nothing may be dropped
+		c.Put("document", document)
 		return nil
 	}
 	for i := range homeActors {
