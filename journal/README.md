@@ -57,6 +57,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 - [An audit from the outside](audit.md), [a second with sockets, alarms and streams](audit-second.md), [that on separate machines](audit-machines.md), and [one of old disks and dead nodes](audit-old-disks.md)
 - [Holding the cluster to its promises](audit-promises.md)
 - [Tests that raced](tests-that-raced.md)
+- [Suspicions about the store](suspicions-of-the-store.md)
+- [The soak](soak.md)
 - Suspicions, proved or dismissed: [of the SDKs](sdk-suspicions.md), and [of access and operations](suspicions-of-access.md)
 - [Reading the core as a newcomer](reading-the-core.md)
 

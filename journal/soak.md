@@ -1,6 +1,8 @@
-# The soak's tests of real processes
+# The soak
 
-This is their first run since the fixes that followed 5f53012a. Berth's code was that of 1471becb. Each test ran once, without the race detector, in a process of its own and two to four clusters at a time.
+`make soak` has not yet run as one command, since its simulators alone need about 35 core-hours. Its parts have, as far as this page says.
+
+The tests of real processes came first. This is their first run since the fixes that followed 5f53012a. Berth's code was that of 1471becb. Each test ran once, without the race detector, in a process of its own and two to four clusters at a time.
 The machine had 32 cores and other work: the load average was 40 to 150, and at most 20% of the CPU was stolen during any test, mostly none.
 
 ## What ran
@@ -37,3 +39,30 @@ None of these changes a limit, a workload or what is required after the preparat
 - **A hand-made host that lost its connection.** `wake` then waited 90 s for each actor, which for 2,500 of them is two hours. It now uses `hostOfAll`, which starts again with a new host at most twice, and stops at the first actor that is not answered.
   A host that loses its connection later, during its attack, is still not replaced, since being dropped may be the right answer.
 - **`TestSeparateMachinesMakeOneCheckedReport`** waited a quarter of an hour if one machine ended before they had all met, as the others are meant to. It now stops them at the first failure. With its port taken, it fails in 2 s.
+
+## A second run, with protocol 7
+
+At 101f69cf, at a load average of up to 85:
+
+| Tests | Result |
+|---|---|
+| Those 54 tests of `e2e`, apart from `TestWorkloadsWithFaults` | All 53 passed. |
+| The other 21 scenarios of `TestScenarios` | 20 passed. `second-restart-of-4` failed: see below. |
+
+## The simulators
+
+These ran on several commits from 1471becb to 101f69cf.
+
+| Package | How far it got |
+|---|---|
+| `check`, `consensus`, `shard` | Every soak test ran whole, and passed. |
+| `store` | The damage soak ran whole, and each seeded family ran at least 400 of its 2,000 seeds. Seed 194 showed a fault of its checker, which is mended. |
+| `sim` | About 62,000 fresh seeds with mixed features, and 2,000 to 3,000 of most other families (600 with the real store, and no surges). Seven of the mixed seeds failed, and six of those have led to fixes. |
+
+## Two checks that are wrong, and have yet to be replaced
+
+- **`second-restart-of-4`, seed 668270235.** The scenario demands that a cut-off datacenter wait after a second node has been down for 8 s, as one of three nodes must.
+  With four, the dead node's replicas had been rebuilt on the others ten seconds before, so each shard had three voters and rightly served. No other rule was broken. It should demand service once they have been rebuilt.
+- **Mixed seed 27039189950678131** fails with "the count reached 18 with too few writes". A call wrote, and its datacenter was lost before the caller had the answer.
+  It ran again on restored state, where it had no reason to write, and that run answered it. The simulator then records the call as a read (`sim/hindsight.go: recordDecline`),
+  so the checker has no write left for the count that others saw before the loss. The record should keep it as a write that may have taken effect before the loss.
