@@ -101,6 +101,7 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 }
 
 // secondRestart restarts a second node, on any disk, once one has been dead for 10 s. In a cut, one that outstays the lease waits for the heal or for an operator.
+// With a fourth node it must not wait, since that one renews the lease of the voter that runs on.
 func (s *stage) secondRestart(cut bool) { s.secondRestartBy(cut, "", "") }
 
 // secondRestartBy takes how the first node dies and how the second stops, or leaves those to the seed.
@@ -128,7 +129,7 @@ func (s *stage) secondRestartBy(cut bool, dies, stops string) {
 			s.wait(lease)
 		}
 		switch back := s.up(n); {
-		case !cut || absence < lease:
+		case !cut || absence < lease || len(s.members) > 3:
 			s.expectService(rowSecondRestart, back, stopped)
 		case disk == intact:
 			s.expectRefusal(9*time.Second, "")

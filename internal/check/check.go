@@ -120,7 +120,7 @@ func appendFacts(ops []Op, b *bucket) []Op {
 	for _, e := range slices.Concat(b.executions...) {
 		op := Op{
 			Kind: admitted, Number: e.Op, Sent: e.Start, Answered: e.Start,
-			Key: e.Key, ID: e.ID, Origin: e.Home, Home: e.Home, Generation: e.Generation, Host: e.Host,
+			Key: e.Key, ID: e.ID, Origin: e.Home, Home: e.Home, Generation: e.Generation, Host: e.Host, Count: e.Wrote,
 		}
 		ops = append(ops, op)
 		if e.Released {

@@ -91,6 +91,7 @@ type Execution struct {
 	ID         ID
 	Generation uint64
 	Key        Key
+	Wrote      uint32 // the count that it made, saved or not; 0 if it only read, or failed
 	Host       uint16
 	Home       DC
 	// Released says that the handler succeeded and its result left the host.

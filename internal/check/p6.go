@@ -138,6 +138,7 @@ func join(epochs []epoch, first, last int) []epoch {
 
 // withStraddlers adds, to the writes that one epoch may count unseen, those that another epoch answered across
 // every loss between the two. Receipts are lost with the state, so each side may have run an attempt at such a write.
+// The run that answered may have been a read, if the call writes only in some states.
 func (k *key) withStraddlers(pending []*Op, epochs []epoch, this int) []*Op {
 	all := slices.Clip(pending)
 	for i, e := range epochs {
@@ -147,7 +148,10 @@ func (k *key) withStraddlers(pending []*Op, epochs []epoch, this int) []*Op {
 		crossed := epochs[min(i, this)+1 : max(i, this)+1]
 		for _, g := range e.generations {
 			all = append(all, filter(g.ops, func(op *Op) bool {
-				return op.Has(Write) && (straddles(op, crossed) || i < this && k.outlivesItsAnswer(op, crossed)) &&
+				if !op.Has(Write) {
+					return i > this && isCall(op) && straddles(op, crossed) && epochs[this].ranAsWrite(op)
+				}
+				return (straddles(op, crossed) || i < this && k.outlivesItsAnswer(op, crossed)) &&
 					!slices.Contains(epochs[this].oldReceipts, op)
 			})...)
 		}
@@ -156,6 +160,12 @@ func (k *key) withStraddlers(pending []*Op, epochs []epoch, this int) []*Op {
 		slices.SortFunc(all, byKeyAndTime)
 	}
 	return all
+}
+
+// ranAsWrite reports whether the executions show that a call wrote in the epoch.
+func (e epoch) ranAsWrite(op *Op) bool {
+	wrote := func(run *Op) bool { return run.Kind == admitted && run.Number == op.Number && run.Count > 0 }
+	return slices.ContainsFunc(e.generations, func(g generation) bool { return slices.ContainsFunc(g.ops, wrote) })
 }
 
 // straddles reports whether an operation overlaps the loss that began each of the epochs.

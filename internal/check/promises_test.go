@@ -144,6 +144,24 @@ func TestAWriteMayRunOnBothSidesOfALoss(t *testing.T) {
 	s.and(write(16, a, 1).gen(2).with(Lost)).breaks(t, "but not before it was sent", P6)
 }
 
+func TestACallMayWriteBeforeALossAndOnlyReadAfterIt(t *testing.T) {
+	wrote := func(op uint64, generation uint64) Execution {
+		e := handler(op, 8.1, 0, a, generation, false)
+		e.Wrote = 1
+		return e
+	}
+	lost := script{oneReplica{}, Actor{ID: a}, fault(Wipe, 10, 12, usEast)}
+	answeredLater := read(8, a, 0).until(17).gen(2).with(Lost) // operation 4
+	s := lost.and(answeredLater, read(9, a, 1))
+	s.and(wrote(4, 1)).holds(t, "its first run made the count")
+	s.breaks(t, "it never ran before the loss", P6)
+	s.and(handler(4, 8.1, 0, a, 1, false)).breaks(t, "its first run only read", P6)
+	s.and(wrote(5, 1)).breaks(t, "the run that wrote was of a call that was answered as a read before the loss", P6)
+	lost.and(answeredLater, read(9, a, 2), wrote(4, 1), wrote(4, 1)).breaks(t, "it counted twice before the loss", P6)
+	s.and(wrote(4, 1), read(18, a, 1).gen(2).with(Lost)).breaks(t, "it counted after the loss, though it was answered as a read", P6, P7)
+	script{oneReplica{}, Actor{ID: a}, read(1, a, 0), read(8, a, 0).until(17), read(9, a, 1), wrote(4, 1)}.breaks(t, "nothing was lost", P6)
+}
+
 func TestAWriteStraddlesOnlyItsOwnLoss(t *testing.T) {
 	s := script{
 		oneReplica{}, Actor{ID: a}, read(1, a, 0),
