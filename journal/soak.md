@@ -59,10 +59,17 @@ These ran on several commits from 1471becb to 101f69cf.
 | `store` | The damage soak ran whole, and each seeded family ran at least 400 of its 2,000 seeds. Seed 194 showed a fault of its checker, which is mended. |
 | `sim` | About 62,000 fresh seeds with mixed features, and 2,000 to 3,000 of most other families (600 with the real store, and no surges). Seven of the mixed seeds failed, and six of those have led to fixes. |
 
-## Two checks that are wrong, and have yet to be replaced
+## Two checks that were wrong
 
-- **`second-restart-of-4`, seed 668270235.** The scenario demands that a cut-off datacenter wait after a second node has been down for 8 s, as one of three nodes must.
-  With four, the dead node's replicas had been rebuilt on the others ten seconds before, so each shard had three voters and rightly served. No other rule was broken. It should demand service once they have been rebuilt.
-- **Mixed seed 27039189950678131** fails with "the count reached 18 with too few writes". A call wrote, and its datacenter was lost before the caller had the answer.
-  It ran again on restored state, where it had no reason to write, and that run answered it. The simulator then records the call as a read (`sim/hindsight.go: recordDecline`),
-  so the checker has no write left for the count that others saw before the loss. The record should keep it as a write that may have taken effect before the loss.
+**`second-restart-of-4`, seed 668270235.** The scenario demanded that a cut-off datacenter wait after a second node had been down for 8 s, as one of three nodes must. [The guarantees](../docs/guarantees.md) say that a larger one serves:
+the fourth node's answers renew the lease of the voter that runs on (`store/rejoin.go: renewLease`). In that seed the dead node's replicas had also been rebuilt, but that is not needed.
+With more than three nodes, the scenario now demands service within the usual time, with no heal and no operator, whatever the absence. With three it is unchanged, and so are its timing and its draws.
+
+The seed failed before and passes now. With the absence fixed at 8 s, beginning before any rebuild, the datacenter served 0.4 s after the node's return.
+The same run against a Berth in which only voters renew that lease broke `serves-within-10s` twice, so the scenario catches the real fault.
+
+**Mixed seed 27039189950678131** failed with "the count reached 18 with too few writes". Call 94 wrote at 2.96 s, and its datacenter was lost before the caller had the answer, and its receipt with it.
+At 9.94 s it ran again on restored state, where it had no reason to write, and that run answered it and said that state had been lost. The simulator recorded the call as a read, so the checker had no write left for the count that others had seen before the loss.
+
+Each execution now records the count that it made. A call that was answered as a read after a loss may stand for one count before it, only if it overlaps that loss and an execution shows that it wrote there (`check/p6.go: withStraddlers`).
+`TestACallMayWriteBeforeALossAndOnlyReadAfterIt` has that record, and six doctored ones that must still fail: no earlier run, one that only read, another call's, two counts, a count after the loss, and no loss. The seed is in `TestSeedsThatOnceFailed`.
