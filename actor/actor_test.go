@@ -1,6 +1,7 @@
 package actor_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -281,6 +282,33 @@ func TestAStateWhoseDecoderDoesNotRepeatItselfCanBeReadAndWritten(t *testing.T) 
 	d.want(d.send("a", "add", "0"), "0")
 	d.want(d.send("a", "add", "2"), "2")
 	d.want(d.send("a", "add", "0"), "2")
+}
+
+// digit keeps the bytes that its decoder was given.
+type digit []byte
+
+func (d digit) MarshalJSON() ([]byte, error) { return []byte(cmp.Or(string(d), "0")), nil }
+
+func (d *digit) UnmarshalJSON(data []byte) error {
+	*d = data
+	return nil
+}
+
+func TestAChangeToBytesThatADecoderHasKeptIsSavedOnlyIfItsCallSucceeds(t *testing.T) {
+	d := start(t, actor.Spec[digit]{Name: "test", Methods: actor.Methods[digit]{
+		"add": func(_ *actor.Context, n *digit, _ []byte) ([]byte, error) {
+			(*n)[0]++
+			return *n, nil
+		},
+		"fail": func(_ *actor.Context, n *digit, _ []byte) ([]byte, error) {
+			(*n)[0]++
+			return nil, errors.New("as asked")
+		},
+	}})
+	d.want(d.send("a", "add", ""), "1")
+	d.want(d.send("b", "add", ""), "1")
+	d.want(d.send("a", "fail", ""), "actor_error")
+	d.want(d.send("a", "add", ""), "2")
 }
 
 // A reply waits for earlier writes to be saved, and the next handlers run meanwhile.

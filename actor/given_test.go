@@ -2,8 +2,11 @@ package actor
 
 import (
 	"encoding/json"
+	"slices"
 	"sync/atomic"
 	"testing"
+
+	"berth.dev/berth/internal/knownbug"
 )
 
 // league is a set of pointers, and is encoded as a list.
@@ -107,4 +110,30 @@ func TestAnEncoderDoesNotChangeWhatTheHandlerIsGiven(t *testing.T) {
 			t.Errorf("the handler was given revision %d, and 7 was saved", r.Revision)
 		}
 	})
+}
+
+// rota is decoded and encoded in another order each time, and has a function, which no copy equals.
+type rota struct {
+	turns  []int
+	notify func()
+}
+
+var rotaCodings atomic.Int64
+
+func rotated(turns []int) []int {
+	by := int(rotaCodings.Add(1)) % len(turns)
+	return slices.Concat(turns[by:], turns[:by])
+}
+
+func (r *rota) MarshalJSON() ([]byte, error) { return json.Marshal(rotated(r.turns)) }
+
+func (r *rota) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, &r.turns)
+	r.turns, r.notify = rotated(r.turns), func() {}
+	return err
+}
+
+func TestAStateWithAFunctionCanBeReadThoughItsDecoderAndEncoderBothVary(t *testing.T) {
+	knownbug.Expect(t, "varying-encoding-fails-reads")
+	saves(t, `[1,2,3,4,5,6,7,8,9,10,11]`, func(*rota) {}, "")
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -191,7 +192,11 @@ func withState[S any](method Method[S], zero []byte) handler {
 			before = zero
 		}
 		if saved || decodeZero {
-			if err := json.Unmarshal(before, state); err != nil {
+			encoded := before
+			if decodesItself { // it may keep the bytes, and the handler's change would then show in what is taken to be saved
+				encoded = bytes.Clone(before)
+			}
+			if err := json.Unmarshal(encoded, state); err != nil {
 				return nil, fmt.Errorf("decoding the actor's state: %w", decodeError{err})
 			}
 		}

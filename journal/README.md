@@ -116,6 +116,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
+- [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md): In Go, a read fails if the state's decoder and encoder both vary
 - [wake-hook-needs-room](bug-wake-hook-needs-room.md): A read fails if its actor's hook for waking has no room
 
 **Bugs that are fixed**
@@ -143,6 +144,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
+- [decoder-keeps-saved-bytes](bug-decoder-keeps-saved-bytes.md): In Go, a change to bytes that a decoder had kept was lost
 - [deleted-origins-file](bug-deleted-origins-file.md): A deleted `origins.json` was taken for an empty one
 - [deposed-leader-state](bug-deposed-leader-state.md): A deposed leader gave a host old state
 - [destroy-blocks-restore](bug-destroy-blocks-restore.md): A destroy kept a restore out
