@@ -11,3 +11,7 @@ Over frames, and in Go, a request never waits for a token itself, so its deadlin
 **Tests.** The four of `sdk/typescript/test/slow-token.test.ts`.
 
 **Cost.** None.
+
+**Found in review.** If the last token had expired, a call failed as `unauthenticated`, which is final, after three quarters of its time, though the function would have answered within the rest.
+After the refusal it again waited only half of what was left, and then settled for the token that had just been refused. It now waits until its deadline, and then fails with `timeout` and `"no"`.
+The two cases of "a call whose token is refused waits until its deadline for the next" failed before. The cost is that such a call fails later if the function hangs. Go's dials already wait for the source once a token has been refused.

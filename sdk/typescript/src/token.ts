@@ -44,17 +44,21 @@ export class Tokens {
     return this.#asking;
   }
 
-  /** Is `get` for a request with so many milliseconds left. If there is a last token, it waits only half of that for another. */
-  async getWithin(left: number, signal: AbortSignal | undefined): Promise<string> {
+  /**
+   * Is `get` for a request with so many milliseconds left. If there is a last token, it waits only half of that for another.
+   * One that the request has had refused is of no use to it, and would make a slow source look like a lack of rights.
+   */
+  async getWithin(left: number, signal: AbortSignal | undefined, refused = ""): Promise<string> {
     if (Date.now() < this.#due) return this.#token;
+    const hasSpare = () => this.#token !== "" && this.#token !== refused;
     const waiting = new AbortController();
     const stopWaiting = () => waiting.abort();
     signal?.addEventListener("abort", stopWaiting);
     if (signal?.aborted) stopWaiting();
     try {
-      const token = await Promise.race([this.get(), pause(this.#token ? left / 2 : left, waiting.signal)]);
+      const token = await Promise.race([this.get(), pause(hasSpare() ? left / 2 : left, waiting.signal)]);
       if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { cause: signal.reason });
-      if (token === undefined && !this.#token)
+      if (token === undefined && !hasSpare())
         throw new BerthError("timeout", "the token's source did not answer in time");
       return this.#token;
     } catch (error) {

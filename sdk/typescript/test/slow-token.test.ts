@@ -13,7 +13,10 @@ function setUp(t: TestContext, token: TokenSource) {
   t.mock.method(performance, "now", () => Date.now());
   const sent: (string | null)[] = [];
   const fetch: typeof globalThis.fetch = async (url, init) => {
-    if (!String(url).endsWith("/v1/nodes")) sent.push(new Headers(init?.headers).get("Authorization"));
+    const authorization = new Headers(init?.headers).get("Authorization");
+    if (!String(url).endsWith("/v1/nodes")) sent.push(authorization);
+    if (authorization === "Bearer brief" && Date.now() >= 60_000)
+      return Response.json({ code: "unauthenticated", detail: "expired", executed: "no" }, { status: 401 });
     return Response.json(1);
   };
   const client = new Client({ url: "http://node", fetch, token });
@@ -65,6 +68,23 @@ test("the last token has to do while its source hangs", async (t) => {
   equal(asked, 2);
   deepEqual(sent, ["Bearer first", "Bearer first"]);
 });
+
+for (const [takes, want] of [
+  [900, 1],
+  [3000, "timeout"],
+] as const) {
+  test(`a call whose token is refused waits until its deadline for the next, which takes ${takes} ms`, async (t) => {
+    let asked = 0;
+    const next = () => new Promise<string>((resolve) => setTimeout(resolve, takes, "next"));
+    const { call, pass } = setUp(t, () => (asked++ === 0 ? "brief" : next()));
+    call("a");
+    await pass(60_000);
+    const outcome = call("a", { timeout: 1000 });
+    for (let i = 0; i < 20; i++) await pass(50);
+    equal(outcome.error?.code ?? outcome.result, want);
+    equal(outcome.error?.executed ?? "no", "no");
+  });
+}
 
 test("calls that one failure of the source ends each get an error of their own", async (t) => {
   const { call, pass } = setUp(t, () => Promise.reject(new Error("down")));

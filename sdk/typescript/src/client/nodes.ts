@@ -112,7 +112,7 @@ export class Nodes {
       const { code, executed } = error as BerthError;
       if (code !== "unauthenticated" || executed !== "no") throw error;
       tokens.doubt();
-      const next = await tokens.getWithin(deadline - performance.now(), attempt.signal);
+      const next = await tokens.getWithin(deadline - performance.now(), attempt.signal, token);
       if (next === token) throw error;
       return sendWith(next);
     }
