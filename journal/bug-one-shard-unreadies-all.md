@@ -19,4 +19,7 @@ The changes to that test were checked independently: they only add demands.
 **Found in review.** [Counting lag against readiness](bug-ready-before-catching-up.md) brought this back by another way. A shard commits on its leader and one follower, so each of three nodes can lag in a different shard while all shards serve. `/servingz` then went off on all three.
 The store now says when lag is all that is amiss, and `/servingz` overlooks that on a node that has served since it started. `/readyz` does not.
 `TestEveryNodeMayLagInADifferentShard` in `internal/store` shows the state, and has a mutant. `TestLagKeepsOnlyANodeThatHasJustStartedFromServing` in `internal/node` has the rule. No test of real processes shows it.
-The cost is that Kubernetes may stop one node while another lags. Their shards then commit nothing until that one has caught up. A node that is so far behind that it is sent a snapshot still fails both probes.
+The cost is that Kubernetes may stop one node while another lags. Their shards then commit nothing until that one has caught up.
+
+A later review of the code found two more forms of lag that still failed `/servingz`: being sent a snapshot, and having applied nothing since the shard changed its leader. Each can hold on all three nodes at once.
+Both now count as lag (`store/replica.go: whyNotReady`), at the same cost. `TestEveryNodeMayBeSentASnapshotOfADifferentShard` failed before, and has a mutant for each.

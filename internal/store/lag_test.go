@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/wire"
 )
 
 // neverReadyWithout fails the test if a machine is ready before it has applied what has been committed so far.
@@ -130,6 +132,60 @@ func TestEveryNodeMayLagInADifferentShard(t *testing.T) {
 			t.Fatalf("node %d only lags, and says %v", i, err)
 		}
 	}
+
+	s.isolate(c)
+	s.run(absentTicks)
+	if err := s.machines[c].node.readiness(); err == nil || errors.Is(err, ErrOnlyLags) {
+		t.Fatalf("a node that is cut off says %v", err)
+	}
+}
+
+// As above, but each is so far behind that it is sent a snapshot.
+func TestEveryNodeMayBeSentASnapshotOfADifferentShard(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 3)
+	s.converge()
+	for i, l := range s.ledgers {
+		s.until("each leads its own shard", func() bool { return l.leader() == i })
+	}
+	for _, m := range s.machines {
+		m.stall[replayLane] = math.MaxInt // so that a follower which misses an entry falls ever further behind
+		for l := importLane; l < laneCount; l++ {
+			m.stall[l] = math.MaxInt
+		}
+	}
+	for i, l := range s.ledgers {
+		s.isolate((i + 1) % len(s.machines))
+		l.write(2)
+		clear(s.cut)
+		s.run(pollTicks)
+	}
+	s.writing = true
+	s.run(4 * abandonTicks)
+	for _, m := range s.machines {
+		m.stall[replayLane] = 0
+	}
+	s.until("each is sent a snapshot", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return !slices.ContainsFunc(m.node.replicas, func(r *replica) bool { return r.incoming != nil })
+		})
+	})
+	s.writing = false
+	onlyLag := func() {
+		for i, l := range s.ledgers {
+			l.write(1)
+			if err := s.machines[i].node.readiness(); !errors.Is(err, ErrOnlyLags) {
+				t.Fatalf("node %d only lags, and says %v", i, err)
+			}
+		}
+	}
+	onlyLag()
+
+	// A follower that lags has applied nothing of a new leader's term.
+	s.machines[a].node.slowNodes = []wire.Addr{addr(a)}
+	s.until("c leads a's shard", func() bool { return s.ledgers[a].leader() == c })
+	s.run(2 * pollTicks)
+	onlyLag()
 
 	s.isolate(c)
 	s.run(absentTicks)
