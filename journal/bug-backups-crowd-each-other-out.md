@@ -13,3 +13,11 @@ Dropping the newest was tried first. After a stall, questions that had timed out
 **Cost.** A leader may hold eight parts and cursors, and not four.
 
 The change to `TestManyBackupsOfOneLargeActorAllFinish` was checked independently: it is as strict, with ten backups for eight cursors where it had six for four, the same limit on restarts, and a fixed seed.
+
+**Found in review.** Nine backups were enough, if the actor was large enough. Each one that lost its place took another's, so a reading of 60 parts hardly ever ended.
+The leader now drops only a reading that is over. With eight under way it refuses another as `overloaded`, and the command asks again, even if that was its first question.
+A backup that gets no place within the command's 30 s fails as for any shard that does not answer, and says why.
+`TestOneBackupTooManyOfAVeryLargeActorCostsNoneItsPlace` and `TestABackupWaitsThoughItsFirstQuestionFindsNoRoom` failed before.
+
+The cost is that abandoned readings keep their places until they expire, so after a long stall a backup may wait for up to 20 s.
+`backUpSideBySide`, which the two earlier tests use, therefore repeats a refused question, for 25 s at most. It now allows no backup to lose its place, where it allowed eight times.

@@ -140,6 +140,9 @@ func (s *Session) ask(ctx context.Context, question *wire.Backup, failing *outag
 		if err == nil && answer.Error != nil {
 			err = errors.New(answer.Error.Detail)
 		}
+		if p, ok := errors.AsType[*Problem](err); ok && p.Code == wire.CodeOverloaded {
+			begun = true // it must wait for other backups
+		}
 		if !begun || !retryable(err) || down || sleep(ctx, retryEvery) != nil {
 			return answered{question, answer, err}
 		}

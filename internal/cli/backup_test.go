@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,6 +103,22 @@ func TestARestoreNamesEachFailureAndRestoresTheRest(t *testing.T) {
 	slices.Sort(restored)
 	if !slices.Equal(restored, []string{"first", "last"}) {
 		t.Fatalf("restored %q", restored)
+	}
+}
+
+func TestABackupWaitsThoughItsFirstQuestionFindsNoRoom(t *testing.T) {
+	var asked atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) == 1 {
+			http.Error(w, `{"code": "overloaded", "retryable": true}`, http.StatusTooManyRequests)
+			return
+		}
+		_, _ = w.Write(wire.Marshal(&wire.BackedUp{Datacenter: "a", Shards: 1}))
+	}))
+	defer server.Close()
+	s := &Session{Target: Target{URL: server.URL}, Out: io.Discard, Notes: io.Discard}
+	if _, err := s.take(t.Context(), io.Discard, 1e3, backup.Options{}); err != nil {
+		t.Fatalf("it did not wait: %v", err)
 	}
 }
 

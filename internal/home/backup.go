@@ -59,8 +59,11 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		r := h.resumeReading(m)
 		if r == nil {
 			answer.Next, r = reader.read(bundle), reader.large
-			if r != nil {
-				h.keepReading(r)
+			if r != nil && !h.keepReading(r) {
+				r.cursor.Close()
+				busy := wire.Errorf(wire.CodeOverloaded, "%d other backups are reading large actors of shard %d", maxReadings, h.t.Shard)
+				h.t.SendFromAside(to, &wire.BackedUp{Seq: m.Seq, Error: busy})
+				return
 			}
 		}
 		answer.Beat = h.t.StoredBeat()
@@ -131,18 +134,18 @@ func (r *reading) readPart(part uint32) {
 // state that is newer than its last backup.
 func (r *reading) hasNothing() bool { return r.note.Afresh && unchanged(&r.note) }
 
-// keepReading makes room for a reading by dropping one that is over, or else one at random. If it dropped the oldest, one backup
-// too many would have each take another's place in turn. If it dropped the newest, abandoned readings would keep their places.
-func (h *Home) keepReading(r *reading) {
+// keepReading reports whether there is room for a reading. It drops only one that is over. If it dropped any other, that backup
+// would begin again and take a third's place, and so on until one gave up. Abandoned readings are left to dropIdleReadings.
+func (h *Home) keepReading(r *reading) bool {
 	if len(h.readings) == maxReadings {
 		i := slices.IndexFunc(h.readings, func(r *reading) bool { return !r.state.More })
 		if i < 0 {
-			i = int(r.number >> 1 % maxReadings) // the number is random, but for its last bit
+			return false
 		}
-		h.readings[i].cursor.Close()
 		h.readings = slices.Delete(h.readings, i, i+1)
 	}
 	h.readings = append(h.readings, r)
+	return true
 }
 
 func (h *Home) dropIdleReadings() {

@@ -252,6 +252,20 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 // Each datacenter's backup reads an actor that has just moved, so there may be more at once than a leader has cursors.
 func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) { backUpSideBySide(newBackupStage(t), 10) }
 
+// The longer a reading lasts, the likelier it is that another backup wants its place.
+func TestOneBackupTooManyOfAVeryLargeActorCostsNoneItsPlace(t *testing.T) {
+	t.Parallel()
+	s := newBackupStage(t)
+	for range 3 {
+		var entries []*wire.Entry
+		for range 20 {
+			entries = append(entries, &wire.Entry{Key: fmt.Append(nil, "u", s.now, len(entries)), Value: make([]byte, wire.PageBytes/2+1)})
+		}
+		s.create(savedKey, entries)
+	}
+	backUpSideBySide(s, 9)
+}
+
 // After a stall, a leader answers questions whose askers have given up.
 func TestAbandonedReadingsDoNotCrowdBackupsOut(t *testing.T) {
 	s := newBackupStage(t)
@@ -266,14 +280,30 @@ func backUpSideBySide(s *backupStage, backups int) {
 	for range backups {
 		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
 	}
-	for len(takers) > 0 {
+	refused := map[*backup.Taker]*wire.Backup{}
+	for limit := s.now + 25*time.Second; len(takers) > 0; { // the command waits for 30 s
 		taker := takers[0]
 		takers = takers[1:]
-		if m := taker.Next(); m != nil {
-			if err := taker.Take(m, s.ask(0, m).(*wire.BackedUp)); err != nil {
-				s.Fatalf("crowded out: %v", err)
-			}
-			takers = append(takers, taker)
+		m := refused[taker]
+		if m == nil {
+			m = taker.Next()
+		}
+		if m == nil {
+			continue
+		}
+		takers = append(takers, taker)
+		answer := s.ask(0, m).(*wire.BackedUp)
+		if answer.Error.GetCode() == wire.CodeOverloaded && s.now < limit {
+			refused[taker] = m
+			s.run(10 * tick)
+			continue
+		}
+		delete(refused, taker)
+		if answer.Error != nil || m.Reading != 0 && answer.Reading != 0 && answer.Reading != m.Reading {
+			s.Fatalf("crowded out: it was refused for too long, or lost its place: %v", answer.Error)
+		}
+		if err := taker.Take(m, answer); err != nil {
+			s.Fatalf("crowded out: %v", err)
 		}
 	}
 }
