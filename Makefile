@@ -56,6 +56,8 @@ e2e/browser/node_modules: e2e/browser/package-lock.json
 	npm --prefix e2e/browser ci --no-audit --no-fund
 	@touch $@
 
+# BERTH_SOAK runs many more seeds, and the slow tests of real processes. It is off by default because the simulators alone need about
+# 35 core-hours. Turn it on before a release: of about 62,000 fresh mixed seeds, six have led to fixes (journal/soak.md).
 soak: browser typescript
 	BERTH_SOAK=1 go test -count=1 -timeout=0 ./...
 

@@ -52,6 +52,9 @@ type Config struct {
 	Memory int64
 	// TuneCollector lets the host set the garbage collector's soft limit and pace from Memory, which saves CPU time.
 	// GOMEMLIMIT and GOGC still take precedence. Without it the host changes no setting, and only starts a collection near the budget.
+	// It is off by default because those settings apply to the whole program, and it spends memory. Turn it on if the process is only a host.
+	// In one noisy run the collector fell from 11.1% of a host's profile to no sample, and the largest host grew from 88 to 386 MiB
+	// (journal/memory-budget.md). The huge pages that it asks for saved 12 to 15% of user time (journal/heavy-writes.md).
 	TuneCollector bool
 	// Ready, if set, is called once every shard can place actors here. A rolling deploy should wait for that. It must not block.
 	Ready func()
@@ -134,6 +137,9 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
+	// This check reports a change to a map of the typed state that is made after its handler has returned, and would be lost silently.
+	// It is off by default because it decodes the state once more for each call, and ends the host if the map is being written just then.
+	// Turn it on in tests and staging, as actortest and berth dev do. Its cost was not measured (journal/bug-late-write-is-silent.md).
 	s.checksState = os.Getenv("BERTH_HOST_CHECK_STATE") == "1"
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.logOverruns()

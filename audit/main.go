@@ -57,6 +57,8 @@ func main() {
 	flag.StringVar(&o.ending, "ending", "any", "heal, lose (two datacenters), or any")
 	flag.StringVar(&o.berth, "berth", "", "the berth binary (default: build it)")
 	flag.BoolVar(&o.timed, "timed", true, "also check the promises that a busy machine can break")
+	// Churn also checks that moving replicas fails no call. It is off by default because it cannot run with one node in each datacenter.
+	// Turn it on after changing how replicas move. What it adds was not measured by itself; journal/audit-second.md has its runs.
 	flag.BoolVar(&o.churn, "churn", false, "also add and remove a node in each round")
 	flag.StringVar(&o.scenario, "scenario", "", "play this scenario instead of rounds of faults: see scenarios.go")
 	pattern := flag.String("scenarios", "", "play each scenario whose name matches this regular expression, such as '.', with a fresh seed")

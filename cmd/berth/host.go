@@ -30,7 +30,9 @@ type hostCmd struct {
 	Version uint64      `env:"BERTH_HOST_VERSION" help:"Higher with each deploy."`
 	Count   int         `default:"1" help:"Run this many separate hosts, named NAME-1 and so on."`
 	Memory  memory.Size `env:"BERTH_HOST_MEMORY" placeholder:"4GiB" help:"The memory budget of the process. The default is three quarters of its cgroup's or machine's memory."`
-	Metrics string      `placeholder:"[HOST]:PORT" help:"Serve /metrics and /readyz here; on loopback if no host is given, and only then /debug/pprof too."`
+	// Metrics lets Prometheus and a deploy's probe see the host. It is off by default because it opens a port that needs no token.
+	// Turn it on wherever hosts are monitored. Counting added no allocation to a call; the gain was not measured (journal/observing.md).
+	Metrics string `placeholder:"[HOST]:PORT" help:"Serve /metrics and /readyz here; on loopback if no host is given, and only then /debug/pprof too."`
 }
 
 func (c *hostCmd) Validate() error {

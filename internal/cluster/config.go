@@ -32,14 +32,21 @@ type Config struct {
 	Cluster Cluster `json:"cluster"`
 
 	// DiskMB makes the node treat its disk as being of this size, if the disk has more room than that.
+	// That keeps room for other users of the disk. It is off by default because a node normally has a disk to itself: set it if not.
+	// It has no gain to measure (journal/full-disk.md).
 	DiskMB int `json:"disk_mb,omitempty"`
 	// Memory is the node's memory budget, such as "4GiB". The default follows its cgroup or its machine.
 	Memory memory.Size `json:"memory,omitempty"`
 	// TracesPerSecond bounds how many requests the node lets be traced; 0 picks a default.
 	TracesPerSecond int `json:"traces_per_second,omitempty"`
 	// NoticeMS is how long a node that is told to stop first serves on with /servingz off, for a load balancer to see that.
+	// That spares callers the requests that would reach a closed port; how many was not measured (journal/deploys.md).
+	// It is off by default because it delays every stop. Behind a load balancer, set it above the time that the balancer takes to notice.
 	NoticeMS int `json:"notice_ms,omitempty"`
 	// HTTPS puts HTTP under TLS, with Cert and Key unless it has its own, as from an authority that browsers trust.
+	// That keeps tokens and data from the network. It is off by default because callers must then trust the certificate, which
+	// loopback does not need. Turn it on wherever HTTP leaves the machine: an https:// address in the plan does so.
+	// Its cost was not measured by itself. The runs in journal/following-the-page.md had it on.
 	HTTPS     bool   `json:"https,omitempty"`
 	HTTPSCert string `json:"https_cert,omitempty"`
 	HTTPSKey  string `json:"https_key,omitempty"`
@@ -52,8 +59,12 @@ type Auth struct {
 	// Keys is the file of the public keys that tokens are checked with. The node notices when it changes.
 	Keys string `json:"keys,omitempty"`
 	// Open lists the namespaces that need no token. A node that has any listens only on loopback.
+	// That saves making tokens. None is open by default, since any local user could then call, destroy or host its actors.
+	// Use it only in development, as berth dev does. It is not for speed: checking a known token takes under 2 µs (journal/tokens.md).
 	Open []string `json:"open,omitempty"`
 	// Origins lists the web pages that may use any namespace.
+	// That lets one page, such as an operator's, call from a browser without being listed by each namespace. There are none by default,
+	// so that each namespace chooses its own pages. It has no gain to measure (journal/tokens.md).
 	Origins []string `json:"origins,omitempty"`
 }
 

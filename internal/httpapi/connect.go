@@ -63,6 +63,9 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	client := newSocket(backlogOf(t.namespace))
 	client.meter, client.linger = meterOf(r), lingerAs(r)
 	defer client.end()
+	// Heartbeats let a client that cannot see pings, such as a browser, notice a vanished node in about 6 s, and not when TCP gives up.
+	// They are off by default because they come among the actor's messages. A client that takes them out should ask, as the TypeScript SDK does.
+	// Each idle socket then costs a small write every 2 s, which was not measured (journal/socket-failures.md).
 	client.heartbeats, _ = strconv.ParseBool(r.URL.Query().Get(ownPrefix + "heartbeat")) // false if it is absent
 	actor := h.connector.Connect(req, query, client)
 	reply := <-client.opened

@@ -124,6 +124,8 @@ func parseQuery(raw string, req *wire.Request) *wire.Error {
 			req.NoCreate = !yes
 		case op == wire.Op_LOOKUP && name == "consistent":
 			if yes {
+				// This answer is never out of date. It is off by default because it may ask other datacenters, where a routine lookup asks none.
+				// Use it when a destroy or move a moment ago must show. How often a routine answer is stale was not measured (journal/bench.md).
 				req.Op = wire.Op_LOOKUP_AUTHORITATIVE
 			}
 		default:

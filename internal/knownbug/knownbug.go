@@ -16,6 +16,8 @@ import (
 const showVariable = "BERTH_KNOWN_BUGS"
 
 // Showing reports whether marked tests run as ordinary ones, as they do with BERTH_KNOWN_BUGS=show.
+// That shows how each fails. It is off by default because the tests would then fail CI. Turn it on while fixing one of those bugs.
+// It has no gain to measure; the journal has a page for each bug, journal/bug-NAME.md.
 func Showing() bool { return os.Getenv(showVariable) == "show" }
 
 // Expect must be the first call of a test. It runs the test in a process of its own, since some bugs end the process,

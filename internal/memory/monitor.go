@@ -60,6 +60,8 @@ type Config struct {
 	OffHeap int64
 	// TuneCollector lets the Monitor set the collector's soft limit and its pace, but for what GOMEMLIMIT and GOGC have set.
 	// It then also asks for huge pages while memory is ample. Without it no setting is changed, and the Monitor starts a collection itself when the heap nears its limit.
+	// It is off by default because it changes the whole process. Turn it on where Berth owns that, as in a node.
+	// The collector's share of a node's profile fell from 3.9 to 2.6%, and the node grew from 257 to 851 MiB (journal/memory-budget.md).
 	TuneCollector bool
 }
 

@@ -25,6 +25,9 @@ const flushTime = 2 * time.Second
 
 // Export sets OpenTelemetry's global provider, if its environment variables name an endpoint or the exporter.
 // Spans go in batches, and those that a collector is too slow for are dropped. Unless it fails, call stop last of all.
+//
+// Exported spans show where a traced call spent its time. Export is off by default because it needs a collector: turn it on if you have one.
+// The cost of a traced call was not measured. An untraced one pays about 1% more of the gateway's instructions (journal/observing.md).
 func Export(ctx context.Context, service, instance string) (stop func(), _ error) {
 	exporter, err := newExporter(ctx)
 	if exporter == nil || err != nil {

@@ -109,7 +109,11 @@ export class ActorHandle<D> {
     return { id, home, created };
   }
 
-  /** Returns the key's actor, if it has one. Unless `consistent`, that may be a moment out of date. */
+  /**
+   * Returns the key's actor, if it has one. Unless `consistent`, that may be a moment out of date. It is off by default because it
+   * may ask other datacenters: turn it on when a destroy or move a moment ago must show. How often the routine answer is stale
+   * was not measured (journal/bench.md has the least latency of each).
+   */
   async lookup(options: RequestOptions & { readonly consistent?: boolean } = {}): Promise<ActorInfo | undefined> {
     const how = options.consistent ? "consistent" : "routine";
     try {
