@@ -201,6 +201,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [overwrites-run-out](bug-overwrites-run-out.md): A shard let only 1,000 intact actors be overwritten
 - [partial-declaration](bug-partial-declaration.md): A declaration of loss could be refused after some shards had saved it
 - [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
+- [pause-skips-destroy-hook](bug-pause-skips-destroy-hook.md): After a leader's pause, destroys skipped their hook
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted
 - [proposed-life-completes-epoch](bug-proposed-life-completes-epoch.md): A life that was never committed let a vouch serve disks that lacked commits

@@ -252,7 +252,8 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	kind := wire.KindOf(key)
 	able := h.byKind[kind].from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
-	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength)) || h.onlyOlderHosts(kind, last) {
+	// A leader that was paused declares every host dead before it has read their heartbeats.
+	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength), h.mayReturn[kind]) || h.onlyOlderHosts(kind, last) {
 		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
 	}
 	return slices.ContainsFunc(able, func(s *session) bool { return slices.Contains(s.hooked, kind) })

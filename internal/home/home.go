@@ -42,6 +42,7 @@ type Home struct {
 	sessions   map[uint64]*session
 	byHost     map[wire.Addr]*session
 	byKind     map[string]hosts
+	mayReturn  map[string]time.Duration // by kind: until when a host that was declared dead may yet show that it is alive
 	slowLimits slowLimits
 	budgets    map[string]*budgets // by namespace
 
@@ -131,7 +132,8 @@ func Open(t *lead.Term, dir *directory.Directory) *Home {
 	h := &Home{
 		t: t, dir: dir, savedBeat: t.StoredBeat(),
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
-		awake: map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
+		mayReturn: map[string]time.Duration{},
+		awake:     map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
 		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -137,6 +138,10 @@ func (h *Home) heard(s *session) {
 func (h *Home) declareDead(s *session) {
 	h.t.Note("declared a host dead")
 	h.findSuspects(s)
+	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })
+	for _, kind := range s.kinds {
+		h.mayReturn[kind] = h.t.Now + sessionLength
+	}
 	h.endSession(s)
 	if s.used { // or else no call can be waiting for it, and each gateway would search all of its own
 		h.recallCalls(s)

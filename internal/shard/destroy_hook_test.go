@@ -46,6 +46,32 @@ func TestADestroyJustAfterARejoinRunsItsHook(t *testing.T) {
 	}
 }
 
+// A leader that has been paused ends its sessions before it reads the heartbeats that are waiting for it.
+func TestADestroyRunsItsHookThoughItsHostWasJustTakenForDead(t *testing.T) {
+	for unread, want := range map[time.Duration]bool{3600 * time.Millisecond: true, 5 * time.Second: true, time.Hour: false} {
+		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Hour, Destroys: true}), false
+		s.handle = func(c *hosting.Call) []byte {
+			ran = ran || c.Request.Method == hosting.HookDestroy
+			return nil
+		}
+		if err := s.invoke("k", "add"); err != nil {
+			t.Fatal(err)
+		}
+		s.run(10 * time.Second)
+		s.unreadUntil = s.now + unread
+		s.run(2 * time.Second)
+		b := s.leaders[0].dir.Binding(kind + "k")
+		s.send(wire.Frame{
+			From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0),
+			Body: &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7},
+		})
+		s.run(wire.MaxTimeout)
+		if destroyed := s.leaders[0].dir.Binding(b.Key).Destroyed; !destroyed || ran != want {
+			t.Errorf("with the host unheard for %v, whether the actor was destroyed is %t, and whether its hook ran is %t", unread, destroyed, ran)
+		}
+	}
+}
+
 func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
 	for method, want := range map[string]bool{"add": true, wire.MethodDestroy: false} {
 		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Second, Destroys: true}), false
