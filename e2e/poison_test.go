@@ -26,6 +26,7 @@ func TestPoison(t *testing.T) {
 	for _, l := range buildProbes(t) {
 		for name, tell := range map[string]func(*poisonStory){
 			"call": poisonCall, "alarm": poisonAlarm, "message": poisonMessage, "wake": poisonWake, "destroy": poisonDestroy,
+			"stream": poisonStream,
 		} {
 			all.Go(func() {
 				t.Run(name+"/"+l.name, func(t *testing.T) {
@@ -143,6 +144,18 @@ func poisonCall(s *poisonStory) {
 	s.change("POST", "k/reschedule", "")
 	s.call("k", "add", "", "1")
 	s.until("the status is clear", func() bool { return len(s.quarantined()) == 0 })
+}
+
+// Its caller opens it again each time, and another call reaches each new host first.
+func poisonStream(s *poisonStory) {
+	ref := s.client(s.dc).Actor("default", s.kind, "k")
+	for range 2 {
+		s.until("the actor is served", func() bool { return s.admitted("k", "get", "").Status == http.StatusOK })
+		if _, err := ref.Stream(s.ctx, "crash", nil).Result(); err == nil {
+			s.Fatal("the stream succeeded")
+		}
+	}
+	s.expectQuarantined("k", "crash")
 }
 
 // The alarm is kept, and runs once a fix is deployed.

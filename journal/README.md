@@ -112,7 +112,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sends twice may start twice
 - [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lose the fence behind a "no"
-- [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that kills its host can be reopened without end
+- [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
+- [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed

@@ -1,15 +1,29 @@
-# A stream that kills its host can be reopened without end
+# A stream that killed its host could be reopened without end
 
-This bug is open.
+Fixed for a stream that kills within 10 s, which is as long as any other handler has. One that takes longer is [still open](bug-stream-kills-hosts-late.md).
 
-**How it shows.** A stream's handler kills its host, and its caller opens it again. Work that kills its hosts should be [put off after two](../docs/guarantees.md#an-actor-that-kills-its-hosts), and this may kill one each time. Nothing is lost, and no answer is wrong.
+**How it showed.** A stream's handler killed its host, and its caller opened it again. Work that kills its hosts should be [put off after two](../docs/guarantees.md#an-actor-that-kills-its-hosts), and this killed one each time.
+Nothing was lost, and no answer was wrong. A review of the code found it.
 
-**Cause.** An actor becomes a suspect when a gateway repeats a request that its host left unanswered. An opening answers a stream's request, so the home does not hear that the stream was cut short.
-A caller that reopens it before the host is declared dead does make its actor a suspect. Even then the trial ends once the stream has lasted 10 s.
+**Cause.** Both steps towards a quarantine relied on a repeat, and nothing repeats an open stream.
 
-**What was considered.** A gateway could report each stream that a host's death breaks. That would stop only streams that kill within 10 s, and would put every streaming actor of a dead host on trial.
-A trial that lasts as long as its stream was the earlier rule. It [blamed harmless actors](bug-two-kills-cost-a-quarantine.md) for any death in up to five minutes. Each trades this bug for that one, so nothing was changed.
+1. An actor became a suspect only when a gateway repeated a request that its host had left unanswered. An opening answers a stream's request.
+2. Only a suspect's first call, and calls marked as repeats, had a trial. A stream that was opened again had none if any other call came first.
 
-**What to do.** Bound how often callers reopen a stream that ended with `stream_broken`. No SDK reopens one by itself. Deploy a fix, or destroy the actor.
+**Fix.**
 
-**Test.** `TestTheHomeHearsOfAStreamWhoseHostDied`, which is expected to fail.
+1. A gateway tells the home of each stream that is open when its host disconnects, falls silent or is declared dead (`gateway/stream.go: reportUnfinished`).
+   The report is a lookup with `unanswered_by`. It wakes nothing and revokes nothing, and counts only if that host dies.
+2. In both SDKs, a suspect's first stream of each method has a trial, whenever it comes.
+
+The rule for a quarantine is unchanged: the host must die during the actor's own trial, and a stream's trial ends after 10 s. So [harmless actors](bug-innocent-quarantine.md) are treated as those with ordinary calls are.
+Trying every stream of a suspect was rejected, since an actor that streams without a break would then always be on trial.
+
+**Tests.** `TestPoison` has a story for a stream, in both SDKs, in which two of three hosts may die.
+`TestTheHomeHearsOfAStreamWhoseHostDied` and `TestEachWayOfLosingAHostReportsItsOpenStream` are in `internal/gateway`, `TestAnUnfinishedStreamMakesASuspectOnlyIfItsHostDies` in `internal/shard`,
+and `TestTheFirstStreamOfEachMethodOfASuspectIsTried` in `internal/host`, with its like in `trial.test.ts`. Each of the three steps has a mutant.
+
+**Cost.** A host's death costs one message and one record for each open stream, and that actor's next call and next stream may each wait about 750 ms for a trial.
+A harmless stream is now exposed to [two kills in a row](bug-two-kills-cost-a-quarantine.md), as a call is, for its first 10 s.
+A report is not repeated, so one that is lost, as in an election, costs another host.
+If only some arguments of a method kill, and a harmless stream of that method reaches the new host first, that one takes the trial, and another host dies.

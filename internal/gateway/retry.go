@@ -126,6 +126,7 @@ func (g *Gateway) recall(m *wire.Answer) {
 		return
 	}
 	g.routes.dropHost(dead)
+	g.reportStreamsOf(dead)
 	var stranded []uint64
 	for number, r := range g.pending.all() {
 		if r.waitsFor(dead) {

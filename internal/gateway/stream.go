@@ -43,6 +43,10 @@ type relay struct {
 	passed, taken  int           // costs
 	told           int           // what the source last heard had been taken
 	quietUntil     time.Duration // before which only news that matters is passed on
+
+	// If the source is a host, these say what it runs.
+	key, id    string
+	generation uint64
 }
 
 type relays struct {
@@ -71,7 +75,11 @@ func (g *Gateway) awaitOpening(r *request, err *wire.Error) {
 func (g *Gateway) openRelay(r *request, source wire.Addr, m *wire.Reply) {
 	l := &relay{source: hop{source, m.Seq}, caller: hop{r.caller.ID, r.Seq}, send: r.caller.Send, maybe: r.maybe, tenant: r.tenant}
 	g.use(l.tenant, usage{streams: 1})
-	l.silence.Fire = func() { g.breakRelay(l, "nothing more was heard from the actor's host") }
+	l.key, l.id, l.generation = r.Key, r.hostsActor, r.generation
+	l.silence.Fire = func() {
+		g.reportUnfinished(l)
+		g.breakRelay(l, "nothing more was heard from the actor's host")
+	}
 	g.timers.Set(&l.silence, g.now+stream.Patience)
 	g.bySource[m.Seq], g.byCaller[l.caller] = l, l
 }
@@ -137,14 +145,42 @@ func (g *Gateway) BreakStreams() {
 
 // breakStranded ends the streams whose host has gone. A link from abroad may only be slow.
 func (g *Gateway) breakStranded() {
-	g.breakRelays("the actor's host has gone", func(l *relay) bool { return l.source.addr.IsHost() && !g.Connected(l.source.addr) })
+	g.eachRelay(func(l *relay) {
+		if l.source.addr.IsHost() && !g.Connected(l.source.addr) {
+			g.reportUnfinished(l)
+			g.breakRelay(l, "the actor's host has gone")
+		}
+	})
+}
+
+// reportStreamsOf is for a host that the home has found silent or dead. The actor may wake elsewhere before its stream times out.
+func (g *Gateway) reportStreamsOf(host wire.Addr) {
+	g.eachRelay(func(l *relay) {
+		if l.source.addr == host {
+			g.reportUnfinished(l)
+		}
+	})
+}
+
+// reportUnfinished tells the home that a host which may have died owes the end of a stream. Nothing repeats an open stream,
+// so the home would otherwise never suspect one that kills its hosts.
+func (g *Gateway) reportUnfinished(l *relay) {
+	if l.source.addr.IsHost() {
+		g.transmit(wire.LeaderAddr(g.Self.DC()), &wire.Ask{Op: wire.Op_LOOKUP, Key: l.key, Id: l.id, UnansweredBy: l.generation})
+	}
 }
 
 func (g *Gateway) breakRelays(why string, which func(*relay) bool) {
-	for _, seq := range slices.Sorted(maps.Keys(g.bySource)) {
-		if l := g.bySource[seq]; which(l) {
+	g.eachRelay(func(l *relay) {
+		if which(l) {
 			g.breakRelay(l, why)
 		}
+	})
+}
+
+func (g *Gateway) eachRelay(visit func(*relay)) {
+	for _, seq := range slices.Sorted(maps.Keys(g.bySource)) {
+		visit(g.bySource[seq])
 	}
 }
 

@@ -97,7 +97,7 @@ func (h *Home) loadSuspects() {
 // Quarantined lists the first few actors that are quarantined, or lately were. It may return nil.
 func (h *Home) Quarantined() *[]*wire.Suspect { return h.suspects.reported }
 
-// NoteUnanswered hears that a generation's host owes an answer to a call, an alarm or a request for a hook.
+// NoteUnanswered hears that a generation's host owes an answer to a call, an alarm or a request for a hook, or the end of a stream.
 // That is usual for a slow handler, and so writes nothing unless the host has been declared dead.
 func (h *Home) NoteUnanswered(b *wire.Binding, generation uint64) {
 	a, _ := h.placement(b)

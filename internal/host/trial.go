@@ -64,6 +64,7 @@ type suspect struct {
 	until     time.Duration
 	wokeAt    uint64 // by the wall clock
 	tried     bool   // it has passed a trial
+	streamed  []string // the methods that have streamed in a trial
 
 	queued    bool
 	method    string // that it waits to run
@@ -107,6 +108,9 @@ func (p *suspect) suspicious(c *Call, now time.Duration) bool {
 	if c != nil && c.alarms != nil && c.alarms.alarm != nil && c.alarms.alarm.Due <= p.wokeAt {
 		return true // however late it comes, since a quarantine may have put it off
 	}
+	if c != nil && c.stream != nil && !slices.Contains(p.streamed, c.Request.Method) {
+		return true // a stream that is opened again is not marked as a repeat, and comes whenever its caller likes
+	}
 	return now < p.until && (c == nil || !p.tried || c.Request.Repeat)
 }
 
@@ -137,6 +141,9 @@ func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
 func (s *Shard) coverByTrial(c *Call) {
 	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c, s.now) {
 		t.call, t.calledAt, t.answered, t.tried = c, s.now, false, true
+		if c.stream != nil && !slices.Contains(t.streamed, c.Request.Method) {
+			t.streamed = append(t.streamed, c.Request.Method)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -81,6 +82,41 @@ func TestALongStreamDoesNotStayOnTrial(t *testing.T) {
 	if s.read(1); !s.trial.Ended || !s.trial.Passed || !s.running.Running() {
 		t.Fatalf("after 10 s of a stream, its trial is {%v}", s.trial)
 	}
+}
+
+func TestAStreamThatKillsItsHostsLateIsBlamed(t *testing.T) {
+	knownbug.Expect(t, "stream-kills-hosts-late")
+	s := leasedStory(t)
+	s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
+	s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute
+	state := s.state()
+	state.Crashes = 5
+	s.hear(s.leader, state)
+	s.stream("a")
+	s.hear(s.leader, s.trial)
+	if s.read(15); s.trial.Ended {
+		t.Error("the actor has lost five hosts in a row, and would not be blamed for a sixth that died 15 s into its stream")
+	}
+}
+
+// A caller opens a broken stream again as a new call, and other callers may come first.
+func TestTheFirstStreamOfEachMethodOfASuspectIsTried(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.hear(s.leader, s.trial)
+	s.finish("A")
+	s.hear(s.leader, s.trial)
+	s.pass(suspectFor)
+	s.skip()
+	s.stream("b")
+	s.want("trial of id begins")
+	s.hear(s.leader, s.trial)
+	s.answer(2)
+	s.finish("B")
+	s.hear(s.leader, s.trial)
+	s.skip()
+	s.stream("c")
+	s.want("#3 opened")
 }
 
 func describeTrial(m *wire.Trial) string {

@@ -30,6 +30,10 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	}
 	switch waiting := l.dir.Waiting(); {
 	case l.t.Now > a.expires: // its gateway has failed the request, and needs no answer
+	case m.Op == wire.Op_LOOKUP && m.UnansweredBy != 0: // only a report, for which nobody waits
+		if waiting == nil {
+			a.query(directory.Routine, a.noteUnfinishedStream)
+		}
 	case m.Op == wire.Op_DECLARE_LOST: // even while the shard waits, since it may be waiting for that datacenter
 		firstLife, err := l.dir.DeclareLost(m.Home, m.FirstLife)
 		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: err, FirstLife: firstLife})
@@ -109,6 +113,13 @@ func (a *ask) route(r directory.Result) {
 		var route home.Route
 		route, r.Err = a.l.home.Wake(r.Binding, a.from)
 		a.tellRoute(r, route)
+	}
+}
+
+// noteUnfinishedStream has the actor become a suspect if that generation's host has died. It wakes nothing.
+func (a *ask) noteUnfinishedStream(r directory.Result) {
+	if a.ours(r) {
+		a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
 	}
 }
 

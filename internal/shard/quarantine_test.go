@@ -76,6 +76,29 @@ func (s *poisonStage) wantCode(key, code string) {
 	}
 }
 
+// The report may come before the host is declared dead, or after. By itself it refuses nothing.
+func TestAnUnfinishedStreamMakesASuspectOnlyIfItsHostDies(t *testing.T) {
+	s := newPoisonStage(t)
+	reporter := func(key string) func() {
+		route := s.route(key, 0)
+		return func() {
+			ask := &wire.Ask{Op: wire.Op_LOOKUP, Key: key, Id: route.Binding.Id, UnansweredBy: route.Generation}
+			s.leaders[0].Receive(s.leaders[0].t.Now, wire.Frame{From: wire.NodeAddr(0, 0), Body: ask})
+		}
+	}
+	longBefore, before, after := reporter(neighbour), reporter(kind+"before"), reporter(kind+"after")
+	longBefore()
+	s.run(3 * time.Second)
+	before()
+	s.kill()
+	after()
+	for i, key := range []string{neighbour, kind + "before", kind + "after"} {
+		if s.wantCode(key, ""); s.host.woken.Key != key || s.host.woken.Crashes != uint32(min(i, 1)) {
+			t.Errorf("wrong verdict: %s wakes as {%v}", key, s.host.woken)
+		}
+	}
+}
+
 func TestOnlyTheActorOnTrialIsQuarantined(t *testing.T) {
 	s := newPoisonStage(t)
 	s.hang(poison)

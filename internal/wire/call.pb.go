@@ -757,6 +757,7 @@ type Ask struct {
 	// The deadline of the request that it serves, translated like Request.timeout_from. The leader starts nothing after it.
 	Deadline int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Of a call: the generation whose host left an earlier attempt unanswered, or 0.
+	// A lookup that has this gets no answer. It only reports that that host has left a stream unfinished.
 	UnansweredBy uint64 `protobuf:"varint,130,opt,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
 	// Of a call: the generation to whose host the gateway last had no connection, or 0.
 	Unreachable uint64 `protobuf:"varint,80,opt,name=unreachable,proto3" json:"unreachable,omitempty"`

@@ -19,3 +19,16 @@ test("a long stream does not stay on trial", async () => {
   deepEqual([s.trial.ended, s.trial.passed], [true, true]);
   equal((await s.wait(100)).join(), "trial", "its stream goes on");
 });
+
+test("the first stream of each method of a suspect is tried, though another call came first", async () => {
+  const s = new Story(actor({ name: "job", methods: { get: () => 1, talk: () => new Promise<void>(() => {}) } }));
+  await s.lease();
+  await s.state([], 1);
+  await s.call("get");
+  ok(s.trial);
+  await s.hear(s.trial);
+  equal(s.trial.ended, true);
+  await s.hear(s.trial);
+  await s.call("talk", { stream: true });
+  deepEqual([s.trial.method, s.trial.ended], ["talk", false]);
+});

@@ -26,6 +26,8 @@ export class Suspect {
   readonly #until: number;
   /** A call has started in a trial. */
   tried = false;
+  /** The methods that have streamed in a trial. */
+  readonly streamed = new Set<string>();
   readonly #wokeAt: number;
 
   constructor(
@@ -41,6 +43,8 @@ export class Suspect {
   suspicious(call?: Call, task?: Task): boolean {
     // However late it comes, since a quarantine may have put it off.
     if (task?.job.type === "alarm" && task.job.alarm.saved.due <= this.#wokeAt) return true;
+    // A stream that is opened again is not marked as a repeat, and comes whenever its caller likes.
+    if (call?.request.stream && !this.streamed.has(call.request.method)) return true;
     return this.actor.shard.host.now() < this.#until && (!call || !this.tried || call.request.repeat);
   }
 }
@@ -87,6 +91,7 @@ export class Trials {
         trial.call = call;
         trial.calledAt = now;
         suspect.tried = true;
+        if (call?.request.stream) suspect.streamed.add(call.request.method);
       }
       return trial.begun;
     }
