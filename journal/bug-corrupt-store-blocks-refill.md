@@ -8,7 +8,20 @@ This bug is open.
 **Cause.** Berth never erases what may be the only copy of a commit, and the node cannot know that this is none. A replica learns that its shard went on without some of its writes by comparing its log with the leader's, and a damaged log cannot be trusted for that.
 Healthy peers prove nothing either: they may have come back on older disks while this node was away.
 
-**What was considered.** Deleting the folder once its peers serve fails for that reason. Comparing what can still be read says nothing of the damaged part, which may be the end of the log.
-It could clear a store whose log is whole and whose damage is in a table. That needs a replica that is opened only to be compared, and was not built. Waiting costs a replica, and a wrong deletion costs data.
+**Tried.** A node with no room opened the corrupt store only to compare it, and deleted it if all of this held for every shard:
+
+- Its log could be read, and reached as far as its data.
+- Two other voters vouched for a history that included the end of that log, and their own logs reached it.
+
+That ended the wait, and the expected failure below passed. It was taken out, because it deleted the only copy of acknowledged writes in the second run below.
+
+**Why no such rule is safe.** Take two runs in which A's store is corrupt, and B and C serve with logs that cover A's. In the first, B and C are intact.
+In the second, each has a damaged block that holds an old value, whose entry has long left the logs, and A's copy of that value is intact. Damage is found only when it is read, so every answer to A is the same in both.
+The first thing to read all of a peer's data is the refill, which needs the room. A must delete in the first run to get on, and must not in the second.
+Nor is the second far-fetched: a bug or shared storage that has damaged one replica is likely to have damaged others.
+
+Peers could read all their data first, which needs a new exchange between nodes. That would still not help if the damage is in the log, since nothing then says which writes the store had.
+Waiting costs a replica until an operator moves a folder, and a wrong deletion costs data.
 
 **Tests.** `TestACorruptStoreIsRefilledThoughItsDiskHasRoomForOnlyOne`, which is expected to fail, and `TestARefillGoesOnOnceTheCorruptStoreHasBeenTakenAway`.
+`TestACorruptStoreIsKeptThoughItsPeersSeemToHaveEverything` is the second run, and failed with the attempt.

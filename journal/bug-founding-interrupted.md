@@ -13,6 +13,11 @@ With one replica, any restart before the first write does it. The next leader is
 **Tried.** One line in `store/epoch.go: suspect` ends it: a leader is not Suspect if its disk is a founder's, and its history has no write. The store's tests pass with that, and it was not kept.
 The same is true of a founder that was off from the start, once the other two disks have been emptied. That shard has lost everything, and the store would no longer say so.
 The directory's check of a founding would still find the loss, but by reading, as one of old disks: its actors would not be held for a restore. That would be worse than this bug.
+
+A second attempt asked instead that the epoch be complete and its history have no write. That closes the case above, and the test below passed. It was not kept either.
+Let one founder be off since the first entry, a second come back on a copy from that moment, and the third be emptied. The epoch is complete, every write is gone, and the leader was not Suspect.
+`TestDisksFromBeforeTheFirstWriteAreSuspectBesideAnEmptyOne` failed with that attempt, and now guards against it.
+
 A sound fix needs every node to say that its disk is a founder's and has never held a write, and a kind of epoch that records that.
 
 **Test.** `TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite` in `internal/store`.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/store/disk"
 )
 
 // roomForOneStore is a disk that is nearly full while it holds a corrupt store.
@@ -55,4 +57,54 @@ func TestARefillGoesOnOnceTheCorruptStoreHasBeenTakenAway(t *testing.T) {
 		time.Sleep(time.Minute)
 		must(t, r.stores[0].Load().Ready())
 	})
+}
+
+// Damage is found only when it is read, and the first to read all of a peer's data is the refill that needs the room.
+// So peers that serve, and whose logs cover the corrupt store's, do not show that it can be deleted.
+func TestACorruptStoreIsKeptThoughItsPeersSeemToHaveEverything(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 3, 1)
+	s.converge()
+	l := s.ledgers[0]
+	l.write(1)
+	term := l.terms[0]
+	for i := range storeDamageValues {
+		term.pending = append(term.pending, proposal{})
+		term.machine.node.propose(l.shard, term.number, put(string(storeDamageKey(i)), string(storeDamageValue(i))))
+	}
+	for i := range s.machines {
+		s.reuseTheLog(l, i)
+	}
+	s.run(10)
+	s.powerOff(a, b, c)
+	folder, err := Discard(s.config(s.machines[a]))
+	must(t, err)
+	s.machines[a].fs.TestingSetDiskUsage(fullDisk)
+	for _, peer := range []int{b, c} {
+		damageEveryBlob(t, s.machines[peer].fs)
+		if Salvage(s.copyDisk(peer), "data", wantEveryValue) == nil {
+			t.Fatal("a peer still has every value")
+		}
+	}
+	s.startAll(a, b, c)
+	s.run(200)
+	l.write(1)
+	s.run(200)
+	if err := Salvage(s.machines[a].fs, folder, wantEveryValue); err != nil {
+		t.Fatalf("the only copy of some values is gone: %v", err)
+	}
+}
+
+func damageEveryBlob(t *testing.T, fs vfs.FS) {
+	const dir = "data/store/" + disk.State
+	names, err := fs.List(dir)
+	must(t, err)
+	for _, name := range names {
+		if filepath.Ext(name) == ".blob" {
+			f, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = f.WriteAt([]byte("damaged"), 64)
+			must(t, errors.Join(err, f.Sync(), f.Close()))
+		}
+	}
 }

@@ -108,6 +108,23 @@ func TestAFoundingOutlivesAPowerCutBeforeTheFirstWrite(t *testing.T) {
 	}
 }
 
+// These disks look as they do in the test above, but for the empty one. Every write is gone, and the caller must be told to doubt them.
+func TestDisksFromBeforeTheFirstWriteAreSuspectBesideAnEmptyOne(t *testing.T) {
+	s := newSim(t, 1, 3, 1)
+	l := s.ledgers[0]
+	s.until("the shard has a leader", func() bool { return l.elections > 0 })
+	s.run(5)
+	old := s.copyDisk(b)
+	s.crash(c)
+	l.write(5)
+	l.mayLose = true
+	s.replaceDisk(a, nil)
+	s.replaceDisk(b, old)
+	if s.converge(); l.suspects == 0 {
+		t.Error("every write is gone, and the shard passes for a new one")
+	}
+}
+
 // d and e hold nothing, but they have seen the shard begin. It is not new, so an operator can go on without its three replicas.
 func TestNodesThatHoldNoReplicaDoNotTakeALostShardForANewOne(t *testing.T) {
 	s, l := withSpares(t, 5)
