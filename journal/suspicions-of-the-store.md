@@ -9,7 +9,7 @@ The review of the store ended with four leads. This is what became of each. None
 | An operator's vouch counts ticks, and so outlasts a freeze. | **No longer so.** It is timed on the clock of leases, which runs during a freeze. | `TestWordLapsesWhileItsNodeIsFrozen` |
 | A failure to write Pebble's manifest is a panic, and not a wait for room. | **Not so for a write that finds the disk full:** that waits below Pebble, and is repeated once there is room. **So for a failed sync, for any other error, and for a full disk while the node stops.** That is left as it is. A sync that has failed must not be repeated, and the guarantees say that such an error ends the process. To the data it is a crash, and the next start waits for room. | `TestAWriteOfTheManifestWaitsForRoom`, and for the crash `TestNoPowerCutPassesForCorruption` |
 | After that panic the node does not recover by itself. | **Not so,** if something starts it again, as the units in `deploy/` do. Each sync of the manifest was failed in turn, in a real process that started, flushed and compacted. It ended each time, and the next start had every acknowledged write. A failed sync while a snapshot is installed was not tried. | `TestAFailedSyncOfTheManifestCostsOneRestart` |
-| The next start reads an edit of the manifest that is only in the system's cache, and deletes the files that it replaced. A power cut then leaves a manifest that names them. | **Not so.** Pebble writes and syncs a new manifest as it opens, before it deletes anything. | `TestAPowerCutAfterAnUnsyncedManifestLosesNothing` |
+| The next start reads an edit of the manifest that is only in the system's cache, and deletes the files that it replaced. A power cut then leaves a manifest that names them. | **Not so.** Pebble writes and syncs a new manifest as it opens, before it deletes anything. It does so only because it finds its own empty log file: with that removed, the test fails. | `TestAPowerCutAfterAnUnsyncedManifestLosesNothing` |
 
 ## What the reviews did not reach
 
