@@ -35,8 +35,10 @@ func TestEachWayOfLosingAHostReportsItsOpenStream(t *testing.T) {
 			s.g.Connected = func(wire.Addr) bool { return false }
 			s.g.Reconsider(s.now)
 		},
-		"it is declared dead": func(s *stage) { s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host1)}}) },
-		"it falls silent":     func(s *stage) { s.wait(stream.Patience) },
+		"it is declared dead": func(s *stage) {
+			s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host1)}})
+		},
+		"it falls silent": func(s *stage) { s.wait(stream.Patience) },
 	} {
 		s := openedStream(t)
 		if lose(s); !reportsStream(s) {
@@ -47,9 +49,11 @@ func TestEachWayOfLosingAHostReportsItsOpenStream(t *testing.T) {
 
 func TestAStreamThatItsHostDidNotBreakIsNotReported(t *testing.T) {
 	for name, event := range map[string]func(*stage){
-		"its caller goes":   func(s *stage) { s.g.HangUp(host2) },
-		"the node stops":    func(s *stage) { s.g.BreakStreams() },
-		"another host dies": func(s *stage) { s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host2)}}) },
+		"its caller goes": func(s *stage) { s.g.HangUp(host2) },
+		"the node stops":  func(s *stage) { s.g.BreakStreams() },
+		"another host dies": func(s *stage) {
+			s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host2)}})
+		},
 	} {
 		s := openedStream(t)
 		if event(s); reportsStream(s) {

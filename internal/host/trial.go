@@ -62,8 +62,8 @@ type suspect struct {
 	actor     *actor
 	doublings uint32
 	until     time.Duration
-	wokeAt    uint64 // by the wall clock
-	tried     bool   // it has passed a trial
+	wokeAt    uint64   // by the wall clock
+	tried     bool     // it has passed a trial
 	streamed  []string // the methods that have streamed in a trial
 
 	queued    bool
