@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -146,7 +147,7 @@ func TestAPowerCutAfterAnUnsyncedManifestLosesNothing(t *testing.T) {
 			if _, err := left.Stat(e.manifest); err == nil && !saved {
 				f, err := left.Create(e.manifest, vfs.WriteCategoryUnspecified)
 				if err == nil {
-					_, err = f.Write(e.durable)
+					_, err = f.Write(bytes.Clone(e.durable)) // under the race detector, Write overwrites its argument
 					err = errors.Join(err, f.Close())
 				}
 				if err != nil {
