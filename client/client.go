@@ -74,6 +74,7 @@ type Client struct {
 	sockets  atomic.Uint32 // and how many were dialled
 	retries  throttle.Budget
 	windows  windows
+	large    largeCalls
 	stripes  [stripes]stripe
 	streams  streams
 

@@ -196,7 +196,21 @@ func (c *Client) watch() {
 			n.callRoll()
 		}
 		c.sweep(silent)
+		c.large.review(c.lag())
 	}
+}
+
+// lag returns the longest that any node keeps pings waiting. One that leads nothing is left out, since it is sent next to nothing.
+func (c *Client) lag() (worst time.Duration) {
+	if !c.anyHealthy() {
+		return maxSilence
+	}
+	for _, n := range c.nodes() {
+		if l := n.link.Load(); l != nil && l.leadsAny() && !c.replaced(l) {
+			worst = max(worst, l.conn.Lag())
+		}
+	}
+	return worst
 }
 
 // frozen reports whether a node has been silent for so long that its requests should go to another.

@@ -52,6 +52,10 @@ type request struct {
 
 	datacenters uint64 // a bit for each that has been sent a get-or-create
 
+	// Of a large call. The lock of largeCalls guards these.
+	hasRoom bool
+	sendBy  time.Duration // when it is refused, if it is still waiting
+
 	result *wire.Reply
 	cause  error // of giving up, if it was not Berth's doing
 }
@@ -82,7 +86,10 @@ func (c *Client) start(ctx context.Context, intent attempt.Intent, done func(Res
 			return
 		}
 		s.pending[r.number] = r
-		r.attempt(now)
+		mayGo := c.large.enter(r, now)
+		if mayGo {
+			r.attempt(now)
+		}
 	})
 	return r
 }
@@ -165,6 +172,7 @@ func (c *Client) sweep(trouble bool) {
 
 // report runs the caller's code, so no lock may be held.
 func (r *request) report() {
+	r.client.large.leave(r)
 	r.done(outcome(r.result, r.cause))
 }
 

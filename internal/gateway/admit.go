@@ -61,7 +61,8 @@ type ends struct{ to, via wire.Addr }
 // way guards one host, or one home abroad, so that the others need not be refused for it.
 type way struct {
 	valve.Valve
-	load int
+	load  int
+	large largeAnswers
 }
 
 func newValves() valves {
@@ -197,6 +198,13 @@ func (g *Gateway) onTimer(r *request) {
 		g.timers.Set(&r.timer, min(r.deadline, g.now+patience))
 		return
 	}
+	if at := g.repeatAt(r); g.now < min(at, r.deadline) {
+		asked := g.checkRoute(r)
+		if asked {
+			g.timers.Set(&r.timer, min(at, r.deadline, g.now+wire.HostPatience))
+			return
+		}
+	}
 	if r.to != 0 && g.now < r.deadline {
 		g.Note("repeated an unanswered attempt")
 	}
@@ -253,6 +261,9 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	if !a.to.IsHost() {
 		a.way.Observe(g.now, a.sent, transit, a.way.load)
 		return
+	}
+	if valve.IsLarge(len(r.Body)) && !m.Error.Retryable() {
+		a.way.large.add(g.now, a.sent)
 	}
 	// What all hosts share is kept from this one's valve, or that would refuse one namespace for another's flood.
 	a.way.Observe(g.now, a.sent, transit-g.limit.Standing(), a.way.load)

@@ -7,7 +7,7 @@
 //
 // A request starts here, and retry.go makes each attempt at it. call.go sends a call by a route, resolve.go asks the shard,
 // and change.go asks a home for a destroy, move or reschedule. stream.go relays the parts of a streamed reply.
-// early.go sends a call on while its key is still being claimed.
+// early.go sends a call on while its key is still being claimed. large.go holds back the repeats of large calls.
 //
 // It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
 // namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go).
@@ -143,6 +143,7 @@ type attempt struct {
 	unheard  uint      // of an inquest: a bit for each datacenter that has yet to answer
 	way      *way      // that a call went by
 	sent     time.Duration
+	check    uint64 // the number of the last question about its route, if it is a large call that is overdue
 }
 
 // New returns a Gateway with no routes.
@@ -268,6 +269,8 @@ func (g *Gateway) Receive(now time.Duration, f wire.Frame) {
 			g.recall(m)
 		} else if r := g.pending.get(m.Seq >> attemptBits); r != nil && r.awaits(m.Seq) {
 			g.onAnswer(r, f.From.DC(), m)
+		} else if r != nil && r.to.IsHost() && r.check == m.Seq {
+			g.onRouteChecked(r, m)
 		}
 	}
 }

@@ -76,7 +76,7 @@ type Conn struct {
 	pinged atomic.Int64 // the peer's, to be echoed; 0 if there is none
 	ahead  atomic.Int64 // the peer's less ours, when that ping was read
 
-	roundTrip, worstRoundTrip atomic.Int64
+	roundTrip, worstRoundTrip, bestRoundTrip atomic.Int64
 
 	closed  atomic.Bool   // written under mu
 	written chan struct{} // closed by the driver when it will write no more
@@ -300,6 +300,9 @@ func (c *Conn) notePing(ping *wire.Ping) {
 		c.echoed.Store(min(ping.SentAt, c.heard.Load())) // no echo comes from the future
 		c.roundTrip.Store(c.heard.Load() - ping.SentAt - ping.Held)
 		c.worstRoundTrip.Store(max(c.worstRoundTrip.Load(), c.roundTrip.Load()))
+		if trip, best := max(1, c.roundTrip.Load()), c.bestRoundTrip.Load(); best == 0 || trip < best {
+			c.bestRoundTrip.Store(trip)
+		}
 	} else {
 		c.ahead.Store(ping.SentAt - c.heard.Load())
 		c.pinged.Store(ping.SentAt)
@@ -339,6 +342,13 @@ func (c *Conn) Silence() time.Duration {
 
 // RoundTrip is that of the last ping to be echoed, or 0. It is only for show.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(max(0, c.roundTrip.Load())) }
+
+// Lag is how long a client's pings now wait in queues, here or at its node: how much longer the last round trip was than
+// the best, or how long the next echo is overdue. Each side may hold a ping or its echo for clientQuiet.
+func (c *Conn) Lag() time.Duration {
+	overdue := clock.Now() - time.Duration(c.echoed.Load()) - 2*clientQuiet
+	return max(c.RoundTrip(), overdue) - time.Duration(c.bestRoundTrip.Load())
+}
 
 // TakeWorstRoundTrip returns the longest round trip since it was last called, or 0 if there was none. That includes the time for
 // which the ping waited to be read, so it shows a peer that is paused or starved. Call it from Run's receive.

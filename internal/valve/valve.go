@@ -38,6 +38,10 @@ const RequestCost = 4 << 10
 // Cost is what a request with a body of the given size adds to a load.
 func Cost(bodyBytes int) int { return RequestCost + bodyBytes }
 
+// IsLarge reports whether a body of the given size takes so long to carry that a crowd of them can outlast their deadlines
+// before any valve has shut.
+func IsLarge(bodyBytes int) bool { return bodyBytes >= 64<<10 }
+
 // Valve guards one queue. Its owner adds up the Cost of the requests under way, which is the load.
 type Valve struct {
 	// Queued says that the owner queues a burst that is over the limit, so the limit need not be lifted for one.

@@ -1,6 +1,6 @@
 // The client's framed connections, against nodes that follow a script.
 
-import { equal, rejects } from "node:assert/strict";
+import { equal, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -33,12 +33,14 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
 /**
  * Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces.
  * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
+ * They hold their replies until so many requests have come. If they are behind, they then echo no pings.
  */
 async function twoNodes(
   t: TestContext,
-  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false },
+  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false, hold = 0, behind = false },
 ) {
-  const seen = { urls: [] as string[], greeted: 0, asked: 0 };
+  const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
+  const held: (() => void)[] = [];
   let lost: bigint | undefined;
   for (const addr of addrs) {
     const server = createServer((_, response) => {
@@ -57,14 +59,17 @@ async function twoNodes(
           if (message.$typeName === "berth.v1.Hello") {
             seen.greeted++;
             send(create(WelcomeSchema, { addr, shards: 1, nodes: ["first", "second"] }));
+            if (behind) send(create(StatusSchema, { leads: [1n] }));
           } else if (message.$typeName === "berth.v1.Ping") {
-            send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
+            if (!behind || seen.requests === 0) send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
           } else if (message.$typeName === "berth.v1.Request" && full) {
             lost ??= addr;
             if (lost === addr) client.terminate();
             else send(create(ReplySchema, { seq: message.seq, error: { code: "disk_full", endsDoubt: true } }));
           } else if (message.$typeName === "berth.v1.Request") {
-            send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces);
+            held.push(() => send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces));
+            seen.requests++;
+            if (seen.requests >= hold) for (const reply of held.splice(0)) reply();
           }
         }
       });
@@ -125,3 +130,25 @@ for (const [where, addrs, want] of [
     await rejects(multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 }), want);
   });
 }
+
+const upload = { ...call, body: new Uint8Array(512 << 10) };
+
+test("a crowd of large calls is not sent to a node that is behind", async (t) => {
+  const nodes = await twoNodes(t, { addrs: [1n], hold: Number.POSITIVE_INFINITY, behind: true });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  const calls = Array.from({ length: 64 }, () =>
+    multiplexer.send({ ...upload, timeout: 4000 }).catch((error) => error),
+  );
+  const refused = (await Promise.all(calls)).filter((error) => error?.code === "overloaded" && error.executed === "no");
+  ok(
+    refused.length >= 32 && nodes.requests <= 64 - refused.length,
+    `${nodes.requests} came, ${refused.length} refused`,
+  );
+});
+
+test("large calls to slow handlers are all sent", async (t) => {
+  const nodes = await twoNodes(t, { addrs: [1n], hold: 12 });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  const outcomes = await Promise.all(Array.from({ length: 12 }, () => multiplexer.send(upload)));
+  ok(outcomes.every((outcome) => outcome?.id === "id"));
+});

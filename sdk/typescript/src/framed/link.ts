@@ -104,6 +104,12 @@ export class Link {
     else if (this.node !== undefined) this.#flush();
   }
 
+  /** How long the node keeps pings waiting, or 0 if it leads nothing, and so is sent next to nothing. */
+  lag(time: number, others: readonly Link[]): number {
+    const leads = this.status?.leads.some((term) => term > 0n) && !this.#replacedBy(others);
+    return leads ? this.#pings.lag(time) : 0;
+  }
+
   close(): void {
     this.closed = true;
     this.#socket.terminate();

@@ -9,6 +9,7 @@ import { Budget } from "../retry/budget.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
 import { Op, type Reply } from "../wire/messages.js";
+import { LargeLimit, MIN_LARGE_BODY } from "./large-limit.js";
 import type { Link } from "./link.js";
 import { failure, type Intent, Plan, replyWith, type Step } from "./plan.js";
 import { Pool } from "./pool.js";
@@ -59,6 +60,8 @@ interface Pending {
   datacenters: number;
   /** Set while it waits between attempts. */
   timer: NodeJS.Timeout | undefined;
+  /** Whether it counts towards the limit on large calls. */
+  hasRoom: boolean;
 }
 
 export class Multiplexer implements Transport {
@@ -71,6 +74,13 @@ export class Multiplexer implements Transport {
   readonly #waiting = new Set<Pending>();
   /** By namespace and shard. */
   readonly #windows = new Map<string, Window[]>();
+  readonly #largeLimit = new LargeLimit();
+  /**
+   * The large calls that wait for room, oldest first, and when each is refused. A call waits only before its first attempt.
+   * So one that is refused here has done nothing, and one that fails over does not wait again.
+   */
+  readonly #largeQueue = new Map<Pending, number>();
+  #admitting = false;
   #count = 0;
   #lastSeq = 0;
   #lastUsed = 0;
@@ -102,6 +112,7 @@ export class Multiplexer implements Transport {
         link: undefined,
         datacenters: 0,
         timer: undefined,
+        hasRoom: false,
       };
       this.#lastUsed = time;
       this.#sweeper ??= this.#open();
@@ -113,8 +124,34 @@ export class Multiplexer implements Transport {
         if (signal.aborted) return pending.onAbort();
         signal.addEventListener("abort", pending.onAbort);
       }
-      this.#attempt(pending, time);
+      if (intent.body.length < MIN_LARGE_BODY) return this.#attempt(pending, time);
+      // With less than half of its time left it might time out at its actor, and that would turn a sure no into a maybe.
+      this.#largeQueue.set(pending, (time + pending.plan.deadline) / 2);
+      this.#admitLarge();
     });
+  }
+
+  /** Sends the large calls for which there is room. */
+  #admitLarge(): void {
+    if (this.#admitting) return; // a call may end as it starts, and the recursion would have no bound
+    this.#admitting = true;
+    for (const [pending, sendBy] of this.#largeQueue) {
+      if (pending.signal?.aborted) continue; // its listener is about to run
+      const time = now();
+      if (time >= sendBy) {
+        this.#refuseLarge(pending);
+        continue;
+      }
+      pending.hasRoom = this.#largeLimit.take(time, pending.intent.body.length);
+      if (!pending.hasRoom) break;
+      this.#largeQueue.delete(pending);
+      this.#attempt(pending, time);
+    }
+    this.#admitting = false;
+  }
+
+  #refuseLarge(pending: Pending): void {
+    this.#abandon(pending, "overloaded", "this client has too many large calls under way");
   }
 
   #open(): NodeJS.Timeout {
@@ -243,12 +280,20 @@ export class Multiplexer implements Transport {
     if (pending.onAbort) pending.signal?.removeEventListener("abort", pending.onAbort);
     this.#count--;
     if (this.#count === 0) this.#sweeper?.unref();
+    this.#largeQueue.delete(pending);
+    if (!pending.hasRoom) return;
+    pending.hasRoom = false;
+    this.#largeLimit.release(pending.intent.body.length);
+    this.#admitLarge();
   }
 
   #sweep(): void {
     const time = now();
     this.#pool.tick(time);
     this.#reconsider(time);
+    this.#largeLimit.review(time, this.#pool.lag(time));
+    for (const [pending, sendBy] of this.#largeQueue) if (time >= sendBy) this.#refuseLarge(pending);
+    this.#admitLarge();
     if (this.#count > 0 || time - this.#lastUsed < MAX_IDLE) return;
     clearInterval(this.#sweeper);
     this.#sweeper = undefined;

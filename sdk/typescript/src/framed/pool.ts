@@ -83,6 +83,12 @@ export class Pool {
     return this.#links.some((link) => link.usable(time));
   }
 
+  /** The longest that any node keeps pings waiting. */
+  lag(time: number): number {
+    if (!this.anyUsable(time)) return Number.POSITIVE_INFINITY;
+    return Math.max(0, ...this.#links.map((link) => link.lag(time, this.#links)));
+  }
+
   tick(time: number): void {
     for (const link of this.#links) link.tick(time, this.#links);
     for (const dialer of this.#dialers) if (!this.#holds(dialer)) dialer.link?.tick(time, this.#links);

@@ -6,6 +6,8 @@ import { type Encoder, MAX_FRAME_AGE, toMilliseconds, toNanoseconds } from "./fr
 import { type Ping, PingSchema } from "./messages.js";
 
 const PING_EVERY = 200;
+/** Each side may hold a client's ping, or its echo, for half of this. */
+const MAX_HELD = 500;
 
 export class Pings {
   /** Whatever is read next was sent after this. */
@@ -15,6 +17,8 @@ export class Pings {
   #pinged: bigint | undefined;
   /** When that was read. */
   #pingedAt = 0;
+  #roundTrip = 0;
+  #bestRoundTrip = Number.POSITIVE_INFINITY;
 
   /** The node says nothing until it has heard from us, which is after now. */
   constructor(now: number) {
@@ -27,6 +31,11 @@ export class Pings {
     return now - this.#echoed >= MAX_FRAME_AGE;
   }
 
+  /** How long a client's pings now wait in queues: how much longer the last round trip was than the best, or how long the next echo is overdue. */
+  lag(now: number): number {
+    return Math.max(this.#roundTrip, now - this.#echoed - MAX_HELD) - Math.min(this.#bestRoundTrip, this.#roundTrip);
+  }
+
   /** Adds a ping and an echo if they are due. An echo vouches for what follows it, so call this just before writing. */
   addTo(encoder: Encoder, now: number): void {
     if (now - this.#lastPing < PING_EVERY) return;
@@ -37,7 +46,12 @@ export class Pings {
   }
 
   received(ping: Ping, now: number): void {
-    if (ping.echo) this.#echoed = Math.min(toMilliseconds(ping.sentAt), now);
-    else [this.#pinged, this.#pingedAt] = [ping.sentAt, now];
+    if (!ping.echo) {
+      [this.#pinged, this.#pingedAt] = [ping.sentAt, now];
+      return;
+    }
+    this.#echoed = Math.min(toMilliseconds(ping.sentAt), now);
+    this.#roundTrip = Math.max(now - this.#echoed - toMilliseconds(ping.held), 0);
+    this.#bestRoundTrip = Math.min(this.#bestRoundTrip, this.#roundTrip);
   }
 }
