@@ -20,6 +20,7 @@ const (
 type LargeLimit struct {
 	load      int
 	doublings int
+	lagged    bool // in the round before this one
 
 	began time.Duration // the round
 	peak  int           // of the load in it
@@ -53,8 +54,9 @@ func (l *LargeLimit) Review(now, lag time.Duration) {
 	switch {
 	case l.lag >= maxLag || l.peak < l.limit()/2:
 		l.doublings = max(l.doublings-1, 0)
-	case l.peak >= l.limit():
+	case l.peak >= l.limit() && !l.lagged: // a starved machine has a prompt round now and then
 		l.doublings++
 	}
+	l.lagged = l.lag >= maxLag
 	l.began, l.peak, l.lag = now, l.load, 0
 }

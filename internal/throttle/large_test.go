@@ -28,6 +28,7 @@ func TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp(t *testing.T) {
 	}
 	round(time.Second, 4)
 	round(0, 4)
+	round(0, 4)
 	round(0, 8)
 	round(0, 16)
 	round(maxLag, 32)

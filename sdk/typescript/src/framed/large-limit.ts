@@ -17,6 +17,8 @@ export class LargeLimit {
   #began = 0;
   #peak = 0;
   #lag = 0;
+  /** Whether the nodes lagged in the round before. A starved machine has a prompt round now and then. */
+  #lagged = false;
 
   /** Reports whether there is room for a call, and if so counts it until `release`. */
   take(now: number, bodyBytes: number): boolean {
@@ -37,7 +39,8 @@ export class LargeLimit {
     this.#lag = Math.max(this.#lag, lag);
     if (now - this.#began < ROUND) return;
     if (this.#lag >= MAX_LAG || this.#peak < this.#limit / 2) this.#limit = Math.max(this.#limit / 2, MIN_LIMIT);
-    else if (this.#peak >= this.#limit) this.#limit *= 2;
+    else if (this.#peak >= this.#limit && !this.#lagged) this.#limit *= 2;
+    this.#lagged = this.#lag >= MAX_LAG;
     [this.#began, this.#peak, this.#lag] = [now, this.#load, 0];
   }
 }
