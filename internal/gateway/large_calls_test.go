@@ -5,12 +5,21 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
+func TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused(t *testing.T) { serveLargeCalls(t, 64) }
+
+// These are more than the way can carry in time, even with no repeats, and they all come before any reply can shut a valve.
+func TestMoreLargeCallsThanCanBeServedInTimeAreRefused(t *testing.T) {
+	knownbug.Expect(t, "large-calls-crowd-out-work")
+	serveLargeCalls(t, 96)
+}
+
 // The way to the host carries seven large calls a second. Each writer calls again as soon as it has any answer.
-func TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused(t *testing.T) {
-	const writers, each, span = 64, time.Second / 7, 4 * wire.MaxTimeout
+func serveLargeCalls(t *testing.T, writers int) {
+	const each, span = time.Second / 7, 4 * wire.MaxTimeout
 	var (
 		c     = newCrowd(t)
 		body  = make([]byte, 512<<10)
