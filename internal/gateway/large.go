@@ -48,9 +48,9 @@ func (g *Gateway) checkRoute(r *request) bool {
 	})
 }
 
-// onRouteChecked repeats a call at once, unless its actor still runs where the call was sent.
+// onRouteChecked repeats a call at once, unless the generation that it was sent to still runs.
 func (g *Gateway) onRouteChecked(r *request, m *wire.Answer) {
-	if m.Error != nil || m.Binding.GetId() != r.id || wire.Addr(m.Host) != r.to || m.Generation != r.generation {
+	if m.Error != nil || m.Binding.GetId() != r.id || m.Generation != r.generation {
 		g.again(r)
 	}
 }

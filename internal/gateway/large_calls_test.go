@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
@@ -27,11 +26,7 @@ func serveLargeCalls(t *testing.T, writers int) {
 		made  int
 		way   []wire.Frame
 		codes = map[string]int{}
-		hosts = map[string]wire.Addr{} // of the actors that are awake
 	)
-	for actor := range crowdSize {
-		hosts[callOf(actor).Key] = []wire.Addr{host1, host2}[actor%2]
-	}
 	for end := c.now + span; c.now < end; {
 		for range idle {
 			idle, made = idle-1, made+1
@@ -43,7 +38,7 @@ func serveLargeCalls(t *testing.T, writers int) {
 			for _, f := range c.take() {
 				switch m := f.Body.(type) {
 				case *wire.Ask:
-					answer := runs(x, cmp.Or(hosts[m.Key], host1), 1)
+					answer := runs(x, host1, 1)
 					answer.Seq = m.Seq
 					c.g.Receive(c.now, wire.Frame{From: f.To, Body: answer})
 				case *wire.Request:
