@@ -1,26 +1,44 @@
 # On a starved machine, a crowd of large calls gets little done and times out
 
-**This bug is open.**
+**This bug is fixed for the calls of one Go or Node.js client. It is open for many clients together, and for callers over HTTP.**
 
-**How it shows.** `TestNodesKeepToTheirMemoryBudget` once had fewer than 100 of its writes of 512 KiB answered in 90 s, at a load average of 140.
-It does so again if it runs under the race detector, and its three nodes, its host and its client are held to one core once they have started.
-There, 8 writers got 283 writes answered in 40 s. The test's 200 writers got 7 in one run and 36 in another, and the rest timed out, mostly in doubt. None was refused as `overloaded` in the first.
+**How it showed.** CI found it: `TestNodesKeepToTheirMemoryBudget` sometimes had fewer than 100 of its writes of 512 KiB answered in 90 s.
+It did so again under the race detector, with its three nodes, its host and its client held to one core once they had started. Nearly all calls timed out, in doubt.
 
-**Cause.** The writers send 100 MiB at once, which is more than the machine can handle before their deadlines. A gateway sends each unanswered call to its host again every second, body and all, and those copies queue ahead of new calls.
-It stops that once a valve has shut, but a valve needs several replies for each round, and few calls are answered. Nothing tells the client to send less, so its requests also grow stale on their way to the node.
-The bound on Saves that wait to commit is not the cause, since [one host cannot reach it](bug-dropped-save-starves.md).
+**Cause.** The 200 writers sent 100 MiB at once, which is more than the machine could carry before their deadlines. A valve needs several replies for each round, and so does a client's window. Few calls were answered, so nothing held the client back.
+Its pings queued behind the bodies, it took nodes for frozen, and it sent the bodies again. In 40 s, for 31 answered writes, we counted these large frames:
 
-**What was tried.** Each figure is the writes that were answered in 40 s in one run, on a machine that had other work, so they are only a guide.
+| From | Frames | Of which repeats of an attempt in doubt, or of a Save |
+|---|---|---|
+| The client | 1,111 | 284 |
+| Gateways, to the host | 363 | 140 |
+| The host's Saves | 260 | 94 |
 
-| Change | Writes |
-|---|---|
-| None | 7, 36 |
-| The client queues 1 MiB for a node, and not 48 | 16 |
-| A large call is repeated after 5 s | 41 |
-| A large call is never repeated | 75 |
-| It is never repeated, and the client queues 1 MiB | 65 |
+So the gateway's repeats, which we first blamed, were the smaller part. Never repeating had given 75 writes, and a smaller queue for each of the client's connections 16.
 
-None was kept. The repeat is also how a home hears of a silent host, so waiting longer would delay those calls' failover past the promised 1.3 s, and never repeating would lose a call whose frame was dropped.
-The next thing to try is to tell the home each second, but send the body again only to another generation or over another connection. The client would also need a limit on large calls before it has had any reply.
+**Fix.**
 
-**Test.** `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused`, in `internal/gateway`, is expected to fail. It has only the gateway's part: 63 of a possible 280 calls are served, and 197 time out. It passes if large calls are never repeated.
+- A client limits the bytes of its calls of 64 KiB or more, from 4 MiB up (`throttle/large.go`). A fixed limit would take slow handlers for overload. So it doubles every half second while it is reached and the nodes echo pings within 100 ms of their best, and halves when they do not.
+  A call waits only before its first attempt, and is refused as `overloaded`, not executed, after half of its time. So failover never waits for room.
+- A gateway still tells the home each second of a large call that is unanswered, but keeps the body back while the call is probably behind others (`gateway/large.go`). It repeats the call when the home names another generation or recalls the host,
+  when a later large call is answered, or when none has been for a second per MiB on that way, or for half of the call's time.
+
+Each figure is one run of that test's first 40 s, under the race detector, on a machine with much other work.
+
+| Cores | Writes before | In doubt | Writes after | In doubt |
+|---|---|---|---|---|
+| 1 | 31, 36 | 590, 576 | 248 | 38 in the whole test |
+| 2 | 217, 295 | 552, 546 | 479, 495 | 0, 2 |
+
+On one core the first 100 writes now take 15 s of the 90 allowed, and all 800 take 173 s of 270.
+
+**Cost.** A burst of large calls to slow handlers is spread out: 16 MiB are under way after a second, and 64 MiB after two. While a node that leads shards lags, or the client's own process does, only 4 MiB are.
+Calls that wait for a dead host hold room, so other large calls may wait for the limit to double. With no node in reach, those that wait are refused as `overloaded`, and not as `unavailable`.
+If a whole crowd's frames or replies are dropped, the calls are repeated after up to half of their time, and not after a second.
+
+**Tests.** `TestACrowdOfLargeCallsIsNotSentToANodeThatIsBehind` and `TestLargeCallsToSlowHandlersAreAllSent` in `client`, and their likes in `framed.test.ts`. `TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp` in `internal/throttle`.
+`TestLargeCallsAreRepeatedOnlyForAReason` and `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` in `internal/gateway`. The last had 63 calls served, and now has 281. Its leader names one host for the actors of two, which makes repeats do more harm: with two, it had 233.
+
+**What is open.** Nothing limits a first wave from many callers. With a client for each of the 200 writers no write was answered in 40 s, and over HTTP 5 were. The callers shared the one core, and few requests even reached a gateway, so a limit there would not have been enough.
+The next thing to try is for a node to read only so many large bodies at a time. A gateway also still repeats a large call to a home abroad every 2.5 s.
+`TestMoreLargeCallsThanCanBeServedInTimeAreRefused`, in `internal/gateway`, is expected to fail: 247 calls are served, and 34 time out.

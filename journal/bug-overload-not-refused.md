@@ -52,7 +52,7 @@ In the surge the generator itself ran up to 3.7 s late, and that counts in each 
 A second run of `agents.json`, at scale 0.085, was past it, and **422,131 of its 2.3 million timed operations timed out,** while 45,410 were refused. Nothing hung, the promises held, the sweep had no failure, and no node took more than 576 MiB.
 The generator shared the five cores and fell the whole 10 s behind, so it sent many operations with little or no time left. The run therefore cannot show whether the nodes would have refused them in time. That needs a generator with cores of its own.
 
-[A crowd of large calls on a starved machine](bug-large-calls-crowd-out-work.md) still times out.
+[A crowd of large calls on a starved machine](bug-large-calls-crowd-out-work.md) still times out, if it comes from many clients.
 
 ## What a second check found
 
