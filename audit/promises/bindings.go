@@ -29,6 +29,14 @@ func (v *verdict) fail(item, why string, witnesses ...*Attempt) {
 	v.failAt(item, last, why)
 }
 
+// contradict reports a violation that nothing excuses.
+func (v *verdict) contradict(item, why string, witnesses ...*Attempt) {
+	for _, a := range witnesses {
+		why += "\n      " + a.String()
+	}
+	v.broken[item] = append(v.broken[item], why)
+}
+
 // when dates an answer by its request, unless a false vouch came between them.
 func (v *verdict) when(sent, done T) T { return max(sent, min(done, v.Lie[0]+1)) }
 
@@ -81,7 +89,7 @@ func check(r *Record) *verdict {
 	v.answers()
 	keys := groupBy(r.Attempts, func(a *Attempt) (string, bool) { return a.Key, true })
 	for _, all := range keys {
-		lives := v.register(all)
+		lives := v.bindings(all)
 		v.localLookups(all, lives)
 		v.minority(all)
 		v.moves(all)
@@ -99,6 +107,41 @@ type life struct {
 	first, last *Attempt
 	destroyed   *Attempt // the first acknowledgement
 	doomed      T        // when the first destroy that may have ended it was sent
+}
+
+// misled says whether an answer may rest on a false vouch. It came after that word, to a request from before a witness was in reach,
+// and from the datacenter that was vouched for. Others can pass on its answers only once the cut has ended, and an error does not say whose it is.
+func (v *verdict) misled(a *Attempt) bool {
+	if v.Lie[0] == 0 || a.Done <= v.Lie[0] || a.Sent >= v.Lie[1] {
+		return false
+	}
+	if a.ok() && a.call() && (a.Reply.At <= v.Lie[0] || v.Lost[a.Home] == 0) { // its handler ran before the word, or somewhere else
+		return false
+	}
+	healed := v.during(a.Done, a.Done, func(f *Fault) bool { return f.Verb == "cut" }) == nil
+	return v.Lost[a.DC] != 0 || healed && (!a.ok() || v.Lost[a.Home] != 0)
+}
+
+// bindings checks one key as if the answers that rest on a false vouch had never arrived. What those answers contradict is only noted.
+func (v *verdict) bindings(all []*Attempt) map[string]*life {
+	if !slices.ContainsFunc(all, v.misled) {
+		return v.register(all)
+	}
+	trusted := slices.Clone(all)
+	for i, a := range all {
+		if v.misled(a) && (a.ok() || a.Code == "not_found" || a.Code == "stale_actor") {
+			unanswered := *a
+			unanswered.Outcome, unanswered.Code, trusted[i] = "maybe", "(no answer)", &unanswered
+		}
+	}
+	v.register(trusted)
+	whole := &verdict{Record: v.Record, ops: v.ops, broken: map[string][]string{}, counts: map[string]int{}}
+	lives := whole.register(all)
+	for item, found := range whole.broken {
+		note := "(" + item + ",false-vouch)"
+		v.broken[note] = append(v.broken[note], found...)
+	}
+	return lives
 }
 
 // register checks that one key is linearizable as a register of none or an ID. As IDs are never
@@ -131,7 +174,7 @@ func (v *verdict) register(all []*Attempt) map[string]*life {
 				}
 			}
 			if a.Pin != "" && a.Pin != a.ID {
-				v.fail("E9", "a pinned request reached another actor", a)
+				v.contradict("E9", "a pinned request reached another actor", a)
 			}
 		case a.Code == "not_found" && a.Pin == "":
 			nones = append(nones, a)
@@ -149,7 +192,7 @@ func (v *verdict) register(all []*Attempt) map[string]*life {
 		}
 		if l.destroyed != nil {
 			if v.counts["destroys acknowledged"]++; l.until > l.destroyed.Done {
-				v.fail(map[bool]string{true: "X7", false: "X8"}[l.last.call()], "an ID answered after its destroy", l.destroyed, l.last)
+				v.contradict(map[bool]string{true: "X7", false: "X8"}[l.last.call()], "an ID answered after its destroy", l.destroyed, l.last)
 			}
 		}
 		l.until = max(l.until, l.doomed)
@@ -161,8 +204,7 @@ func (v *verdict) register(all []*Attempt) map[string]*life {
 		for j, m := range order {
 			switch {
 			case j > i && m.by < l.until && l.by < m.until:
-				at := min(l.last.Sent, m.last.Sent)
-				v.failAt("K1", max(at, m.first.Sent), fmt.Sprintf("two actors for one key\n      %v\n      %v\n      %v\n      %v", l.first, l.last, m.first, m.last))
+				v.contradict("K1", "two actors for one key", l.first, l.last, m.first, m.last)
 			case j != i && l.by < m.until:
 				ended = min(ended, m.by)
 			case j != i && m.by < l.until:
@@ -172,8 +214,7 @@ func (v *verdict) register(all []*Attempt) map[string]*life {
 		for _, a := range nones {
 			if l.by < a.Sent {
 				if ended = min(ended, a.Done); a.Done < l.until {
-					v.failAt(map[bool]string{true: "A1", false: "K8"}[l.until == never], v.either(v.when(a.Sent, a.Done), l.last.Sent),
-						fmt.Sprintf("no actor was found while one lived\n      %v\n      %v\n      %v", l.first, a, l.last))
+					v.contradict(map[bool]string{true: "A1", false: "K8"}[l.until == never], "no actor was found while one lived", l.first, a, l.last)
 				}
 			}
 		}
@@ -181,7 +222,7 @@ func (v *verdict) register(all []*Attempt) map[string]*life {
 			k := slices.IndexFunc(unsure, func(d *Attempt) bool { return d.Pin == l.first.ID && d.Sent < ended })
 			if k < 0 {
 				if k = slices.IndexFunc(unsure, func(d *Attempt) bool { return d.Pin == "" && d.Sent < ended }); k < 0 {
-					v.fail("A1", "an actor ended with no destroy left to account for it", l.first, l.last)
+					v.contradict("A1", "an actor ended with no destroy left to account for it", l.first, l.last)
 					continue
 				}
 			}
@@ -193,7 +234,7 @@ func (v *verdict) register(all []*Attempt) map[string]*life {
 	}
 	for _, a := range all {
 		if l := lives[a.Pin]; l != nil && (a.Code == "stale_actor" || a.Code == "not_found") && a.Sent > l.by && a.Done < l.until {
-			v.failAt("A1", v.either(v.when(a.Sent, a.Done), l.last.Sent), fmt.Sprintf("a live actor was called dead\n      %v\n      %v", a, l.last))
+			v.contradict("A1", "a live actor was called dead", a, l.last)
 		}
 	}
 	return lives
@@ -217,9 +258,9 @@ func (v *verdict) creator(all []*Attempt, l *life, earliest T) {
 	case abandoned != nil:
 		v.counts["keys revived after a destroy by a request that had failed"]++
 	case refused != nil:
-		v.fail(map[bool]string{true: "E10", false: "K6"}[refused.Code == expired], "only a refused request can have created this actor", refused, l.first)
+		v.contradict(map[bool]string{true: "E10", false: "K6"}[refused.Code == expired], "only a refused request can have created this actor", refused, l.first)
 	default:
-		v.fail("K6", "nothing that was still under way asked for this actor", l.first)
+		v.contradict("K6", "nothing that was still under way asked for this actor", l.first)
 	}
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -174,6 +175,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"W6", "a part was skipped", func(r *Record, a []*Attempt) { a[2].Kind = "stream"; a[2].events("data: q 0\n\ndata: q 2\n\n") }},
 		{"H1", "an inner call was saved twice", func(r *Record, a []*Attempt) { write(r, "u").Op, write(r, "v").Op = -1, -1 }},
 		{"E13", "a call that was answered by a read wrote later", func(r *Record, a []*Attempt) { write(r, "u").Op = a[11].Op }},
+		{"E13", "a first try wrote after its repeat had been answered by a read", func(r *Record, a []*Attempt) {
+			a[9].Op, a[9].Reply.Op, a[9].Try, a[4].Try = a[4].Op, a[4].Op, "first", "repeat"
+		}},
 		{"H6", "a batch got the reply to a shorter one", func(r *Record, a []*Attempt) {
 			e := write(r, "s")
 			e.What, e.Batch, e.Inner = "flush", []int64{1, 2}, &Exec{Batch: []int64{1}}
@@ -202,6 +206,70 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		c.doctor(r, r.Attempts)
 		if v := check(r); v.broken[c.item] == nil {
 			t.Errorf("%s: %s held; %v broke", c.name, c.item, slices.Collect(maps.Keys(v.broken)))
+		}
+	}
+}
+
+// In these stories the datacenter y is cut off from 20 s to 30 s, and is falsely vouched for at 22 s. The actor A was destroyed at 7 s, and B took its key.
+func TestAFalseVouchExplainsOnlyItsOwnAnswers(t *testing.T) {
+	answer := func(dc, id, home string, sent, done T) *Attempt {
+		a := &Attempt{Order: Order{Op: int64(sent)}, Kind: "auth", Key: "a/k", DC: dc, Sent: sent, Done: done, Outcome: "ok", ID: id, Home: home}
+		if id == "" {
+			a.Outcome, a.Code = "no", "not_found"
+		}
+		return a
+	}
+	ranAt := func(at T, a *Attempt) *Attempt { a.Kind, a.Pin, a.Reply = "get", a.ID, &Exec{At: at}; return a }
+	dead := func(dc, id string, sent T) *Attempt {
+		a := answer(dc, "", "", sent, sent+ms)
+		a.Kind, a.Pin, a.Code = "get", id, "stale_actor"
+		return a
+	}
+	for _, c := range []struct {
+		name, want string
+		answers    []*Attempt
+	}{
+		{"A is back, and B was last seen before the vouch", "", []*Attempt{answer("y", "A", "y", 23*sec, 24*sec)}},
+		{"A answers a call that was sent before the vouch", "", []*Attempt{dead("x", "A", 15*sec), ranAt(23*sec, answer("y", "A", "y", 21*sec, 24*sec))}},
+		{"A answers another datacenter just after the heal", "", []*Attempt{answer("x", "A", "y", 30*sec, 31*sec)}},
+		{"y does not know B", "", []*Attempt{answer("y", "", "", 23*sec, 24*sec), dead("y", "B", 25*sec)}},
+
+		{"A is back before the vouch", "K1", []*Attempt{answer("y", "A", "y", 20*sec, 21*sec)}},
+		{"A ran before the vouch, and answered after it", "K1", []*Attempt{ranAt(21*sec, answer("y", "A", "y", 21*sec, 24*sec))}},
+		{"A stays once a witness is in reach", "K1", []*Attempt{answer("x", "B", "x", 23*sec, 24*sec), answer("y", "A", "y", 39*sec, 40*sec)}},
+		{"A is back beyond the cut", "K1", []*Attempt{answer("x", "A", "y", 23*sec, 24*sec), answer("x", "B", "x", 25*sec, 26*sec)}},
+		{"A is back in another home", "X8", []*Attempt{answer("x", "A", "x", 31*sec, 32*sec)}},
+		{"B is unknown beyond the cut", "A1", []*Attempt{answer("x", "", "", 23*sec, 24*sec)}},
+		{"B is called dead beyond the cut", "A1", []*Attempt{dead("x", "B", 23*sec)}},
+		{"B was last seen after the vouch, and is gone for good", "A1", []*Attempt{answer("y", "B", "x", 31*sec, 32*sec), answer("x", "", "", 50*sec, 51*sec)}},
+	} {
+		r := sound()
+		r.Attempts, r.Phases, r.Listings, r.Quiet = append(r.Attempts[:10], c.answers...), nil, nil, 0
+		r.Lost["y"], r.Lie, r.Faults = 20*sec, [2]T{22 * sec, 38 * sec}, []*Fault{{"cut", "links", 20 * sec, 30 * sec}}
+		v := &verdict{Record: r, broken: map[string][]string{}, counts: map[string]int{}}
+		v.ops = groupBy(r.Attempts, func(a *Attempt) (int64, bool) { return a.Op, true })
+		v.bindings(r.Attempts)
+		found := slices.Sorted(maps.Keys(v.broken))
+		onlyNotes := len(found) > 0 && !slices.ContainsFunc(found, func(item string) bool { return item[0] != '(' })
+		if c.want == "" && !onlyNotes || c.want != "" && v.broken[c.want] == nil {
+			t.Errorf("%s: want %s, and got %v", c.name, cmp.Or(c.want, "only notes"), found)
+		}
+	}
+}
+
+// A second copy answers with the generation 900 after a false vouch. The true one, last seen with 2, is rescheduled once a witness is in reach.
+func TestEachCopyIsHeldToItsOwnGenerations(t *testing.T) {
+	for gen, outlived := range map[uint64]bool{2: true, 3: false, 900: true} {
+		r := sound()
+		r.Lost["x"], r.Lie = 20*sec, [2]T{22 * sec, 38 * sec}
+		r.Attempts, r.Execs = append(r.Attempts[:6],
+			&Attempt{Order: Order{Op: 20}, Kind: "get", Key: "a/k", DC: "x", Sent: 23 * sec, Done: 24 * sec, Outcome: "ok", ID: "A", Home: "x",
+				Reply: &Exec{At: 23 * sec, Op: 20, What: "get", ID: "A", Key: "a/k", Gen: 900, Parent: "q", Head: "q"}},
+			&Attempt{Order: Order{Op: 21}, Kind: "reschedule", Key: "a/k", DC: "y", Sent: 40 * sec, Done: 41 * sec, Outcome: "ok", ID: "A", Home: "y"},
+		), append(r.Execs[:3], &Exec{At: 23 * sec, What: "get", ID: "A", Key: "a/k", Gen: 900, Pid: 900, Parent: "q", Head: "q"},
+			&Exec{At: 43 * sec, Turn: 43 * sec, What: "get", ID: "A", Key: "a/k", Gen: gen, Pid: int(gen), Parent: "q", Head: "q"})
+		if got := check(r).broken["X6"]; (got != nil) != outlived {
+			t.Errorf("a run of the generation %d after the reschedule: X6 has %q", gen, got)
 		}
 	}
 }

@@ -190,3 +190,71 @@ func (r *run) repeatedDestroy(i int, dc string, meanwhile func()) {
 		r.saw("E8", "%s had the actor %q before a destroy of its last was repeated, and then %q", key, before, after)
 	}
 }
+
+// oldHosts takes a deploy back, so that every host is too old for the actors that it had woken. Those may not run, nor be destroyed without their hook.
+func oldHosts(r *run, _ T) {
+	o := r.shuffled()
+	dc, all := o[0], upTo(20)
+	of := func(kind string, i int) Attempt {
+		return Attempt{Kind: kind, Class: "deploy", Key: fmt.Sprint("h/deployed-", i), DC: dc}
+	}
+	deploy := func(version int64) {
+		r.phase(Phase{Name: fmt.Sprint("hosts of version ", version)}, 2*sec, func() {
+			r.version.Store(version)
+			r.do("kill", hostsOf(dc)...)
+			r.do("start", hostsOf(dc)...)
+			each(hostsOf(dc), r.awaitHost)
+		})
+	}
+	deploy(2)
+	each(all, func(i int) { r.insist("R8", patience, of("add", i)) })
+	time.Sleep(2 * sec) // they fall asleep
+	deploy(1)
+	destroyed := make([]bool, len(all))
+	each(all, func(i int) {
+		if i%2 == 0 {
+			r.send(of("add", i))
+		}
+		a := of("destroy", i)
+		a.DC, a.Pin, a.Node = o[i%len(o)], r.idOf(a.Key), viaSDK(0.5)
+		destroyed[i] = r.send(a).ok()
+	})
+	deploy(2)
+	each(all, func(i int) {
+		if !destroyed[i] {
+			r.insist("R8", patience, of("destroy", i))
+		}
+		if key := of("", i).Key; r.ran(key, "destroy") == nil {
+			r.saw("H2", "%s was destroyed without its hook, though hosts were alive", key)
+		}
+	})
+}
+
+// poisonStream opens a stream that kills its host after a part, again and again. A supervisor starts each host again.
+func poisonStream(r *run, _ T) {
+	dc, dead := r.begin(1)[0], 0
+	r.phase(Phase{Name: "a stream kills its hosts"}, 0, nil)
+	for range 5 {
+		for _, name := range hostsOf(dc) {
+			h, _ := r.hosts.Load(name)
+			h.(*host).doomed.Store(true)
+		}
+		r.ask(r.pickNode(dc, false), "", "POST", actorsPath+"a/apart-poison/call/stream", `{"Seq":2,"Fails":true}`, "Accept", "text/event-stream")
+		time.Sleep(200 * ms)
+		for _, name := range hostsOf(dc) {
+			h, _ := r.hosts.Load(name)
+			select {
+			case <-h.(*host).ended:
+				dead++
+				r.note("poison", name, 0)
+				r.do("start", name)
+			default:
+			}
+		}
+		time.Sleep(3 * sec)
+	}
+	if dead > 2 {
+		r.saw("H4", "a stream that was opened five times killed %d hosts", dead)
+	}
+	r.heal("poison", "R8", nil)
+}

@@ -321,14 +321,22 @@ func (h *history) generations() {
 	}
 	for _, m := range restarts {
 		h.counts["reschedules and keyed moves acknowledged"]++
-		var before uint64
+		// A false vouch may run a second copy, whose generations are far above the true one's. That is for X4 to judge:
+		// a generation that is lower only than such a copy's is an earlier one if it had already run.
+		var before, ofAnyCopy uint64
 		for _, a := range calls {
 			if a.Done < h.opSent(m) {
-				before = max(before, a.Reply.Gen)
+				if ofAnyCopy = max(ofAnyCopy, a.Reply.Gen); !h.misled(a) {
+					before = max(before, a.Reply.Gen)
+				}
 			}
 		}
+		hadRun := map[uint64]bool{}
 		for _, e := range h.execs {
-			if e.At > m.Done && e.Gen <= before {
+			if e.At < h.opSent(m) {
+				hadRun[e.Gen] = true
+			}
+			if e.At > m.Done && (e.Gen <= before || e.Gen <= ofAnyCopy && hadRun[e.Gen]) {
 				late("X6", e, m.Done, "a generation outlived "+m.String())
 				break
 			}
@@ -504,6 +512,15 @@ func (v *verdict) socket(s *Socket, all []*Attempt) {
 	}
 }
 
+// answeredByARead says whether a run that wrote nothing gave a call its one outcome. Requests are one call only if each has a Berth-Attempt.
+func answeredByARead(all []*Attempt) bool {
+	read := func(a *Attempt) bool { return a.Reply != nil && a.Reply.What == "get" }
+	if slices.ContainsFunc(all, func(a *Attempt) bool { return a.Try == "" }) {
+		return len(all) == 1 && read(all[0])
+	}
+	return slices.ContainsFunc(all, func(a *Attempt) bool { return a.Try == "repeat" && read(a) })
+}
+
 // once checks which requests' writes were saved.
 func (v *verdict) once(saved map[int64][]*Exec) {
 	runs := groupBy(v.Execs, func(e *Exec) (int64, bool) { return e.Op, e.Op != 0 })
@@ -516,7 +533,7 @@ func (v *verdict) once(saved map[int64][]*Exec) {
 			v.fail("D9", "a failed handler's write was saved", all...)
 		} else if op > 0 && writes[0].What == "unsavable" {
 			v.fail("D12", "a state that JSON cannot keep was saved", all...)
-		} else if op > 0 && len(all) == 1 && all[0].Reply != nil && all[0].Reply.What == "get" {
+		} else if op > 0 && answeredByARead(all) {
 			v.fail("E13", "a call was answered by a run that wrote nothing, and another run's write was saved: "+writes[0].String(), all...)
 		} else if op > 0 && !slices.ContainsFunc(all, func(b *Attempt) bool { return b.Outcome != "no" }) {
 			v.fail(map[bool]string{true: "E10", false: "E2"}[all[0].Code == expired], "a refused write was saved: "+writes[0].String(), all...)

@@ -223,3 +223,18 @@ func fullLocks(r *run, _ T) {
 	each(upTo(documents), func(i int) { r.insist("R11", patience, document("destroy", "a", dc, i)) })
 	r.awaitRoom(dc)
 }
+
+// fullWake reads sleeping actors on full disks. Their hook for waking writes, and the reads must be served all the same.
+func fullWake(r *run, _ T) {
+	r.probes()
+	dc := r.shuffled()[0]
+	r.fill(dc, "v")
+	r.phase(Phase{Name: "full disks: hooks for waking write"}, 0, nil)
+	for i := range documents {
+		if a := r.send(document("get", "v", dc, i)); a.foundDiskFull() {
+			r.saw("R11", "a full disk stopped this: %v", a)
+		}
+	}
+	each(upTo(documents), func(i int) { r.insist("R11", patience, document("destroy", "v", dc, i)) })
+	r.awaitRoom(dc)
+}

@@ -65,6 +65,9 @@ func main() {
 	if *scenario == "blinks" {
 		os.Setenv("AUDIT_LIMIT_MS", "700")
 	}
+	if *scenario == "browser" {
+		os.Setenv("AUDIT_BROWSER", "1")
+	}
 	if *scenario == "rebuild" { // dead nodes' replicas move within seconds
 		nodesPerDC, rebuildAfter = 4, "2s"
 	}

@@ -277,3 +277,26 @@ func afresh(r *run, d T) {
 		}
 	})
 }
+
+// backupsAtOnce has eight backups read the same large actors at once, while those are written to. Each must succeed the first time.
+func backupsAtOnce(r *run, _ T) {
+	dc := r.begin(0)[0]
+	large := func(i int) Attempt {
+		return Attempt{Order: Order{Fat: 500_000}, Kind: "add", Class: "large", Key: fmt.Sprint("a/large-", i), DC: dc}
+	}
+	each(upTo(3), func(i int) {
+		for range 12 {
+			r.insist("R8", patience, large(i))
+		}
+	})
+	r.every(2, func() { r.send(large(rand.N(3))) })
+	r.phase(Phase{Name: "eight backups at once", Owed: "B1"}, 0, nil)
+	each(upTo(8), func(i int) {
+		file := fmt.Sprint(r.dir, "/", i, ".backup")
+		if _, err := r.cli("backup", "take", file, "--dc", dc, "--rate", "4"); err != nil {
+			r.saw("B3", "a backup failed, though no fault disturbed it: %v", err)
+		} else if _, err := r.cli("backup", "verify", file); err != nil {
+			r.saw("B2", "%v", err)
+		}
+	})
+}

@@ -35,7 +35,7 @@ type Order struct {
 	Work, In       T      `json:",omitempty"` // how long the handler takes; when an alarm is due
 	Name, Relation string `json:",omitempty"` // an alarm's or a socket's; the key that a relay calls, or those that a chain calls in turn
 	Noise          int    `json:",omitempty"` // random bytes to keep in the state
-	Fails          bool   `json:",omitempty"` // the hook fails for this message
+	Fails          bool   `json:",omitempty"` // the hook fails for this message, or this stream kills its host
 }
 
 // An Attempt is one HTTP request, or one request of the Go client. Repeats under one Idempotency-Key share an Op.
@@ -48,6 +48,7 @@ type Attempt struct {
 	Place           string `json:",omitempty"` // the home that a create asks for
 	Keyed, NoCreate bool   `json:",omitempty"`
 	Reuses          int64  `json:",omitempty"` // the Op whose Idempotency-Key it misuses
+	Try             string `json:",omitempty"` // its Berth-Attempt
 	Timeout         T      `json:",omitempty"`
 	DC, Node        string // Node is "sdk" for the Go client
 	Sent, Wrote     T

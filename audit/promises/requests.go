@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -234,4 +235,107 @@ func (r *run) lateSends(dc string) {
 			r.saw("W2", "after %s and a late send, the socket to %s got %q, and ended with %d", meanwhile, key, heard, code)
 		}
 	})
+}
+
+// browser has the TypeScript client run as in a browser, which sends some requests twice. Its callers race for locks, and with destroys, while nodes are upset.
+func browser(r *run, d T) {
+	how := r.variant("calls and changes", "streams too")
+	if !r.rec.TypeScript {
+		must(errors.New("only the TypeScript client runs in a browser"))
+	}
+	o := r.begin(2)
+	page := func(kind, key string) Attempt {
+		return Attempt{Kind: kind, Class: "browser", Key: key, DC: r.somewhere(), Node: "sdk"}
+	}
+	r.every(60, func() { r.send(page(pick([]string{"take", "take", "release"}), fmt.Sprint("a/lock-", rand.N(8)))) })
+	r.every(50, func() {
+		a := page(pick([]string{"add", "add", "add", "add", "add", "create", "destroy", "move", "reschedule"}), fmt.Sprint("b/page-", rand.N(12)))
+		a.To = pick(o[:2])
+		r.send(a)
+	})
+	if strings.HasPrefix(how, "streams") {
+		r.every(5, func() {
+			a := page("stream", fmt.Sprint("a/stream-", rand.N(8)))
+			a.Seq = 2
+			r.send(a)
+		})
+	}
+	r.phase(Phase{Name: "a browser sends " + how + " twice"}, 0, nil)
+	r.overlap(d, 4*sec, func() (string, func()) { return r.upset(o[r.rng.IntN(2)]) })
+	r.heal("browser", "R8", nil)
+}
+
+// lostFences has first attempts held up, while their repeats are answered. The disks then go back to before those answers.
+// The first attempts arrive as the shards begin to serve again.
+func lostFences(r *run, _ T) {
+	how := r.variant("calls", "creates on full disks")
+	r.probes()
+	if o := r.shuffled(); how == "calls" {
+		for round := range 4 {
+			r.lostCallFences(round, o[0], o[1+round])
+		}
+	} else {
+		r.lostCreateFences(o[0])
+	}
+	r.heal("lost fences", "R4", nil)
+}
+
+// lostCallFences has calls from afar find their locks taken. The disks go back to when those were free.
+// The first tries are held up on their way to a node, since one that had been frozen for so long would refuse them as it thawed.
+func (r *run) lostCallFences(round int, dc, far string) {
+	n, locks := nodesOf(dc), upTo(60)
+	lock := func(kind string, i int) Attempt {
+		return Attempt{Kind: kind, Class: "lock", Key: fmt.Sprintf("a/lock-%d-%d", round, i), DC: dc}
+	}
+	all := func(kind string) { each(locks, func(i int) { r.insist("R8", 2*patience, lock(kind, i)) }) }
+	within(30*sec, func() bool { return r.allReady(dc) })
+	r.phase(Phase{Name: "attempts from " + far + " are held up, and " + dc + " goes back"}, 0, nil)
+	all("add")
+	r.together(n...)
+	r.do("resume", n...)
+	all("take")
+	time.Sleep(3 * sec) // so that the other datacenters are witnesses
+	sent, tries := now(), make([]Attempt, len(locks))
+	each(locks, func(i int) {
+		a := lock("take", i)
+		a.Op, a.Pin, a.Keyed, a.DC, a.Try = r.ops.Add(1), r.idOf(a.Key), true, far, "repeat"
+		r.send(a)
+		a.Try = "first"
+		tries[i] = a
+	})
+	r.lost(dc)
+	r.do("kill", n...)
+	r.do("rollback", n...)
+	r.do("start", n...)
+	within(sent+8*sec-now(), func() bool { return r.allReady(dc) })
+	fmt.Printf("the first attempts were let go after %v\n", (now() - sent).Round(ms))
+	each(tries, func(a Attempt) { r.send(a) })
+	all("get")
+}
+
+// lostCreateFences has two full disks refuse creates while the third node is frozen. Those two go back, and have room.
+func (r *run) lostCreateFences(dc string) {
+	n := r.nodesAtRandom(dc)
+	roomy := func(node string) { r.configure(node, map[string]any{"disk_mb": 8192}) }
+	r.fill(dc, "a")
+	roomy(n[2])
+	r.do("stop", n[2])
+	r.do("start", n[2])
+	within(30*sec, func() bool { return r.allReady(dc) })
+	time.Sleep(5 * sec) // for the client to use that node again
+	r.phase(Phase{Name: fmt.Sprint("attempts wait in ", n[2], ", and ", n[:2], " go back")}, 0, nil)
+	r.together(n[:2]...)
+	r.do("pause", n[2])
+	r.do("resume", n[:2]...)
+	sent := now()
+	each(upTo(60), func(i int) {
+		r.send(Attempt{Kind: "create", Class: "lock", Key: fmt.Sprint("b/refused-", i), DC: dc, Node: "sdk"})
+	})
+	r.lost(dc)
+	r.do("kill", n[:2]...)
+	r.do("rollback", n[:2]...)
+	each(n[:2], roomy)
+	r.do("start", n[:2]...)
+	r.do("resume", n[2])
+	fmt.Printf("the first attempts were let go after %v\n", (now() - sent).Round(ms))
 }

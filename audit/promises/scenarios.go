@@ -32,6 +32,8 @@ var scenarios = map[string]struct {
 	"refused3": {refused, 5 * sec}, "refused4": {refused, 5 * sec}, "unheld": {unheld, 5 * sec},
 	"longkeys": {longKeys, 12 * sec}, "hostile": {hostile, sec},
 	"fulllocks": {fullLocks, sec}, "revoked": {revoked, 6 * sec}, "afresh": {afresh, 30 * sec}, "failures": {failures, sec},
+	"browser": {browser, 25 * sec}, "lostfences": {lostFences, sec}, "oldhosts": {oldHosts, sec}, "backups": {backupsAtOnce, sec},
+	"poisonstream": {poisonStream, sec}, "fullwake": {fullWake, sec},
 }
 
 func except(out ...string) []string {

@@ -72,6 +72,9 @@ func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
 	if a.Keyed { // in lower case, or net/http would repeat it unrecorded
 		req.Header["idempotency-key"] = []string{fmt.Sprint("op-", cmp.Or(a.Reuses, a.Op))}
 	}
+	if a.Try != "" {
+		req.Header.Set("Berth-Attempt", a.Try)
+	}
 	if a.Timeout != 0 {
 		req.Header.Set("Berth-Timeout-Ms", fmt.Sprint(a.Timeout.Milliseconds()))
 	}

@@ -27,21 +27,21 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld"
-	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh"
+	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences"
 )
 
 // testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
 var testedBy = map[string]string{
 	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
 	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites",
-	"E12": "overload", "E13": "locks fulllocks",
+	"E12": "overload", "E13": "locks fulllocks browser lostfences",
 	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
-	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks",
+	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
-	"B1": withBackups, "B2": withBackups, "B3": withBackups, "B4": withBackups, "B5": withBackups, "B6": withBackups,
+	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": withBackups,
 	"B7": "unheld oldepoch lose1 lose2 zombie", "B8": "unheld", "B9": "afresh",
-	"H3": "routine", "H4": "tenants", "H6": "flushes",
+	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",
 	"S1": "tenants", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 }
 
@@ -61,6 +61,7 @@ var givenUp = map[string]string{
 	"C2": "the same fixes as C1, in the same cases",
 	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; and for `one-bad-disk`, as R3",
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
+	"X9": "`resent-request-told-no`, in a browser: a call whose actor is destroyed just before it arrives fails with the retryable `stale_actor`, and does not go on to the key's next actor",
 	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once",
 	"H4": "`innocent-quarantine`, if work is real poison: its quarantine is short, and it may kill one more host each time that one ends",
 }

@@ -102,6 +102,8 @@ var (
 	callTimeout = 5 * time.Second
 	// checked makes each generation compare its whole key-value space with its typed state, once.
 	checked = actor.NewLocal(func(*actor.Context) (*bool, error) { return new(bool), nil })
+	// replies is a buffer that each of an actor's writes uses again, while earlier replies may still wait for their commit.
+	replies = actor.NewLocal(func(*actor.Context) (*[]byte, error) { return new([]byte), nil })
 )
 
 func torn(c *actor.Context, s *state) string {
@@ -224,6 +226,15 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 				err = c.Emit(fmt.Appendf(nil, "%s %d", head, i))
 				time.Sleep(20 * time.Millisecond)
 			}
+			if what == "stream" && o.Fails {
+				os.Exit(3)
+			}
+			if what == "add" && o.Work == 0 && o.Pad == 0 {
+				if buffer, _ := replies.Get(c); buffer != nil {
+					*buffer = append((*buffer)[:0], reply...)
+					reply = *buffer
+				}
+			}
 			return reply, err
 		}
 	}
@@ -261,6 +272,11 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 		k.OnWake = func(c *actor.Context, s *state) error {
 			step(kind, c, s, "wake", order{}, nil)
 			return errors.New("as ordered")
+		}
+	case "v":
+		k.OnWake = func(c *actor.Context, s *state) error {
+			step(kind, c, s, "wake", order{Noise: 512 << 10}, nil)
+			return nil
 		}
 	case "n":
 		k.OnStateLost = nil
@@ -397,7 +413,8 @@ func main() {
 	ready := func() { _ = os.WriteFile(fmt.Sprint(os.Args[1], ".", os.Getpid(), ".ready"), nil, 0o644) }
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
-		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second)}
+		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second),
+		spec("v", time.Second)}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}
