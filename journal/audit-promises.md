@@ -162,7 +162,7 @@ The load average was 38 to 143 on 32 cores, and 72 on average, partly from simul
 
 **`vouch 4` brought back actors that had been destroyed** after the disks were copied, as a false vouch does. All 13 violations are of three such actors. After their destroys they were served only in that datacenter, from the vouch until 1.1 s after the heal.
 The audit means to note that as `false-vouch`, but `register` dates these by the wrong moment. One call was sent before the vouch and answered after it, and is dated by its sending. Two lives that overlap are dated by the one that was last seen first.
-That may also be the A1 of `5f53012a`. The check was left as it is, so this scenario can fail again in this way.
+That may also be the A1 of `5f53012a`. The check has [since been replaced](#the-rule-for-a-false-vouch).
 
 **The audit's latest changes were checked,** and none loosens a check. `failures` was run on one build with five bugs put in, and found each: a failed hook for waking that counts (H2), a failed alarm that is dropped (T3, T4),
 a failed message that is forgotten (W4), a repeated destroy that is not recognized (E8), and a cycle that is not noticed (H1). Its checks of panics and overruns have still not been seen to fail.
@@ -171,6 +171,66 @@ a failed message that is forgotten (W4), a repeated destroy that is not recogniz
 
 **At `337d5994`,** with that fix, that check and later fixes, 22 lines were run with the same seeds: those with full disks, and some with locks, losses, restores and restarts. [All passed](results/promises-337d5994.txt), with 706,263 requests and 705 faults,
 at a load average of up to 145. The other 85 were not run there.
+
+## At `e1d440e6`: the whole plan, and six more scenarios
+
+Someone who wrote none of Berth or its fixes ran the whole plan with `SEED=212637`, four clusters at once. It took 36 minutes, and 101 of its 107 runs passed, with 3,406,639 requests and 2,236 faults.
+Eleven new lines ran beside it, and 6 of those passed. In all there were 3,570,447 requests, 2,562,783 runs of handlers and 2,369 faults.
+There are [each run, with its seed](results/promises-e1d440e6.txt), and [the verdict for each promise](results/promises-e1d440e6-verdicts.txt). Other work shared the 32 cores: each run met a load average of 70 to 222, and 136 on average.
+
+| Verdict | Promises |
+|---|---|
+| Held, 71 | K2, K3, K5, K7, K9, A2, A4, X2, X8, D1, D3, D5, D7 to D9, D11, D12, E1, E2, E5 to E13, C3 to C6, R1, R5 to R8, R10, L1, L3, L4, B1 to B9, T1 to T4, W1 to W5, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 11 | K1, K4, K8, A1, A3, X3 to X7, D2 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 9 | X9, D6, C1, C2, R2 to R4, L2, H1 |
+| Broken, 11 | The next table has them. D4 and H4 are also given up in part. |
+
+| Broken | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md), as before |
+| D4 | `twodisks 3` | The same bug, with no cut before it and the third node running. 76 writes of 14 actors, all of one shard, were acknowledged in the last 340 ms before two nodes and every host died. That is less than the time between two beats. The other five shards reported their loss. |
+| K6 | `lostfences 1` | [`rollback-loses-fence`](bug-rollback-loses-fence.md), shown here for the first time on real processes. 17 of 60 creates that were told `"no"` had an actor afterwards, and 21 with another seed. |
+| W6 | `browser 1` | [`resent-stream-starts-twice`](bug-resent-stream-starts-twice.md), 10 times |
+| E4, and so X1 | `browser 1` | **Not known before.** If the first copy of a stream has finished when the browser sends the second, the page gets `parts_lost`, which is not retryable. That was so 29 times. |
+| H4 | `poisonstream` | [`stream-kills-hosts`](bug-stream-kills-hosts.md). Five openings killed five hosts, in both SDKs. |
+| H5 | `hostkills`, with Go | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md). The actor's hosts were killed at intervals of 1.5 to 2.6 s. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 36 of 168 reads were refused. |
+| R9 | `hangs`, with TypeScript | Two of 718 probes were refused as `overloaded`, unexecuted, because the way to their host was full. The hosts were getting about 900 calls a second that hang, at a load average of about 200. The same seed passed at 97, which suggests starved hosts and does not prove it. |
+| E3 | `browser 1` | The audit's bridge, at a load average of up to 185. One answer took 11.8 s, of which 5.2 s passed before the client was given the request. |
+
+### What was added
+
+Each scenario for a bug that has been fixed was also run with that bug put back.
+
+| Scenario | Bug | With the bug | At `e1d440e6` |
+|---|---|---|---|
+| `browser 0` | `resent-read-writes-later`, `resent-request-told-no` | E13 27, E11 9 | passes |
+| `lostfences 0` | `answered-call-runs-after-loss` | E13 240 | passes, in both SDKs |
+| `oldhosts` | `old-hosts-skip-destroy-hook` | H2 30 | passes, in both SDKs |
+| `backups` | `backups-crowd-each-other-out` | B3 7 | passes |
+| The Go host uses its reply's buffer again | `host-reuses-reply-buffer` | K5 77, in `overload` | `overload` and `repeats` pass |
+
+E13 now also covers requests that the audit repeats itself under `Berth-Attempt`. The 107 lines ran with the audit as it was before these changes.
+Two drafts of `lostfences 0` missed their bug: a node that has been frozen for 6 s refuses what waited in it. A draft of `lostfences 1` passed because its creates, which came from afar, were not refused. A draft of `browser 1` did not read a stream's result.
+
+No scenario yet has the requests or faults behind `home-destroyed` with most datacenters lost, `own-encoding-trusted`, `late-write-is-silent`, `late-send-leaves-gap` with a killed host, `hung-handlers-keep-memory`, `large-calls-crowd-out-work`,
+`handshake-flood-shuts-out-newcomers`, `two-dead-nodes`, `corrupt-store-blocks-refill`, `founding-interrupted` or `ready-before-catching-up`. So "held" says nothing of those.
+
+### The rule for a false vouch
+
+**The checker was wrong, and not Berth.** `vouch 4` was run five more times, and all five failed by the old rules: four with A1 or K1, and two with X6.
+Each such A1 and K1 needs an answer that the datacenter gave between a false vouch and the heal, and the guarantees assume that a vouch is true.
+
+The old rule gave each contradiction one date, and noted it if that fell within the lie. So it failed some that the lie explains, and passed some that it does not, such as a healthy datacenter that forgot an actor meanwhile.
+`bindings` now checks each key as if the answers that may rest on the vouch had never arrived, and excuses nothing in what is left. `TestAFalseVouchExplainsOnlyItsOwnAnswers` has twelve stories.
+The old rule fails three of the four that the vouch explains. Of the eight that it does not, the old rule passes four, and misses one violation in two more.
+
+X6 took the true copy's next generation for an earlier one, because it was lower than the second copy's. Below a generation of that copy, it now counts one as earlier only if it had already run: `TestEachCopyIsHeldToItsOwnGenerations`.
+By the new rules the five records pass, as do two new runs. `vouch 5`, `6` and `7` fail just as before.
+
+**One effect of a false vouch outlasts the heal.** An actor that had moved away ran in its old home with the generation 112,700,252. Its true copy was told of the loss, and went on with 5, 6 and 8.
+A store that takes generations as fencing tokens would refuse the true copy from then on. The audit notes that under X4.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
@@ -181,6 +241,7 @@ Where promises conflict, a right answer wins. These are reported as given up, an
 | R2, C1, C2 | `two-old-disks`, `rejecting-firewall`, `one-bad-disk` | In a cut, a second node is down for over 3 s, two restart together, or a voter is missing beside a restart. | The same, with `--cut-off` or the heal. |
 | R4, L2 | `read-blocks-restore`, `hold-comes-too-late` | A declaration, or a shard with only empty disks. | Every actor is held, and none starts afresh. After `restore release` each is served within 10 s. |
 | D4, D6 | `restored-actor-unusable` | A kind with no hook for lost state serves older state, untold, once an operator has restored it, or has released the datacenter that had the loss. | Not before that datacenter's release, and with every write that the disks kept. |
+| X9 | `resent-request-told-no` | In a browser, a call's actor is destroyed just before the call arrives. | The call fails as retryable, and takes effect on one actor at most. |
 | H1 | `inner-call-wrong-receipt` | Two runs of a handler send different bodies, and both take effect. | One body takes effect once, and none gets another's reply. |
 | H4 | `innocent-quarantine` | Real poison may kill one more host after each quarantine. | The refusal is retryable, and the actor serves its state within 24 s. |
 
