@@ -198,6 +198,8 @@ There are [each run, with its seed](results/promises-e1d440e6.txt), and [the ver
 | R9 | `hangs`, with TypeScript | Two of 718 probes were refused as `overloaded`, unexecuted, because the way to their host was full. The hosts were getting about 900 calls a second that hang, at a load average of about 200. The same seed passed at 97, which suggests starved hosts and does not prove it. |
 | E3 | `browser 1` | The audit's bridge, at a load average of up to 185. One answer took 11.8 s, of which 5.2 s passed before the client was given the request. |
 
+**At `92ee9d89`,** eleven lines were run with `SEED=215066`, at a load average of up to 62: `browser 0`, `lostfences`, `oldhosts`, `backups`, `backup 1`, `vouch 4`, `locks 0` and `calm`. Only `lostfences 1` failed, with K6 17 times.
+
 ### What was added
 
 Each scenario for a bug that has been fixed was also run with that bug put back.
