@@ -111,7 +111,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sends twice may start twice
-- [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lose the fence behind a "no"
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that kills its host can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -224,6 +223,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
 - [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
+- [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment

@@ -39,7 +39,7 @@ A fenced key also cannot be created for about 23 s after there is room, where th
 - **The checker could not see a false "no" for a create.** It let any failed get-or-create make an actor at any later time, and `TestP1` demanded that. Now only one that said "maybe" may.
   `TestACreateThatIsRefusedForAFullDiskCreatesNothingLater` then fails at its first seed without the fence. For calls, the simulator already caught a refusal with no fence.
 
-A fence is a write like any other. If a shard's disks go back to before it while an attempt still lives, that attempt runs: see [rollback-loses-fence](bug-rollback-loses-fence.md).
+A fence is a write like any other. If a shard's disks go back to before it while an attempt still lives, another must take its place: see [rollback-loses-fence](bug-rollback-loses-fence.md).
 
 The replaced tests were checked independently. `e2e/space_test.go` had become weaker, since it counted only a "maybe" under the code that no longer has one. It again bounds them under any code. The others are as strict as before.
 The changes to `TestP1`, the checker's model and `create_fence_test.go` were then checked by someone else. The first two forbid more than they did. The last follows the fence's longer life, at both ends.

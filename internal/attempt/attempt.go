@@ -66,7 +66,7 @@ type Plan struct {
 	pin       string
 	version   uint64        // of the binding that a move replaces; 0 until a gateway has named one
 	tombstone uint64        // the version of the last tombstone that a gateway has shown
-	fence     uint64        // the last that an attempt at a call has met
+	fence     uint64        // the last that an attempt has met
 	maybe     bool          // some attempt may have taken effect
 	doubted   bool          // some attempt at a move of that version may have
 	inFlight  bool          // an attempt awaits its outcome
@@ -140,7 +140,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	}
 	req.Id, req.Home, req.Method, req.Body = p.pin, in.Home, in.Method, in.Body
 	req.IdempotencyKey, req.KeepReceipt, req.NoCreate = in.IdempotencyKey, in.KeepReceipt, in.NoCreate
-	req.Version, req.Stream = p.version, in.Stream
+	req.Version, req.Stream, req.PassesFences = p.version, in.Stream, p.op == wire.Op_GET_OR_CREATE
 	req.Repeat, req.Fence = (p.op == wire.Op_CALL || p.op == wire.Op_GET_OR_CREATE) && (p.maybe || in.Repeat), p.fence
 }
 

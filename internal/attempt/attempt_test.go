@@ -227,6 +227,25 @@ func TestStories(t *testing.T) {
 	}
 }
 
+// A call's search for its actor is never told "no", so its gateway may pass the shard's fence.
+func TestACreatePassesAFenceItself(t *testing.T) {
+	var req wire.Request
+	p := New(Intent{Op: wire.Op_GET_OR_CREATE}, 0, time.Hour, rand.Uint64)
+	if p.Next(&req, 0); !req.PassesFences {
+		t.Fatal("the first attempt lets its gateway pass a fence")
+	}
+	p.Answered(&wire.Reply{Error: &wire.Error{Code: wire.CodeUnavailable, Fence: 7}}, trip)
+	if p.Next(&req, trip); req.Fence != 7 || !req.PassesFences {
+		t.Errorf("the second attempt is %v", &req)
+	}
+	p = New(Intent{Op: wire.Op_CALL}, 0, time.Hour, rand.Uint64)
+	p.Next(&req, 0)
+	conclude(&p, "lost", trip)
+	if p.Next(&req, trip); req.Op != wire.Op_GET_OR_CREATE || req.PassesFences {
+		t.Errorf("the search is %v", &req)
+	}
+}
+
 func TestRetriesEndInTimeWithTheLastError(t *testing.T) {
 	p := New(Intent{Op: wire.Op_GET_OR_CREATE}, 0, time.Hour, rand.Uint64)
 	var (

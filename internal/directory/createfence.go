@@ -16,6 +16,9 @@ import (
 //
 // Each fence is a small record in the store's reserve, and stops only its own key. Its end is an age of the shard, so that a
 // change of leader does not start it again.
+//
+// Disks that go back lose those records, perhaps with no witness. So a shard that rejoins fences every key, but with a fence that
+// can be passed by naming its number. Only whoever still waits for a request's answer does that, and so has not been told "no".
 
 // maxCreateFences bounds the room that they take. Beyond it a repeat stays in doubt: a fence for many keys at once would let
 // one caller stop the creates of others.
@@ -23,6 +26,9 @@ const maxCreateFences = 1 << 10
 
 // fencePrefix starts the keys of fences in lead.Progress.
 const fencePrefix = "fence/"
+
+// everyKey is the name of the fence that follows a rejoin. No fenceName is so short.
+const everyKey = "*"
 
 // createLife is how long after a request began an attempt at it may still make a claim. A deadline may not count the time
 // that its frame took, so the attempt may be held up on its way to a gateway, on its way here, and in a read.
@@ -65,6 +71,18 @@ func (d *Directory) needNoFence(q *Query) *wire.Error {
 	return nil
 }
 
+// fenceEveryKey is part of the end of a rejoin.
+func (d *Directory) fenceEveryKey() { d.saveFence(everyKey, d.t.Age()+createLife) }
+
+// needPassedFence refuses an attempt at a get-or-create that may be from before the last rejoin. The number is the nonce
+// of the present life. The life itself would not do, since disks that go back may take the same one again.
+func (d *Directory) needPassedFence(q *Query) *wire.Error {
+	if q.Need == Routable || q.Fence == d.own().Nonce || d.t.Age() >= d.fences[everyKey] {
+		return nil
+	}
+	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the key's shard has just rejoined", Fence: d.own().Nonce}
+}
+
 // refuseCreate fails a query for a key that has no actor and no version in flight.
 //
 // Only a disk that is full now starts a fence, or repeats that met one could keep it up for ever. And if the key's last
@@ -92,8 +110,11 @@ func (d *Directory) fenceCreates(key string) bool {
 	if _, renewed := d.fences[name]; !renewed && len(d.fences) >= maxCreateFences {
 		return false
 	}
-	until += time.Second // so that a flood of refusals writes only once a second
+	d.saveFence(name, until+time.Second) // so that a flood of refusals writes only once a second
+	return true
+}
+
+func (d *Directory) saveFence(name string, until time.Duration) {
 	d.fences[name] = until
 	d.t.PutValue(lead.Progress, fencePrefix+name, []byte(lead.Number(uint64(until))))
-	return true
 }

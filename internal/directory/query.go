@@ -37,6 +37,8 @@ type Query struct {
 	Method string
 	// Repeat says that an earlier attempt at the same create may be on its way.
 	Repeat bool
+	// Fence is the number of the last fence that the create has met.
+	Fence uint64
 	// Done is called at most once, and perhaps not at all after Expires. The binding
 	// may not be durable yet, so nothing about it may leave before its record has committed.
 	Done    func(Result)
@@ -131,6 +133,10 @@ func (d *Directory) claim(q *Query, record *wire.Record) {
 		}
 		return
 	}
+	if err := d.needPassedFence(q); err != nil {
+		q.fail(err)
+		return
+	}
 	if d.t.OutOfMemory != nil && d.t.OutOfMemory() { // a claim stays in memory until it is decided, however long that takes
 		q.fail(wire.Errorf(wire.CodeOverloaded, "the node that leads the key's shard is short of memory, and creates no actors for now"))
 		return
@@ -157,7 +163,7 @@ func (d *Directory) mayClaim(key string, home wire.DC, method string) *wire.Erro
 
 // fail says "maybe" once a claim has been made for the query, since others may yet finish that.
 func (q *Query) fail(err *wire.Error) {
-	q.Done(Result{Err: &wire.Error{Code: err.Code, Detail: err.Detail, Maybe: err.Maybe || q.claimed != ""}})
+	q.Done(Result{Err: &wire.Error{Code: err.Code, Detail: err.Detail, Maybe: err.Maybe || q.claimed != "", Fence: err.Fence}})
 }
 
 // Since returns how many milliseconds have passed, at least, since a Record's VacatedAt.

@@ -230,6 +230,7 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 		votes = append(votes, intent)
 	}
 
+	d.fenceEveryKey()
 	d.beginLife(lostData)
 	if !servedAsHome {
 		d.t.Progress.HostBase, d.t.Progress.Sessions = uint64(d.own().Life)<<32, 0

@@ -120,3 +120,19 @@ func TestARepeatedCreateThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
 	}
 	s.callerGets(outcome{code: wire.CodeDiskFull})
 }
+
+func TestOnlyWhoeverWaitsTakesACreatePastAFence(t *testing.T) {
+	for _, m := range []*wire.Request{{}, {FailsOver: true}, {FailsOver: true, PassesFences: true}} {
+		s := newStage(t)
+		m.Op, m.Key = wire.Op_GET_OR_CREATE, key
+		s.submit(m)
+		s.leaderAnswers(&wire.Answer{Error: &wire.Error{Code: wire.CodeUnavailable, Fence: 7}})
+		if m.PassesFences {
+			if len(s.replies) != 1 || s.replies[0].Error.GetFence() != 7 || len(s.sent) > 0 {
+				t.Errorf("the client may have been told no, but the gateway replied %v and sent %v", s.replies, s.sent)
+			}
+		} else if ask := takeSent[*wire.Ask](s, leader); ask.Fence != 7 {
+			t.Errorf("for %v it asked %v", m, ask)
+		}
+	}
+}

@@ -20,6 +20,9 @@ func (g *Gateway) resolve(r *request) {
 		FirstLife:       r.FirstLife,
 		Repeat:          r.Op == wire.Op_GET_OR_CREATE && (r.Repeat || r.maybe),
 	}
+	if r.Op == wire.Op_GET_OR_CREATE {
+		ask.Fence = r.Fence
+	}
 	switch {
 	case r.Op == wire.Op_INQUEST:
 		ask.Op = wire.Op_LOOKUP_AUTHORITATIVE

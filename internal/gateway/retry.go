@@ -195,8 +195,7 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 		g.fail(r, err)
 		return
 	}
-	// Whoever sent the request may have had its answer by another way, so only the sender may take it past a fence.
-	if err.Quarantined || err.Fence != 0 && (r.FailsOver || r.forwarded()) {
+	if err.Quarantined || err.Fence != 0 && r.senderPassesFences() {
 		g.fail(r, err)
 		return
 	}
@@ -233,6 +232,15 @@ func (g *Gateway) onError(r *request, err *wire.Error) {
 	default:
 		g.fail(r, err)
 	}
+}
+
+// senderPassesFences reports whether the request's sender may have had its answer by another way. Then only the sender
+// knows whether anyone still waits.
+func (r *request) senderPassesFences() bool {
+	if r.Op == wire.Op_GET_OR_CREATE {
+		return r.FailsOver && r.PassesFences
+	}
+	return r.FailsOver || r.forwarded()
 }
 
 // passOnRefusal ends a request whose shard, here or at its home, has said that it cannot serve soon.

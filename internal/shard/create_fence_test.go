@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"strconv"
 	"testing"
 	"time"
@@ -163,7 +164,6 @@ func TestAFloodOfRefusedCreatesStopsNoOtherKey(t *testing.T) {
 
 // The disks go back to just before the fence, and the shard rejoins while another gateway is still repeating an attempt.
 func TestNoAttemptCreatesThoughTheDisksLoseItsFence(t *testing.T) {
-	knownbug.Expect(t, "rollback-loses-fence")
 	s := newSpaceStage(t)
 	old, began := s.copyDisk(0), s.now
 	s.setSpace(0, 0, 0)
@@ -176,6 +176,45 @@ func TestNoAttemptCreatesThoughTheDisksLoseItsFence(t *testing.T) {
 		if s.run(500 * time.Millisecond); s.leaders[0].dir.Serving() && s.tryCreate("k", false) == nil {
 			t.Fatalf("an attempt created the actor %v after another was refused for certain", s.now-began)
 		}
+	}
+}
+
+// No witness is needed, since a shard cannot tell a power cut from a rollback that nobody saw.
+func TestAfterARejoinOnlyWhoeverWaitsCreates(t *testing.T) {
+	s := newSpaceStage(t)
+	try := func(key string, fence uint64) *wire.Error {
+		return s.ask(0, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + key, Create: true, Fence: fence}).(*wire.Answer).Error
+	}
+	if err := try("before", 0); err != nil {
+		t.Fatalf("with no rejoin, a create gets {%v}", err)
+	}
+	old := s.copyDisk(0)
+	var fence uint64
+	for round := range 2 { // the second time, the attempt names the first fence
+		s.leadOn(t, 0, maps.Clone(old.data), true)
+		for !s.leaders[0].dir.Serving() {
+			s.run(tick)
+		}
+		rejoined := s.now
+		s.run(time.Second)
+		s.changeLeader(0)
+		if round == 1 {
+			s.run(rejoined + attemptLife - s.now)
+		}
+		err := try("k", fence)
+		if err.GetFence() == 0 || err.Maybe || !err.Retryable() {
+			t.Fatalf("an attempt from before the rejoin got {%v}", err)
+		}
+		fence = err.Fence
+		if err := try(strconv.Itoa(round), fence); err != nil {
+			t.Fatalf("a caller that still waits gets {%v}", err)
+		}
+		if err := try("before", 0); err != nil {
+			t.Fatalf("a key that has an actor gets {%v}", err)
+		}
+	}
+	if s.run(5 * time.Second); try("k", 0) != nil {
+		t.Error("the fence outlasts every attempt")
 	}
 }
 

@@ -76,7 +76,7 @@ func TestADeclarationPassesWhileSurvivorsRejoin(t *testing.T) {
 			s.declareLost(0, 2)
 			s.run(prologue)
 			for dc := range wire.DC(2) {
-				answer := s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: fmt.Sprint(kind, dc), Create: true, Home: dc}).(*wire.Answer)
+				answer := s.getOrCreate(dc, fmt.Sprint(dc))
 				if !answer.Created {
 					t.Errorf("%c creates no actor: %v", names[dc], answer.Error)
 				}

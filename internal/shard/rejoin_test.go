@@ -63,8 +63,16 @@ func (s *backupStage) wantRefusal(waitsFor string) {
 	}
 }
 
+// getOrCreate plays a caller that still waits, and so passes one fence.
 func (s *backupStage) getOrCreate(dc wire.DC, name string) *wire.Answer {
-	return s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + name, Create: true, Home: dc}).(*wire.Answer)
+	try := func(fence uint64) *wire.Answer {
+		return s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_GET_OR_CREATE, Key: kind + name, Create: true, Home: dc, Fence: fence}).(*wire.Answer)
+	}
+	answer := try(0)
+	if fence := answer.Error.GetFence(); fence != 0 {
+		return try(fence)
+	}
+	return answer
 }
 
 func TestAPowerCutEndsWhenTheLeasesHaveLapsed(t *testing.T) {

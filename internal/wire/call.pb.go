@@ -159,8 +159,10 @@ type Request struct {
 	// a receipt or a fence is saved. It may also be what killed a host: see Trial.
 	// A get-or-create says so too, for the sake of Error.ends_doubt.
 	Repeat bool `protobuf:"varint,130,opt,name=repeat,proto3" json:"repeat,omitempty"`
-	// Of a call: the fence that it may pass, from Error.fence.
+	// Of a call or a get-or-create: the fence that it may pass, from Error.fence.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Of a get-or-create: the sender may have been told Error.ends_doubt by another gateway, so only it may pass a fence.
+	PassesFences bool `protobuf:"varint,161,opt,name=passes_fences,json=passesFences,proto3" json:"passes_fences,omitempty"`
 	// Gateway to host: this call woke the actor, so its State is on the way and the host need not ask for it yet.
 	StateSent bool `protobuf:"varint,75,opt,name=state_sent,json=stateSent,proto3" json:"state_sent,omitempty"`
 	// With DECLARE_LOST: 0 only checks the declaration. Otherwise it is what that check gave, and is saved whoever hears the datacenter.
@@ -379,6 +381,13 @@ func (x *Request) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *Request) GetPassesFences() bool {
+	if x != nil {
+		return x.PassesFences
+	}
+	return false
 }
 
 func (x *Request) GetStateSent() bool {
@@ -640,6 +649,7 @@ type Error struct {
 	Quarantined bool `protobuf:"varint,132,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Beside "unavailable": another attempt at this call has succeeded without writing, and its reply may have reached the caller.
 	// Only whoever waits for the call's result knows that it has not. That one repeats the call with this in Request.fence.
+	// A shard that has just rejoined refuses a get-or-create in the same way, since it may have forgotten that it said ends_doubt.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Beside "disk_full", for a repeat: no attempt at the request has taken effect, and a fence stops all that have been made.
 	EndsDoubt     bool `protobuf:"varint,160,opt,name=ends_doubt,json=endsDoubt,proto3" json:"ends_doubt,omitempty"`
@@ -765,7 +775,9 @@ type Ask struct {
 	// As in Request.
 	FirstLife uint32 `protobuf:"varint,110,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// Of a get-or-create: an earlier attempt at it may be on its way.
-	Repeat        bool `protobuf:"varint,160,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	Repeat bool `protobuf:"varint,160,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Of a get-or-create: as in Request.
+	Fence         uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +938,13 @@ func (x *Ask) GetRepeat() bool {
 	return false
 }
 
+func (x *Ask) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if nobody is waiting for it. Then routes are out of date: those to the host, which has been declared dead, or else that to the binding's key.
@@ -1079,7 +1098,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\x9c\x06\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc2\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1112,7 +1131,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x10create_forbidden\x18P \x01(\bR\x0fcreateForbidden\x12%\n" +
 	"\x05trace\x18x \x01(\v2\x0f.berth.v1.TraceR\x05trace\x12\x17\n" +
 	"\x06repeat\x18\x82\x01 \x01(\bR\x06repeat\x12\x15\n" +
-	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1d\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12$\n" +
+	"\rpasses_fences\x18\xa1\x01 \x01(\bR\fpassesFences\x12\x1d\n" +
 	"\n" +
 	"state_sent\x18K \x01(\bR\tstateSent\x12\x1d\n" +
 	"\n" +
@@ -1151,7 +1171,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\x12\x15\n" +
 	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1e\n" +
 	"\n" +
-	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"\x87\x04\n" +
+	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"\x9e\x04\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1173,7 +1193,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x10wants_candidates\x18Z \x01(\bR\x0fwantsCandidates\x12\x1d\n" +
 	"\n" +
 	"first_life\x18n \x01(\rR\tfirstLife\x12\x17\n" +
-	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\"\x9d\x03\n" +
+	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\x12\x15\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\"\x9d\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +

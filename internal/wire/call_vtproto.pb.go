@@ -49,6 +49,7 @@ func (m *Request) CloneVT() *Request {
 	r.Trace = m.Trace.CloneVT()
 	r.Repeat = m.Repeat
 	r.Fence = m.Fence
+	r.PassesFences = m.PassesFences
 	r.StateSent = m.StateSent
 	r.FirstLife = m.FirstLife
 	if rhs := m.Body; rhs != nil {
@@ -173,6 +174,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.WantsCandidates = m.WantsCandidates
 	r.FirstLife = m.FirstLife
 	r.Repeat = m.Repeat
+	r.Fence = m.Fence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +244,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassesFences {
+		i--
+		if m.PassesFences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Fence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
@@ -840,6 +854,13 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Fence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.UnansweredBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredBy))
 		i--
@@ -1208,6 +1229,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Fence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
+	if m.PassesFences {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1391,6 +1415,9 @@ func (m *Ask) SizeVT() (n int) {
 	}
 	if m.UnansweredBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredBy))
+	}
+	if m.Fence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
 	if m.Repeat {
 		n += 3
@@ -2145,6 +2172,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassesFences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassesFences = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3374,6 +3421,25 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnansweredBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 147:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			m.Fence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,10 +33,11 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
 /**
  * Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces.
  * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
+ * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
  */
 async function twoNodes(
   t: TestContext,
-  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false },
+  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false, fence = 0n },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0 };
   let lost: bigint | undefined;
@@ -63,6 +64,9 @@ async function twoNodes(
             lost ??= addr;
             if (lost === addr) client.terminate();
             else send(create(ReplySchema, { seq: message.seq, error: { code: "disk_full", endsDoubt: true } }));
+          } else if (message.$typeName === "berth.v1.Request" && message.fence !== fence) {
+            const error = message.passesFences ? { code: "unavailable", fence } : { code: "bad_request" };
+            send(create(ReplySchema, { seq: message.seq, error }));
           } else if (message.$typeName === "berth.v1.Request") {
             send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces);
           }
@@ -125,3 +129,10 @@ for (const [where, addrs, want] of [
     await rejects(multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 }), want);
   });
 }
+
+test("a get-or-create passes the fence of a shard that has rejoined, and does not leave that to its gateway", async (t) => {
+  const nodes = await twoNodes(t, { fence: 7n });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  const outcome = await multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 });
+  equal(outcome?.id, "id");
+});

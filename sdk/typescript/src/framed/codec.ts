@@ -33,6 +33,7 @@ export function encodeRequest(request: Request): Uint8Array {
   out.number(55, Number(request.resumed));
   out.number(56, Number(request.throttled));
   out.number(130, Number(request.repeat));
+  out.number(161, Number(request.passesFences));
   return out.written();
 }
 

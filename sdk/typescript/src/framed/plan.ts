@@ -85,7 +85,7 @@ export class Plan {
   #version = 0n;
   /** The version of the last tombstone that a gateway has shown. */
   #tombstone = 0n;
-  /** The last that an attempt at a call has met. */
+  /** The last that an attempt has met. */
   #fence = 0n;
   /** Some attempt may have taken effect. */
   #maybe = false;
@@ -153,6 +153,7 @@ export class Plan {
     request.version = this.#version;
     request.repeat = (op === Op.CALL || op === Op.GET_OR_CREATE) && this.#maybe;
     request.fence = this.#fence;
+    request.passesFences = op === Op.GET_OR_CREATE;
     return request;
   }
 
