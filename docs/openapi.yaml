@@ -158,6 +158,12 @@ paths:
           in: header
           description: With `Berth-Attempt`, the last `fence` that came with an error for this call.
           schema: {type: string}
+        - name: Berth-Ticket
+          in: header
+          description: |
+            For a stream from a browser, or through a proxy that may send a request twice. Of all the requests with one ticket, at most
+            one starts the handler, and any other that would have gets `stream_broken`. Send the same ticket with every try.
+          schema: {type: string}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"
       requestBody:
@@ -181,6 +187,29 @@ paths:
             text/event-stream: {}
         "409": {$ref: "#/components/responses/Problem"}
         "422": {$ref: "#/components/responses/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/namespaces/{namespace}/actors/{name}/{key}/ticket:
+    post:
+      operationId: ticket
+      summary: Get a ticket for one stream
+      description: It changes nothing. The ticket is good at any node for 20 s, unless the key's shard in this datacenter changes its leader.
+      parameters:
+        - $ref: "#/components/parameters/namespace"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/traceparent"
+      responses:
+        "200":
+          description: What to send as `Berth-Ticket`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ticket]
+                properties:
+                  ticket: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/namespaces/{namespace}/actors/{name}/{key}/reschedule:

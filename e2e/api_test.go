@@ -70,6 +70,8 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{422, "POST " + notesAt + "k/call/fail", "", nil},
 		{422, "POST " + notesAt + "k/call/fail", "", []string{"Accept", "text/event-stream"}},
 		{404, "POST " + notesAt + "k/call/unknown", "", nil},
+		{200, "POST " + notesAt + "k/ticket", "", nil},
+		{400, "POST " + notesAt + "k/ticket?count=2", "", nil},
 		{101, "GET " + notesAt + "k/connect", "", upgrade},
 		{426, "GET " + notesAt + "k/connect", "", nil},
 		{101, "GET /v1/namespaces/default/connect/notes/k", "", upgrade},

@@ -16,7 +16,7 @@ a small server read a POST and dropped its connection, the same POST came on a n
 
 The console has its own code for requests, and had both this bug and the earlier one. It now says of any change that failed that it may have taken effect, and marks its calls as repeats. Its changes were pinned already.
 
-**What is left.** A [stream's handler may start twice](bug-resent-stream-starts-twice.md). A proxy that resends does the same harm to a client on Node.js, or to any user of the HTTP API, and none of them can know of it.
+**What is left.** A stream's handler could start twice, which [has since been fixed](bug-resent-stream-starts-twice.md). A proxy that resends does the same harm to a client on Node.js, or to any user of the HTTP API, and none of them can know of it.
 The guarantees now assume that proxies do not, and the guide to load balancers says so.
 
 **Tests.** `sdk/typescript/test/resent-request.test.ts`, which plays the browser's part, and two checks in `e2e/browser/console.test.js`.

@@ -138,7 +138,7 @@ func (g *Gateway) timeArrival(m *wire.Request) {
 // routed reports whether a request is a call with a cached route, and so creates nothing.
 func (g *Gateway) routed(m *wire.Request) bool {
 	_, ok := g.routes.get(m.Key)
-	return ok && m.Op == wire.Op_CALL
+	return ok && m.Op == wire.Op_CALL || m.Op == wire.Op_TICKET
 }
 
 func (g *Gateway) refusal(c cause, why string) *wire.Error {

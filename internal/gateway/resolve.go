@@ -65,6 +65,11 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 		g.onError(r, m.Error)
 		return
 	}
+	if r.Op == wire.Op_TICKET {
+		body, _ := m.Ticket.MarshalVT() // it never fails
+		g.finish(r, &wire.Reply{Body: body})
+		return
+	}
 	if r.version != 0 {
 		g.onChanged(r, m)
 		return

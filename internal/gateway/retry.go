@@ -11,6 +11,10 @@ import (
 
 // try makes a request's next attempt.
 func (g *Gateway) try(r *request) {
+	if r.Op == wire.Op_TICKET {
+		g.askAboutTicket(r)
+		return
+	}
 	if r.Op == wire.Op_CALL && r.learned == nil && !r.inDoubt() {
 		if route, ok := g.routes.get(r.Key); ok && g.fits(r, &route) {
 			g.call(r, &route)

@@ -60,6 +60,20 @@ func (g *Gateway) callerAbroad(m *wire.Request, from, via wire.Addr) *Caller {
 	}}
 }
 
+// askAboutTicket gets a ticket from this datacenter's shard, or uses one up where it was given out.
+func (g *Gateway) askAboutTicket(r *request) {
+	ask, dc := &wire.Ask{Seq: g.next(r), Op: r.Op, Key: r.Key, Token: r.token(), Deadline: int64(r.deadline)}, g.Self.DC()
+	if len(r.Body) > 0 {
+		ask.Ticket = new(wire.Ticket)
+		if ask.Ticket.UnmarshalVT(r.Body) != nil || int(ask.Ticket.Datacenter) >= len(g.Cluster.Datacenters) {
+			g.fail(r, badRequest("that is not a ticket"))
+			return
+		}
+		dc = ask.Ticket.Datacenter
+	}
+	g.send(r, wire.LeaderAddr(dc), ask, AskPatience)
+}
+
 // awaitOpening follows word that an earlier attempt has the stream. If that went by a longer way, its opening is yet to come.
 func (g *Gateway) awaitOpening(r *request, err *wire.Error) {
 	g.leaveWay(r)

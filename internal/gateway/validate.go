@@ -43,7 +43,7 @@ func (g *Gateway) validateKey(full string) *wire.Error {
 func validateOp(m *wire.Request) *wire.Error {
 	finds := m.Op == wire.Op_GET_OR_CREATE || m.Op == wire.Op_LOOKUP || m.Op == wire.Op_LOOKUP_AUTHORITATIVE || m.Op == wire.Op_INQUEST
 	switch {
-	case m.Op < wire.Op_CALL || m.Op > wire.Op_INQUEST:
+	case m.Op < wire.Op_CALL || m.Op > wire.Op_TICKET:
 		return badRequest("unknown operation")
 	case m.Id != "" && !wire.ValidID(m.Id):
 		return badRequest("that is not an actor ID")

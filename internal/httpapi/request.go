@@ -22,6 +22,7 @@ const (
 	headerAttempt        = "Berth-Attempt"
 	headerFence          = "Berth-Fence"
 	headerIdempotencyKey = "Idempotency-Key"
+	headerTicket         = "Berth-Ticket"
 	headerTimeout        = "Berth-Timeout-Ms"
 	headerTraceParent    = "Traceparent"
 	headerTraceState     = "Tracestate"
@@ -50,10 +51,13 @@ func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) 
 
 func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 	// An empty header is most likely an unset variable, and must not pass for none.
-	for _, name := range []string{headerActorID, headerAttempt, headerFence, headerIdempotencyKey, headerTimeout} {
+	for _, name := range []string{headerActorID, headerAttempt, headerFence, headerIdempotencyKey, headerTicket, headerTimeout} {
 		if values := h[name]; len(values) > 1 || len(values) == 1 && values[0] == "" {
 			return badRequest("%s is empty or given twice", name)
 		}
+	}
+	if h[headerTicket] != nil && (req.Op != wire.Op_CALL || !wantsStream(h)) {
+		return badRequest("%s is only for a call that streams", headerTicket)
 	}
 	if parent := h[headerTraceParent]; len(parent) == 1 {
 		req.Trace = &wire.Trace{Parent: parent[0], State: strings.Join(h[headerTraceState], ",")}

@@ -99,6 +99,8 @@ func respond(w http.ResponseWriter, op wire.Op, reply *wire.Reply) {
 		write(w, http.StatusOK, "application/json", reply.Body)
 	case op == wire.Op_CALL:
 		write(w, http.StatusOK, "application/octet-stream", reply.Body)
+	case op == wire.Op_TICKET:
+		write(w, http.StatusOK, "application/json", marshal(map[string]string{"ticket": ticketText.EncodeToString(reply.Body)}))
 	case op == wire.Op_DESTROY:
 		write(w, http.StatusOK, "application/json", marshal(actor{ID: reply.Id}))
 	case op == wire.Op_GET_OR_CREATE && reply.Created:

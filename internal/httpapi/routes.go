@@ -17,6 +17,7 @@ const (
 // A new one also needs a place in docs/openapi.yaml, and a row in the table of TestWhoMayDoWhat, in e2e.
 var routes = slices.Concat([]route{
 	on("POST "+actorPath+"/call/{method}", auth.Call, submits(wire.Op_CALL)),
+	on("POST "+actorPath+"/ticket", auth.Call, submits(wire.Op_TICKET)),
 	on("GET "+actorPath, auth.Call, submits(wire.Op_LOOKUP)),
 	on("PUT "+actorPath, auth.Call, submits(wire.Op_GET_OR_CREATE)),
 	on("DELETE "+actorPath, auth.Destroy, submits(wire.Op_DESTROY)),

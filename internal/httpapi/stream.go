@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -26,6 +27,12 @@ const (
 // comment is an event that says nothing.
 var comment = []byte(":\n\n")
 
+// ticketText is how a wire.Ticket is written in JSON and in a header.
+var ticketText = base64.RawURLEncoding
+
+// maxTicketText is more than any ticket needs.
+const maxTicketText = 64
+
 func wantsStream(h http.Header) bool {
 	for _, value := range h["Accept"] {
 		if strings.Contains(strings.ToLower(value), eventStream) {
@@ -43,15 +50,19 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 		heard   atomic.Bool
 	)
 	req.Stream = true
-	namespace, _, _ := wire.SplitKey(req.Key)
+	key := req.Key
+	namespace, _, _ := wire.SplitKey(key)
 	due := time.Now().Add(headersDue)
 	if timeout := time.Duration(req.TimeoutMs) * time.Millisecond; timeout > 0 && timeout < headersDue {
 		due = time.Now().Add(timeout) // or the caller would give up on a stream that has started
 	}
+	// The ticket is used only once the stream has opened, so that it is still good after a refusal.
+	useTicket := sync.OnceValue(func() *wire.Error { return h.useTicket(r, key, due) })
 	h.backend.Stream(req, func(reply *wire.Reply, flow func(*wire.Flow)) {
 		if reply.Opened {
 			in.Store(inbox.New(func(m *wire.Flow) {
-				m.Cancel = m.Cancel || r.Context().Err() != nil // or the first would start the handler for a caller that has left
+				// The first starts the handler, which must not run a second time, or for a caller that has left.
+				m.Cancel = m.Cancel || useTicket() != nil || r.Context().Err() != nil
 				flow(m)
 			}))
 		}
@@ -66,6 +77,11 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 		return
 	}
 	defer parts.Close()
+	if err := useTicket(); err != nil {
+		setActorHeaders(w, reply)
+		refuse(w, &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Maybe: true}) // another copy may have run
+		return
+	}
 
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -109,6 +125,23 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 			return
 		}
 	}
+}
+
+// useTicket returns nil if a request has no ticket, or no other copy of it has used that or ever can.
+func (h *handler) useTicket(r *http.Request, key string, due time.Time) *wire.Error {
+	text := r.Header.Get(headerTicket)
+	if text == "" {
+		return nil
+	}
+	ticket, err := ticketText.DecodeString(text)
+	switch {
+	case err != nil || len(text) > maxTicketText:
+		return badRequest("%s is not a ticket", headerTicket)
+	case r.Context().Err() != nil: // the ticket is left for the copy that a browser sends next
+		return wire.Errorf(wire.CodeStreamBroken, "the caller has gone")
+	}
+	timeout := uint32(min(max(time.Until(due).Milliseconds(), 1), maxTimeoutMs))
+	return h.submit(&wire.Request{Op: wire.Op_TICKET, Key: key, Body: ticket, TimeoutMs: timeout, Resumed: true}).Error
 }
 
 // eventWriter writes server-sent events.

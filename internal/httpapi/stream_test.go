@@ -89,6 +89,51 @@ func TestACallerThatHasLeftStartsNoHandler(t *testing.T) {
 	}
 }
 
+// ticketed opens every stream, and refuses its ticket if it has an error to do that with.
+type ticketed struct {
+	backend
+	flows chan *wire.Flow
+}
+
+func (b *ticketed) Stream(_ *wire.Request, done func(*wire.Reply, func(*wire.Flow)), receive func(*wire.Part)) {
+	done(&wire.Reply{Id: id, Opened: true}, func(m *wire.Flow) {
+		if b.flows <- m; !m.Cancel {
+			receive(&wire.Part{Kind: wire.Part_END})
+		}
+	})
+}
+
+func (b *ticketed) Submit(req *wire.Request, done func(*wire.Reply)) {
+	time.Sleep(2 * time.Second) // the reader has had time to answer the opening
+	b.backend.Submit(req, done)
+}
+
+func TestOnlyTheCopyThatUsesItsTicketStartsAHandler(t *testing.T) {
+	for _, refusal := range []*wire.Error{nil, {Code: wire.CodeStreamBroken}, {Code: wire.CodeTimeout}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := &ticketed{backend{reply: &wire.Reply{Error: refusal}}, make(chan *wire.Flow, 64)}
+			r, w := httptest.NewRequest("POST", "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
+			r.Header.Set("Accept", eventStream)
+			r.Header.Set(headerTicket, "YWJj")
+			Handler(b, http.HandlerFunc(ok)).ServeHTTP(w, r)
+			synctest.Wait()
+			started := false
+			for len(b.flows) > 0 {
+				started = !(<-b.flows).Cancel || started
+			}
+			if started != (refusal == nil) {
+				t.Fatalf("the ticket got {%v}, and whether the handler started is %v", refusal, started)
+			}
+			if b.got.GetOp() != wire.Op_TICKET || b.got.Key != key || string(b.got.Body) != "abc" {
+				t.Errorf("submitted %v", b.got)
+			}
+			if refusal != nil && (problemIn(t, w).Code != refusal.Code || problemIn(t, w).Executed != "maybe") {
+				t.Errorf("answered %s", w.Body)
+			}
+		})
+	}
+}
+
 // slowOpener opens a stream after most of its time, and then says nothing.
 type slowOpener struct{ backend }
 

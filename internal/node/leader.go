@@ -46,7 +46,7 @@ func (m letter) stale(now time.Duration) bool {
 	switch ask, asks := m.Body.(*wire.Ask); {
 	case !asks || ask.Seq == 0: // one with no Seq only tells of a binding, and is not repeated
 		return false
-	case ask.Token != 0: // a destroy, move or reschedule
+	case ask.Token != 0 && ask.Op != wire.Op_TICKET: // a destroy, move or reschedule
 		return now-m.at >= staleChange
 	default:
 		return now-m.at >= staleAsk

@@ -33,6 +33,8 @@ func (l *Leader) onAsk(from wire.Addr, m *wire.Ask) {
 	case m.Op == wire.Op_DECLARE_LOST: // even while the shard waits, since it may be waiting for that datacenter
 		firstLife, err := l.dir.DeclareLost(m.Home, m.FirstLife)
 		l.t.Send(from, &wire.Answer{Seq: m.Seq, Error: err, FirstLife: firstLife})
+	case m.Op == wire.Op_TICKET: // it depends on nothing that the shard has saved
+		l.t.SendNow(from, l.tickets.answer(l.t, m))
 	case waiting != nil:
 		refusal := wire.Errorf(wire.CodeUnavailable, "the key's shard in %s %v", l.t.Cluster.Datacenters[l.t.DC()].Name, waiting)
 		refusal.CutOff = l.dir.CutOff()

@@ -22,6 +22,7 @@ type Leader struct {
 	home *home.Home
 
 	backlog backlog
+	tickets tickets
 }
 
 // Lead begins a term. Call Settle next.

@@ -40,6 +40,9 @@ const (
 	// The answer is the call's reply, if one of them saved it, or else that of a lookup, whose settled_ms
 	// says for how long none of them can have. "stale_actor" means that nobody can tell.
 	Op_INQUEST Op = 9
+	// With no body, it asks for a Ticket, which is the reply's body. With one as its body, it uses that up, or fails
+	// with "stream_broken". Only a node's HTTP interface sends it.
+	Op_TICKET Op = 10
 	// A page of actors. The body is a List, and the reply's a Listed. The node serves it without a gateway.
 	Op_LIST Op = 60
 )
@@ -57,6 +60,7 @@ var (
 		7:  "MOVE",
 		8:  "DECLARE_LOST",
 		9:  "INQUEST",
+		10: "TICKET",
 		60: "LIST",
 	}
 	Op_value = map[string]int32{
@@ -70,6 +74,7 @@ var (
 		"MOVE":                 7,
 		"DECLARE_LOST":         8,
 		"INQUEST":              9,
+		"TICKET":               10,
 		"LIST":                 60,
 	}
 )
@@ -743,6 +748,77 @@ func (x *Error) GetEndsDoubt() bool {
 	return false
 }
 
+// Ticket lets one copy of a request for a stream start its handler. See internal/shard/ticket.go.
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the leader is that gave it out, and a number that this leader has drawn for its term.
+	Datacenter uint32 `protobuf:"varint,1,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	Issuer     uint64 `protobuf:"fixed64,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// The shard's age at the time.
+	IssuedAt      int64  `protobuf:"varint,3,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	Number        uint64 `protobuf:"fixed64,4,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_berth_v1_call_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_call_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ticket) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
+	}
+	return 0
+}
+
+func (x *Ticket) GetIssuer() uint64 {
+	if x != nil {
+		return x.Issuer
+	}
+	return 0
+}
+
+func (x *Ticket) GetIssuedAt() int64 {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return 0
+}
+
+func (x *Ticket) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Ask goes from a gateway to the leader of the key's shard. For CALL, the answer is a route.
 // DESTROY, RESCHEDULE and MOVE are only resolved unless they name a version; then they are carried out by the home.
 type Ask struct {
@@ -758,7 +834,7 @@ type Ask struct {
 	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// A decision that the asker was told of, which the leader may lack.
 	Learned *Binding `protobuf:"bytes,9,opt,name=learned,proto3" json:"learned,omitempty"`
-	// The same in every attempt at one destroy, move or reschedule.
+	// The same in every attempt at one destroy, move or reschedule, or at one use of a ticket.
 	Token uint64 `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	// Of a move or destroy: see Request.keep_receipt, Binding.moves and Binding.destroys.
 	KeepToken bool `protobuf:"varint,11,opt,name=keep_token,json=keepToken,proto3" json:"keep_token,omitempty"`
@@ -777,14 +853,16 @@ type Ask struct {
 	// Of a get-or-create: an earlier attempt at it may be on its way.
 	Repeat bool `protobuf:"varint,160,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Of a get-or-create: as in Request.
-	Fence         uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
+	// With TICKET: the one to use up, if any.
+	Ticket        *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +874,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[4]
+	mi := &file_berth_v1_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +887,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -945,6 +1023,13 @@ func (x *Ask) GetFence() uint64 {
 	return 0
 }
 
+func (x *Ask) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if nobody is waiting for it. Then routes are out of date: those to the host, which has been declared dead, or else that to the binding's key.
@@ -968,14 +1053,16 @@ type Answer struct {
 	// Only seq is set besides, and the real answer follows.
 	Candidate *Binding `protobuf:"bytes,90,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// As in Reply.
-	FirstLife     uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	FirstLife uint32 `protobuf:"varint,111,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	// The new one that was asked for.
+	Ticket        *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1074,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_call_proto_msgTypes[5]
+	mi := &file_berth_v1_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1087,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_call_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1094,6 +1181,13 @@ func (x *Answer) GetFirstLife() uint32 {
 	return 0
 }
 
+func (x *Answer) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
@@ -1171,7 +1265,14 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\vquarantined\x18\x84\x01 \x01(\bR\vquarantined\x12\x15\n" +
 	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12\x1e\n" +
 	"\n" +
-	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"\x9e\x04\n" +
+	"ends_doubt\x18\xa0\x01 \x01(\bR\tendsDoubt\"u\n" +
+	"\x06Ticket\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18\x01 \x01(\rR\n" +
+	"datacenter\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\x06R\x06issuer\x12\x1b\n" +
+	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\xc9\x04\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1194,7 +1295,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18n \x01(\rR\tfirstLife\x12\x17\n" +
 	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\x12\x15\n" +
-	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\"\x9d\x03\n" +
+	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12)\n" +
+	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\"\xc8\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1213,7 +1315,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x04woke\x18x \x01(\bR\x04woke\x12/\n" +
 	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate\x12\x1d\n" +
 	"\n" +
-	"first_life\x18o \x01(\rR\tfirstLife*\xab\x01\n" +
+	"first_life\x18o \x01(\rR\tfirstLife\x12)\n" +
+	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket*\xb7\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +
@@ -1226,7 +1329,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"RESCHEDULE\x10\x06\x12\b\n" +
 	"\x04MOVE\x10\a\x12\x10\n" +
 	"\fDECLARE_LOST\x10\b\x12\v\n" +
-	"\aINQUEST\x10\t\x12\b\n" +
+	"\aINQUEST\x10\t\x12\n" +
+	"\n" +
+	"\x06TICKET\x10\n" +
+	"\x12\b\n" +
 	"\x04LIST\x10<B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
@@ -1242,33 +1348,36 @@ func file_berth_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_berth_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_berth_v1_call_proto_goTypes = []any{
 	(Op)(0),         // 0: berth.v1.Op
 	(*Request)(nil), // 1: berth.v1.Request
 	(*Trace)(nil),   // 2: berth.v1.Trace
 	(*Reply)(nil),   // 3: berth.v1.Reply
 	(*Error)(nil),   // 4: berth.v1.Error
-	(*Ask)(nil),     // 5: berth.v1.Ask
-	(*Answer)(nil),  // 6: berth.v1.Answer
-	(*Binding)(nil), // 7: berth.v1.Binding
+	(*Ticket)(nil),  // 5: berth.v1.Ticket
+	(*Ask)(nil),     // 6: berth.v1.Ask
+	(*Answer)(nil),  // 7: berth.v1.Answer
+	(*Binding)(nil), // 8: berth.v1.Binding
 }
 var file_berth_v1_call_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Request.op:type_name -> berth.v1.Op
 	2,  // 1: berth.v1.Request.trace:type_name -> berth.v1.Trace
 	4,  // 2: berth.v1.Reply.error:type_name -> berth.v1.Error
-	7,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
+	8,  // 3: berth.v1.Reply.binding:type_name -> berth.v1.Binding
 	0,  // 4: berth.v1.Ask.op:type_name -> berth.v1.Op
-	7,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
-	4,  // 6: berth.v1.Answer.error:type_name -> berth.v1.Error
-	7,  // 7: berth.v1.Answer.binding:type_name -> berth.v1.Binding
-	3,  // 8: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
-	7,  // 9: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 5: berth.v1.Ask.learned:type_name -> berth.v1.Binding
+	5,  // 6: berth.v1.Ask.ticket:type_name -> berth.v1.Ticket
+	4,  // 7: berth.v1.Answer.error:type_name -> berth.v1.Error
+	8,  // 8: berth.v1.Answer.binding:type_name -> berth.v1.Binding
+	3,  // 9: berth.v1.Answer.receipt:type_name -> berth.v1.Reply
+	8,  // 10: berth.v1.Answer.candidate:type_name -> berth.v1.Binding
+	5,  // 11: berth.v1.Answer.ticket:type_name -> berth.v1.Ticket
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_call_proto_init() }
@@ -1283,7 +1392,7 @@ func file_berth_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_call_proto_rawDesc), len(file_berth_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

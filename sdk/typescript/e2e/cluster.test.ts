@@ -141,6 +141,32 @@ test("a stream, and its cancellation", async () => {
   equal(await handle.call.add(), 2);
 });
 
+test("a stream's handler starts once, though a browser sends it twice", async () => {
+  const [near, far] = [nodesOf("us-east")[0]?.url as string, nodesOf("eu-west")[0]?.url as string];
+  const resending: typeof fetch = async (to, init) => {
+    if (!String(to).endsWith("/call/endless")) return fetch(to, init);
+    const connection = new AbortController();
+    const first = await fetch(to, { ...init, signal: connection.signal });
+    if (!first.ok) return first;
+    const cancelled = once(handlers, "cancelled");
+    connection.abort(); // the answer is lost with it
+    await cancelled;
+    return fetch(String(to).replace(new URL(String(to)).origin, far), init);
+  };
+  const { getBuiltinModule } = process;
+  Object.assign(process, { getBuiltinModule: undefined });
+  const browser = new Client({ url: near, fetch: resending });
+  Object.assign(process, { getBuiltinModule });
+  const handle = browser.actor<typeof notes>("notes", "sent twice");
+  const read = async () => {
+    for await (const _ of handle.stream.endless()) throw new Error("the handler has started again");
+  };
+  await rejects(read, { code: "stream_broken", executed: "maybe", message: /another copy/ });
+  const parts = [];
+  for await (const word of handle.stream.words("the next")) parts.push(word);
+  deepEqual(parts, ["the", "next"]);
+});
+
 test("a socket that is refused never opens", async () => {
   const [options, next] = listen({ unwelcome: "yes" });
   const socket = east.actor("notes", "refusal").connect(options);

@@ -4,7 +4,6 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Client, type ClientOptions } from "../src/client/index.js";
 import { actor } from "../src/index.js";
-import { knownBug } from "./known-bug.js";
 import { Story } from "./story.js";
 
 /** A client that finds none of Node.js's modules, as in a browser. */
@@ -13,8 +12,11 @@ function inBrowser(
   answer: (headers: Headers, verb: string) => Promise<Response>,
   options: ClientOptions = {},
 ): Client {
-  t.mock.method(globalThis, "fetch", (_url: unknown, init: RequestInit) =>
-    answer(new Headers(init.headers), init.method ?? ""),
+  let tickets = 0;
+  t.mock.method(globalThis, "fetch", async (url: unknown, init: RequestInit) =>
+    String(url).endsWith("/ticket")
+      ? Response.json({ ticket: `ticket-${++tickets}` })
+      : answer(new Headers(init.headers), init.method ?? ""),
   );
   const { getBuiltinModule } = process;
   Object.assign(process, { getBuiltinModule: undefined });
@@ -151,28 +153,28 @@ test("a browser retries overload within the same budget", async (t) => {
   ok(attempts > 1000 && attempts <= 1200, `${attempts} attempts`);
 });
 
-knownBug("resent-stream-starts-twice", "a stream's handler starts once, though a browser sends it twice", async (t) => {
-  let starts = 0;
-  const talker = actor({
-    name: "talker",
-    state: {},
-    methods: {
-      async *talk() {
-        starts++;
-        for (;;) yield "x".repeat(200_000); // until its reader holds it up
-      },
-    },
+// e2e/cluster.test.ts shows that real nodes start the handler once for each ticket.
+test("every attempt at a browser's stream has the same ticket, and the next stream has another", async (t) => {
+  const seen: unknown[] = [];
+  const client = inBrowser(t, async (headers) =>
+    seen.push(headers.get("Berth-Ticket")) === 1
+      ? refusal("unavailable")
+      : new Response("event: result\ndata: null\n\n"),
+  );
+  const handle = client.actor<typeof counter>("counter", "k", { id: "x" });
+  await drain(handle.stream.count(undefined, { idempotencyKey: "k" }));
+  await drain(handle.stream.count(undefined, { idempotencyKey: "k" }));
+  deepEqual(seen, ["ticket-1", "ticket-1", "ticket-2"]);
+});
+
+test("a browser that gets no ticket sends no stream, and is told no", async (t) => {
+  const expire = outOfTime(t);
+  const client = inBrowser(t, async () => refusal("forbidden"));
+  const lost = t.mock.method(globalThis, "fetch", async () => {
+    expire();
+    throw new TypeError("the connection broke");
   });
-  const story = await Story.awake(talker);
-  const client = inBrowser(t, async (headers) => {
-    const [idempotencyKey, repeat] = [headers.get("Idempotency-Key") ?? "", headers.get("Berth-Attempt") === "repeat"];
-    for (const seq of [1n, 2n]) {
-      await story.call("talk", { idempotencyKey, repeat, stream: true });
-      await story.flow({ seq });
-      await story.flow({ seq, cancel: true }); // its connection breaks
-    }
-    return new Response("event: result\ndata: null\n\n");
-  });
-  await drain(client.actor<typeof talker>("talker", "k", { id: "x" }).stream.talk());
-  equal(starts, 1);
+  const stream = client.actor<typeof counter>("counter", "k", { id: "x" }).stream.count();
+  await rejects(drain(stream), { code: "unavailable", executed: "no", streamOpened: false });
+  equal(lost.mock.callCount(), 1);
 });

@@ -242,13 +242,14 @@ export class ActorHandle<D> {
     checkIdempotencyKey(idempotencyKey);
     const path = this.#path + request.path;
     const { nodes, pursuer } = this.#shared;
+    let ticket: string | undefined;
     const errand = (onSend: () => void): Errand<T> => ({
       ...this.#limits(options),
       key: this.#path,
       pin: this.#options.id,
       mayResend: nodes.mayResend,
       resolve: async (left) => (await this.#find(create ? "create" : "consistent", left, signal)).id,
-      attempt: (id, left, { repeat, fence }) => {
+      attempt: async (id, left, { repeat, fence }) => {
         const headers: Record<string, string> = {
           ...request.headers,
           "Idempotency-Key": idempotencyKey,
@@ -256,12 +257,33 @@ export class ActorHandle<D> {
         };
         if (request.calls) headers["Berth-Attempt"] = repeat || nodes.mayResend ? "repeat" : "first";
         if (fence) headers["Berth-Fence"] = String(fence);
+        if (request.streams && nodes.mayResend) {
+          // Every attempt has the same one, since an unseen copy of an attempt that was refused may have started the handler.
+          const deadline = performance.now() + left;
+          ticket ??= await this.#ticket(left, signal);
+          headers["Berth-Ticket"] = ticket;
+          left = deadline - performance.now();
+        }
         return nodes.send({ ...request, path, headers, left, signal, onSend }, read);
       },
       doneBefore,
       isFinal: (error) => error.streamOpened,
     });
     return this.#forAllCopies(request.streams ?? false, (onSend) => pursuer.pinned(errand(onSend)));
+  }
+
+  /** Of all the requests that carry a ticket, only one starts its stream's handler. */
+  async #ticket(left: number, signal: AbortSignal | undefined): Promise<string> {
+    const request = { method: "POST", path: `${this.#path}/ticket`, left, signal } as const;
+    try {
+      return await this.#shared.nodes.send(request, async (response) => {
+        const { ticket } = JSON.parse(await response.text());
+        if (typeof ticket !== "string" || !ticket) throw new BerthError("unavailable", "the answer has no ticket");
+        return ticket;
+      });
+    } catch (error) {
+      throw error instanceof BerthError ? Object.assign(error, { executed: "no" }) : error;
+    }
   }
 
   #find(how: "create" | "consistent" | "routine", left: number, signal: AbortSignal | undefined) {
