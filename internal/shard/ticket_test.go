@@ -17,7 +17,7 @@ func (s *backupStage) usesTicket(ticket *wire.Ticket, user uint64) bool {
 
 // Other tickets are used meanwhile, so that the leader forgets what it may.
 func TestATicketIsUsedOnce(t *testing.T) {
-	s := newBackupStage(t)
+	s := &backupStage{stage: newStage(t, 3), T: t}
 	var used []*wire.Ticket
 	for range 12 {
 		ticket := s.ticket()
@@ -37,7 +37,7 @@ func TestATicketIsUsedOnce(t *testing.T) {
 }
 
 func TestANewLeaderTakesNoOldTicket(t *testing.T) {
-	s := newBackupStage(t)
+	s := &backupStage{stage: newStage(t, 3), T: t}
 	ticket := s.ticket()
 	s.usesTicket(ticket, 1)
 	s.changeLeader(0)
