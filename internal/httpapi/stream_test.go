@@ -104,19 +104,18 @@ func (b *ticketed) Stream(_ *wire.Request, done func(*wire.Reply, func(*wire.Flo
 }
 
 func (b *ticketed) Submit(req *wire.Request, done func(*wire.Reply)) {
-	time.Sleep(2 * time.Second) // the reader has had time to answer the opening
+	time.Sleep(200 * time.Millisecond) // time for a reader that does not wait to answer the opening
 	b.backend.Submit(req, done)
 }
 
 func TestOnlyTheCopyThatUsesItsTicketStartsAHandler(t *testing.T) {
 	for _, refusal := range []*wire.Error{nil, {Code: wire.CodeStreamBroken}, {Code: wire.CodeTimeout}} {
-		synctest.Test(t, func(t *testing.T) {
+		t.Run(refusal.GetCode(), func(t *testing.T) {
 			b := &ticketed{backend{reply: &wire.Reply{Error: refusal}}, make(chan *wire.Flow, 64)}
 			r, w := httptest.NewRequest("POST", "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
 			r.Header.Set("Accept", eventStream)
 			r.Header.Set(headerTicket, "YWJj")
 			Handler(b, http.HandlerFunc(ok)).ServeHTTP(w, r)
-			synctest.Wait()
 			started := false
 			for len(b.flows) > 0 {
 				started = !(<-b.flows).Cancel || started
