@@ -112,7 +112,7 @@ func TestOnlyTheCopyThatUsesItsTicketStartsAHandler(t *testing.T) {
 	for _, refusal := range []*wire.Error{nil, {Code: wire.CodeStreamBroken}, {Code: wire.CodeTimeout}} {
 		t.Run(refusal.GetCode(), func(t *testing.T) {
 			b := &ticketed{backend{reply: &wire.Reply{Error: refusal}}, make(chan *wire.Flow, 64)}
-			r, w := httptest.NewRequest("POST", "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
+			r, w := httptest.NewRequest(http.MethodPost, "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
 			r.Header.Set("Accept", eventStream)
 			r.Header.Set(headerTicket, "YWJj")
 			Handler(b, http.HandlerFunc(ok)).ServeHTTP(w, r)
