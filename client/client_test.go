@@ -132,6 +132,24 @@ func TestAFenceEndsDoubtOfACreateOnlyInItsOwnDatacenter(t *testing.T) {
 	}
 }
 
+// After a power cut, each datacenter's shard has a fence of its own.
+func TestACreatePassesAFenceWhereItMetIt(t *testing.T) {
+	d := newDatacenter(t, 2, func(a arrival) {
+		if fence := uint64(a.node + 1); a.Fence != fence {
+			a.answer(&wire.Reply{Error: &wire.Error{Code: wire.CodeUnavailable, Fence: fence}})
+			return
+		}
+		a.answer(&wire.Reply{Id: "A"})
+	})
+	d.astray.Store(true)
+	c := d.dial(t)
+	for range 20 { // the second node may not be connected at first
+		if _, err := begin(t.Context(), counter(c), client.Request{Op: client.OpGetOrCreate})(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestCallFailsOver(t *testing.T) {
 	for name, fault := range map[string]func(arrival){
 		"closed": func(a arrival) { a.conn.Close() },

@@ -228,7 +228,8 @@ func (r *request) answered(reply *wire.Reply, now time.Duration) {
 	if reply.Error.GetEndsDoubt() && bits.OnesCount64(r.datacenters) > 1 {
 		reply.Error.EndsDoubt = false
 	}
-	if reply.Error.GetCode() == wire.CodeUnavailable && !reply.Error.CutOff {
+	// A fence is not the node's doing, and the next node may be in another datacenter, whose fence has another number.
+	if reply.Error.GetCode() == wire.CodeUnavailable && !reply.Error.CutOff && reply.Error.Fence == 0 {
 		r.detours++ // the trouble may be that node's alone
 	}
 	r.heed(reply, now)

@@ -1,6 +1,6 @@
 # Disks that go back lost the fence behind a "no"
 
-**How it showed.** A review of the code found it, and a test then showed it. No audit or simulation has. A repeated get-or-create is refused as `disk_full` with `"no"`, and the shard's disks go back to just before that.
+**How it showed.** A review of the code found it, and a test then showed it. The audit later showed it on real processes. A repeated get-or-create is refused as `disk_full` with `"no"`, and the shard's disks go back to just before that.
 In the test the shard had rejoined 4.6 s after the refusal, and an earlier attempt, which can live for 10 s and more, created the actor.
 
 **The cause.** [The fence](bug-full-disk-leaves-doubt.md) that stops such attempts is a write like any other, and was lost with the rest.
@@ -25,3 +25,6 @@ The stand-in for a gateway in `internal/shard/rejoin_test.go`, `getOrCreate`, no
 
 **The cost.** For 23 s after a rejoin, a get-or-create that creates takes one more round trip inside its datacenter, and one more of its client's backoffs. Calls, and keys that have an actor, are not affected.
 `Request` and `Ask` each have one more field. The fence is one more record of the kind that there was, so the format of data folders is the same.
+
+**Attacked.** The audit's `lostfences 1`, which had broken K6, now passes. After a power cut of every node, a tester made creates in frames and over HTTP, with a timeout of 300 ms, after a destroy, and 2,000 at once, and all succeeded.
+A datacenter that was cut off after its rejoin refused them with `no_majority` and `"no"`. A client with nodes in two datacenters [could create nothing](bug-fence-sends-create-away.md), which is fixed. Restores were not tried.

@@ -35,6 +35,7 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
  * They hold their replies until so many requests have come. If they are behind, they then echo no pings.
  * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
+ * Each datacenter adds its own number to that.
  */
 async function twoNodes(
   t: TestContext,
@@ -52,6 +53,7 @@ async function twoNodes(
   const held: (() => void)[] = [];
   let lost: bigint | undefined;
   for (const addr of addrs) {
+    const ownFence = fence && fence + (addr >> 8n);
     const server = createServer((_, response) => {
       seen.asked++;
       if (seen.asked <= refusals) response.writeHead(429).end("{}");
@@ -75,8 +77,8 @@ async function twoNodes(
             lost ??= addr;
             if (lost === addr) client.terminate();
             else send(create(ReplySchema, { seq: message.seq, error: { code: "disk_full", endsDoubt: true } }));
-          } else if (message.$typeName === "berth.v1.Request" && message.fence !== fence) {
-            const error = message.passesFences ? { code: "unavailable", fence } : { code: "bad_request" };
+          } else if (message.$typeName === "berth.v1.Request" && message.fence !== ownFence) {
+            const error = message.passesFences ? { code: "unavailable", fence: ownFence } : { code: "bad_request" };
             send(create(ReplySchema, { seq: message.seq, error }));
           } else if (message.$typeName === "berth.v1.Request") {
             held.push(() => send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces));
@@ -170,4 +172,14 @@ test("a get-or-create passes the fence of a shard that has rejoined, and does no
   const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
   const outcome = await multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 });
   equal(outcome?.id, "id");
+});
+
+test("a get-or-create passes a fence in the datacenter where it met it", async (t) => {
+  const nodes = await twoNodes(t, { fence: 7n, addrs: [0x101n, 0x201n] });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  // The second node may not be connected at first.
+  for (let i = 0; i < 20; i++) {
+    const outcome = await multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 });
+    equal(outcome?.id, "id");
+  }
 });

@@ -231,8 +231,8 @@ export class Multiplexer implements Transport {
     // A fence against creates holds only in its own datacenter, and an attempt that went to another may still create.
     const several = (pending.datacenters & (pending.datacenters - 1)) !== 0;
     if (error && several && pending.intent.op === Op.GET_OR_CREATE) error.endsDoubt = false;
-    // The trouble may be that node's alone.
-    if (error?.code === "unavailable" && !error.cutOff) pending.detours++;
+    // The trouble may be that node's alone. A fence is not, and the next node may be in a datacenter with another fence.
+    if (error?.code === "unavailable" && !error.cutOff && !error.fence) pending.detours++;
     let step = plan.answered(reply, time);
     // A request in doubt is worth settling, however loaded the cluster is.
     if (typeof step === "number" && error?.code === "overloaded" && !plan.inDoubt) {
