@@ -162,7 +162,8 @@ paths:
           in: header
           description: |
             For a stream from a browser, or through a proxy that may send a request twice. Of all the requests with one ticket, at most
-            one starts the handler, and any other that would have gets `stream_broken`. Send the same ticket with every try.
+            one starts the handler, and any other that would have, or that comes after its writes, gets `stream_broken`.
+            Send the same ticket with every try.
           schema: {type: string}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/traceparent"

@@ -157,6 +157,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
+- [fence-sends-create-away](bug-fence-sends-create-away.md): A client with nodes in two datacenters could not pass either's fence
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
@@ -220,6 +221,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
 - [resent-read-writes-later](bug-resent-read-writes-later.md): A browser's second copy of a call was answered, and its first could then write
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
+- [resent-stream-loses-parts](bug-resent-stream-loses-parts.md): A stream that a browser sent twice failed for good
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
 - [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy

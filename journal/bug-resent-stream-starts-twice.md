@@ -28,3 +28,7 @@ It replaces the expected failure of that name in `resent-request.test.ts`, which
 - If that shard changes its leader between the ticket and the opening, the stream fails with `stream_broken` and `"maybe"`, though it has not started. While the shard has no leader, no stream starts.
 - A leader keeps some 30 bytes for each such stream of its last 40 s of use.
 - HTTP has one more route and one more header, which a page that uses the API by itself must send too. The protocol has one more operation.
+
+**Attacked.** The audit's `browser 1` no longer breaks W6. A tester had Chromium, on a page of another origin and with narrowed tokens, resend 120 streams to the same datacenter or another: before, during and after the first copy's run. No handler started twice.
+A stream that had finished [failed with `parts_lost`](bug-resent-stream-loses-parts.md), which is fixed. 128,000 tickets used in 22 s took 3 MB of a node's heap, and 24,000 damaged ones harmed no node.
+The test in `cluster.test.ts` saw only that no part came, so it now counts the handler's starts, as the expected failure did.

@@ -72,14 +72,19 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 		in.Load().Receive(part)
 	})
 	reply, parts := <-replies, in.Load()
+	if parts != nil {
+		defer parts.Close()
+	}
+	// If another copy of this request had the parts that are lost, the caller has repeated nothing: its stream broke.
+	if parts != nil || reply.Error.GetCode() == wire.CodePartsLost {
+		if err := useTicket(); err != nil {
+			setActorHeaders(w, reply)
+			refuse(w, &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Maybe: true}) // another copy may have run
+			return
+		}
+	}
 	if parts == nil {
 		respond(w, req.Op, reply)
-		return
-	}
-	defer parts.Close()
-	if err := useTicket(); err != nil {
-		setActorHeaders(w, reply)
-		refuse(w, &wire.Error{Code: err.Code, Detail: err.Detail, CutOff: err.CutOff, Maybe: true}) // another copy may have run
 		return
 	}
 

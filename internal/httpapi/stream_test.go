@@ -133,6 +133,36 @@ func TestOnlyTheCopyThatUsesItsTicketStartsAHandler(t *testing.T) {
 	}
 }
 
+// finished has a receipt for every stream.
+type finished struct{ backend }
+
+func (*finished) Stream(_ *wire.Request, done func(*wire.Reply, func(*wire.Flow)), _ func(*wire.Part)) {
+	done(&wire.Reply{Id: id, Error: &wire.Error{Code: wire.CodePartsLost, Maybe: true}}, nil)
+}
+
+func TestAStreamIsBrokenIfAnotherCopyHadItsParts(t *testing.T) {
+	used := &wire.Error{Code: wire.CodeStreamBroken}
+	for name, c := range map[string]struct {
+		ticket  string
+		refusal *wire.Error
+		want    string
+	}{
+		"the browser's copy":      {"YWJj", used, wire.CodeStreamBroken},
+		"the page's own repeat":   {"YWJj", nil, wire.CodePartsLost},
+		"a repeat with no ticket": {"", used, wire.CodePartsLost},
+	} {
+		r, w := httptest.NewRequest("POST", "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
+		r.Header.Set("Accept", eventStream)
+		if c.ticket != "" {
+			r.Header.Set(headerTicket, c.ticket)
+		}
+		Handler(&finished{backend{reply: &wire.Reply{Error: c.refusal}}}, http.HandlerFunc(ok)).ServeHTTP(w, r)
+		if p := problemIn(t, w); p.Code != c.want || p.Executed != "maybe" || w.Header().Get(headerActorID) != id {
+			t.Errorf("%s got %s, want %s", name, w.Body, c.want)
+		}
+	}
+}
+
 // slowOpener opens a stream after most of its time, and then says nothing.
 type slowOpener struct{ backend }
 

@@ -46,6 +46,7 @@ const notes = actor({
       return ++c.state;
     },
     async *endless(c) {
+      handlers.emit("started");
       c.state++;
       yield "first";
       await once(c.signal, "abort");
@@ -141,7 +142,7 @@ test("a stream, and its cancellation", async () => {
   equal(await handle.call.add(), 2);
 });
 
-test("a stream's handler starts once, though a browser sends it twice", async () => {
+test("a stream's handler starts once, though a browser sends it twice", async (t) => {
   const [near, far] = [nodesOf("us-east")[0]?.url as string, nodesOf("eu-west")[0]?.url as string];
   const resending: typeof fetch = async (to, init) => {
     if (!String(to).endsWith("/call/endless")) return fetch(to, init);
@@ -158,6 +159,8 @@ test("a stream's handler starts once, though a browser sends it twice", async ()
   const browser = new Client({ url: near, fetch: resending });
   Object.assign(process, { getBuiltinModule });
   const handle = browser.actor<typeof notes>("notes", "sent twice");
+  const started = t.mock.fn();
+  handlers.on("started", started);
   const read = async () => {
     for await (const _ of handle.stream.endless()) throw new Error("the handler has started again");
   };
@@ -165,6 +168,29 @@ test("a stream's handler starts once, though a browser sends it twice", async ()
   const parts = [];
   for await (const word of handle.stream.words("the next")) parts.push(word);
   deepEqual(parts, ["the", "next"]);
+  equal(started.mock.callCount(), 1);
+});
+
+test("a stream that a browser sends again after it has finished is broken, and the page's own repeat is not", async () => {
+  let resend = true;
+  const resending: typeof fetch = async (to, init) => {
+    const first = await fetch(to, init);
+    if (!resend || !first.ok || !String(to).endsWith("/call/words")) return first;
+    await first.text(); // which is lost with its connection
+    return fetch(to, init);
+  };
+  const { getBuiltinModule } = process;
+  Object.assign(process, { getBuiltinModule: undefined });
+  const browser = new Client({ url: nodesOf("us-east")[0]?.url, fetch: resending });
+  Object.assign(process, { getBuiltinModule });
+  const handle = browser.actor<typeof notes>("notes", "finished");
+  const read = async () => {
+    for await (const _ of handle.stream.words("a b", { idempotencyKey: "once" }));
+  };
+  await rejects(read, { code: "stream_broken", retryable: true, executed: "maybe" });
+  resend = false;
+  await rejects(read, { code: "parts_lost" });
+  equal(await handle.call.add(), 2);
 });
 
 test("a socket that is refused never opens", async () => {
