@@ -3,6 +3,7 @@ package actor_test
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -309,6 +310,31 @@ func TestAChangeToBytesThatADecoderHasKeptIsSavedOnlyIfItsCallSucceeds(t *testin
 	d.want(d.send("b", "add", ""), "1")
 	d.want(d.send("a", "fail", ""), "actor_error")
 	d.want(d.send("a", "add", ""), "2")
+}
+
+// hexText decodes in the buffer that its decoder was given.
+type hexText string
+
+func (h hexText) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(h)), nil }
+
+func (h *hexText) UnmarshalText(text []byte) error {
+	n, err := hex.Decode(text, text)
+	*h = hexText(text[:n])
+	return err
+}
+
+func TestADecoderThatOverwritesItsInputDoesNotDamageWhatIsSaved(t *testing.T) {
+	d := start(t, actor.Spec[hexText]{Name: "test", Methods: actor.Methods[hexText]{
+		"add": func(_ *actor.Context, text *hexText, body []byte) ([]byte, error) {
+			*text += hexText(body)
+			return []byte(*text), nil
+		},
+	}})
+	d.want(d.send("a", "add", "one"), "one")
+	d.want(d.send("a", "add", ""), "one")
+	d.want(d.send("a", "add", ""), "one")
+	d.want(d.send("a", "add", "two"), "onetwo")
+	d.want(d.send("a", "add", ""), "onetwo")
 }
 
 // A reply waits for earlier writes to be saved, and the next handlers run meanwhile.

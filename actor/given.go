@@ -66,7 +66,7 @@ func (g *stateCopy[S]) looksUnchanged(state *S) bool {
 // copyGiven copies a state that has just been decoded from saved.
 func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 	again := new(S)
-	if json.Unmarshal(saved, again) == nil && reflect.DeepEqual(state, again) {
+	if decodeState(saved, again) == nil && reflect.DeepEqual(state, again) {
 		return &stateCopy[S]{state: again}
 	}
 	shared := sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))

@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -143,7 +142,7 @@ func (s Spec[S]) compile() (*program, error) {
 	zero, err := json.Marshal(new(S))
 	err = cmp.Or(checkStateType(reflect.TypeFor[S](), "state", map[reflect.Type]bool{}), err)
 	if err == nil {
-		err = json.Unmarshal(zero, new(S))
+		err = decodeState(zero, new(S))
 	}
 	switch {
 	case err != nil:
@@ -192,11 +191,7 @@ func withState[S any](method Method[S], zero []byte) handler {
 			before = zero
 		}
 		if saved || decodeZero {
-			encoded := before
-			if decodesItself { // it may keep the bytes, and the handler's change would then show in what is taken to be saved
-				encoded = bytes.Clone(before)
-			}
-			if err := json.Unmarshal(encoded, state); err != nil {
+			if err := decodeState(before, state); err != nil {
 				return nil, fmt.Errorf("decoding the actor's state: %w", decodeError{err})
 			}
 		}

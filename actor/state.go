@@ -24,7 +24,7 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 		return nil, nil
 	}
 	found := new(S)
-	if err := json.Unmarshal(saved, found); err != nil {
+	if err := decodeState(saved, found); err != nil {
 		return nil, decodeError{err}
 	}
 	if reflect.DeepEqual(state, found) {
@@ -54,7 +54,7 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 			return nil, err
 		}
 		found = new(S)
-		if err := json.Unmarshal(after, found); err != nil {
+		if err := decodeState(after, found); err != nil {
 			return nil, fmt.Errorf("no later call could decode it: %w", decodeError{err})
 		}
 	}
@@ -72,6 +72,10 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 	}
 	return after, nil
 }
+
+// decodeState decodes from a copy. A type's own decoder may overwrite the bytes that it is given, or keep them for a
+// handler to change, and those bytes are what is saved, or is about to be.
+func decodeState(encoded []byte, state any) error { return json.Unmarshal(bytes.Clone(encoded), state) }
 
 // decodeError keeps a decoder's text from the caller, since that may quote a value of the state.
 type decodeError struct{ cause error }
@@ -417,7 +421,7 @@ func keepIgnoredMembers(t reflect.Type, merged, after json.RawMessage) json.RawM
 
 func decodeAlike(t reflect.Type, a, b json.RawMessage) bool {
 	first, second := reflect.New(t), reflect.New(t)
-	if json.Unmarshal(a, first.Interface()) != nil || json.Unmarshal(b, second.Interface()) != nil {
+	if decodeState(a, first.Interface()) != nil || decodeState(b, second.Interface()) != nil {
 		return false
 	}
 	_, differs := difference(first.Elem(), second.Elem())

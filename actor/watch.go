@@ -66,7 +66,7 @@ func (w *stateWatch[S]) Check() {
 func (w *stateWatch[S]) differsFromSaved() (differs bool) {
 	defer func() { differs = recover() != nil || differs }() // the program's own encoding runs here, outside any handler
 	found := new(S)
-	if json.Unmarshal(w.saved, found) != nil || reflect.DeepEqual(&w.state, found) {
+	if decodeState(w.saved, found) != nil || reflect.DeepEqual(&w.state, found) {
 		return false
 	}
 	_, differs = difference(reflect.ValueOf(&w.state).Elem(), reflect.ValueOf(found).Elem())

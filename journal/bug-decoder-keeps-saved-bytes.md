@@ -11,3 +11,12 @@ The call succeeded and saved nothing. The change stayed in the host's memory unt
 **Test.** `TestAChangeToBytesThatADecoderHasKeptIsSavedOnlyIfItsCallSucceeds`, with a mutant.
 
 **Cost.** One copy of the encoded state in each call, for such types only.
+
+**A decoder that overwrites its input still lost state.** A tester of this fix found it, on real processes. A type's `UnmarshalText` decoded in place, with `hex.Decode(text, text)`.
+Before a save, the new encoding is decoded to check that it reads back. That overwrote it, and the overwritten bytes were saved. The write was acknowledged, and every later call failed to decode the state. The same type with a buffer of its own worked.
+
+Every decoding of the state is now from a copy, whatever its type (`actor/state.go: decodeState`). That replaces the copy in `withState`.
+`TestADecoderThatOverwritesItsInputDoesNotDamageWhatIsSaved` failed before, and has a mutant. The case on real processes now passes. State that was already saved in this way is not mended.
+It costs a copy of the encoded state for each decoding, which is usually two in a read and three in a write. That was within the noise of `BenchmarkServe`; a large state was not measured.
+
+The tester also overwrote a call's body, a message's data, attachments, values and alarms' payloads after handing them over or reading them. None of that changed what was saved or sent.
