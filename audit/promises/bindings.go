@@ -134,6 +134,15 @@ func (v *verdict) bindings(all []*Attempt) map[string]*life {
 			unanswered.Outcome, unanswered.Code, trusted[i] = "maybe", "(no answer)", &unanswered
 		}
 	}
+	for _, d := range all { // a destroy needs a majority, so it is final whoever has acknowledged it
+		if d.Kind != "destroy" || !d.ok() || !v.misled(d) {
+			continue
+		}
+		outlives := func(a *Attempt) bool { return a.ok() && a.ID == d.ID && a.Kind != "lookup" && v.opSent(a) > d.Done }
+		if i := slices.IndexFunc(trusted, outlives); i >= 0 {
+			v.contradict(map[bool]string{true: "X7", false: "X8"}[trusted[i].call()], "an ID answered after its destroy", d, trusted[i])
+		}
+	}
 	v.register(trusted)
 	whole := &verdict{Record: v.Record, ops: v.ops, broken: map[string][]string{}, counts: map[string]int{}}
 	lives := whole.register(all)

@@ -220,6 +220,7 @@ func TestAFalseVouchExplainsOnlyItsOwnAnswers(t *testing.T) {
 		return a
 	}
 	ranAt := func(at T, a *Attempt) *Attempt { a.Kind, a.Pin, a.Reply = "get", a.ID, &Exec{At: at}; return a }
+	destroyed := func(a *Attempt) *Attempt { a.Kind, a.Pin = "destroy", a.ID; return a }
 	dead := func(dc, id string, sent T) *Attempt {
 		a := answer(dc, "", "", sent, sent+ms)
 		a.Kind, a.Pin, a.Code = "get", id, "stale_actor"
@@ -239,6 +240,7 @@ func TestAFalseVouchExplainsOnlyItsOwnAnswers(t *testing.T) {
 		{"A stays once a witness is in reach", "K1", []*Attempt{answer("x", "B", "x", 23*sec, 24*sec), answer("y", "A", "y", 39*sec, 40*sec)}},
 		{"A is back beyond the cut", "K1", []*Attempt{answer("x", "A", "y", 23*sec, 24*sec), answer("x", "B", "x", 25*sec, 26*sec)}},
 		{"A is back in another home", "X8", []*Attempt{answer("x", "A", "x", 31*sec, 32*sec)}},
+		{"B outlives a destroy that y acknowledged just after the heal", "X8", []*Attempt{destroyed(answer("y", "B", "x", 31*sec, 32*sec)), answer("x", "B", "x", 50*sec, 51*sec)}},
 		{"B is unknown beyond the cut", "A1", []*Attempt{answer("x", "", "", 23*sec, 24*sec)}},
 		{"B is called dead beyond the cut", "A1", []*Attempt{dead("x", "B", 23*sec)}},
 		{"B was last seen after the vouch, and is gone for good", "A1", []*Attempt{answer("y", "B", "x", 31*sec, 32*sec), answer("x", "", "", 50*sec, 51*sec)}},

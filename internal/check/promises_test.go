@@ -160,6 +160,15 @@ func TestACallMayWriteBeforeALossAndOnlyReadAfterIt(t *testing.T) {
 	lost.and(answeredLater, read(9, a, 2), wrote(4, 1), wrote(4, 1)).breaks(t, "it counted twice before the loss", P6)
 	s.and(wrote(4, 1), read(18, a, 1).gen(2).with(Lost)).breaks(t, "it counted after the loss, though it was answered as a read", P6, P7)
 	script{oneReplica{}, Actor{ID: a}, read(1, a, 0), read(8, a, 0).until(17), read(9, a, 1), wrote(4, 1)}.breaks(t, "nothing was lost", P6)
+
+	sentLater := handler(4, 400.1, 0, a, 1, false)
+	sentLater.Wrote = 1
+	lost.and(read(400, a, 0).until(405).gen(2).with(Lost), read(9, a, 1).until(402), sentLater).breaks(t, "it was sent long after the loss", P6, P7)
+
+	ranAgain := handler(4, 13, 0, a, 2, false)
+	ranAgain.Wrote = 1
+	lost.and(read(8, a, 0).until(17), read(12.5, a, 0).gen(2).with(Lost), read(14, a, 1).gen(2).with(Lost), ranAgain).
+		breaks(t, "it wrote after the loss, though a run before the loss answered it as a read", P6, P7)
 }
 
 func TestAWriteStraddlesOnlyItsOwnLoss(t *testing.T) {

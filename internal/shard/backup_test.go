@@ -250,7 +250,11 @@ func TestABackupLeavesOutAnActorThatLeftBeforeTheRound(t *testing.T) {
 }
 
 // Each datacenter's backup reads an actor that has just moved, so there may be more at once than a leader has cursors.
-func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) { backUpSideBySide(newBackupStage(t), 10) }
+func TestManyBackupsOfOneLargeActorAllFinish(t *testing.T) {
+	if waited := backUpSideBySide(newBackupStage(t), 10); waited > 2 {
+		t.Errorf("%d of 10 backups had to wait, though there is room for 8", waited)
+	}
+}
 
 // The longer a reading lasts, the likelier it is that another backup wants its place.
 func TestOneBackupTooManyOfAVeryLargeActorCostsNoneItsPlace(t *testing.T) {
@@ -275,12 +279,13 @@ func TestAbandonedReadingsDoNotCrowdBackupsOut(t *testing.T) {
 	backUpSideBySide(s, 3)
 }
 
-func backUpSideBySide(s *backupStage, backups int) {
+// backUpSideBySide returns how many of the backups had to wait for a place.
+func backUpSideBySide(s *backupStage, backups int) int {
 	var takers []*backup.Taker
 	for range backups {
 		takers = append(takers, backup.NewTaker(new(bytes.Buffer), takenAt, backup.Options{}))
 	}
-	refused := map[*backup.Taker]*wire.Backup{}
+	refused, waited := map[*backup.Taker]*wire.Backup{}, map[*backup.Taker]bool{}
 	for limit := s.now + 25*time.Second; len(takers) > 0; { // the command waits for 30 s
 		taker := takers[0]
 		takers = takers[1:]
@@ -294,7 +299,7 @@ func backUpSideBySide(s *backupStage, backups int) {
 		takers = append(takers, taker)
 		answer := s.ask(0, m).(*wire.BackedUp)
 		if answer.Error.GetCode() == wire.CodeOverloaded && s.now < limit {
-			refused[taker] = m
+			refused[taker], waited[taker] = m, true
 			s.run(10 * tick)
 			continue
 		}
@@ -306,6 +311,7 @@ func backUpSideBySide(s *backupStage, backups int) {
 			s.Fatalf("crowded out: %v", err)
 		}
 	}
+	return len(waited)
 }
 
 func TestALargeActorIsBackedUpAndRestoredAPageAtATime(t *testing.T) {
