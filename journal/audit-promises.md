@@ -230,6 +230,10 @@ The old rule fails three of the four that the vouch explains. Of the eight that 
 X6 took the true copy's next generation for an earlier one, because it was lower than the second copy's. Below a generation of that copy, it now counts one as earlier only if it had already run: `TestEachCopyIsHeldToItsOwnGenerations`.
 By the new rules the five records pass, as do two new runs. `vouch 5`, `6` and `7` fail just as before.
 
+**The new rules were checked independently.** The five records fail by the old rules and pass by the new, and the old rules fail the new stories. With no false vouch, `bindings` and X6 judge as they did.
+`answeredByARead` only adds cases, and listing X9 as given up excuses no violation. One gap was in both the old rule and the new: an actor could outlive for good a destroy that was acknowledged just after the heal.
+A destroy needs a majority, so no vouch explains that. It now fails the run, and is a thirteenth story. All seven records still pass.
+
 **One effect of a false vouch outlasts the heal.** An actor that had moved away ran in its old home with the generation 112,700,252. Its true copy was told of the loss, and went on with 5, 6 and 8.
 A store that takes generations as fencing tokens would refuse the true copy from then on. The audit notes that under X4.
 

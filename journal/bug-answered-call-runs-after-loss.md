@@ -26,3 +26,5 @@ The change to the checker of P6 was checked independently. It only narrows an al
 
 The four tests of lost state in `run_test.go` and the helper `refusal` were checked independently: each is as strict as before, and `refusal` now also requires the reply to be to that attempt.
 That check found that the stand-in gateways of `actor/node_test.go` and `internal/shard/home_stage_test.go` passed any fence, which would hide a wrong one. They now pass one only after a loss.
+
+That change was checked independently in turn, with a host that fences every call though nothing was lost. Tests that use either stand-in pass with the old conditions, and fail with the new.

@@ -21,3 +21,7 @@ A backup that gets no place within the command's 30 s fails as for any shard tha
 
 The cost is that abandoned readings keep their places until they expire, so after a long stall a backup may wait for up to 20 s.
 `backUpSideBySide`, which the two earlier tests use, therefore repeats a refused question, for 25 s at most. It now allows no backup to lose its place, where it allowed eight times.
+
+A tester ran backups of two actors of 12 MB against real nodes. Twelve at 4 MB/s all finished and verified, four of them after waiting. Of nine at 0.3 MB/s, eight finished, and the ninth failed after 30 s as `overloaded` and left no file.
+The change to `backUpSideBySide` was checked independently. It catches a leader that drops a reading under way, keeps finished ones, or never drops abandoned ones.
+But since a backup may now wait, it passed a leader with room for only four. `TestManyBackupsOfOneLargeActorAllFinish` now also requires that at most two of its ten wait.

@@ -34,6 +34,7 @@ A fenced key also cannot be created for about 23 s after there is room, where th
   `TestNoAttemptCreatesAfterARepeatHasFoundTheDiskFull` now waits that long.
 - **A TypeScript client could be told a false "no".** Its URLs may lead to two datacenters, as behind a balancer that fails over, and a fence holds in only one. It now stays in doubt if a get-or-create has gone to both. `framed.test.ts` shows it.
   So could a Go client, which dials the address that it was given again, wherever that then leads. It has the same rule: `TestAFenceEndsDoubtOfACreateOnlyInItsOwnDatacenter`, with a mutant.
+  The change to its stand-in gateway was checked independently: the `Welcome` differs only in that test, and the mutant is caught.
 - **Each new leader began the fence again,** for every key, so a shard whose leader kept changing never created again. `TestAFenceOfCreatesEndsThoughLeadersKeepChanging` shows it. The fence also stopped calls from creating, for no reason: `TestAFenceOfCreatesStopsNoCall`.
 - **A slow handler left a refusal in doubt with no fault at all,** if its actor had once lost its state. A gateway now says "no" once each of its attempts has been refused, as it does for overload.
 - **The checker could not see a false "no" for a create.** It let any failed get-or-create make an actor at any later time, and `TestP1` demanded that. Now only one that said "maybe" may.

@@ -23,3 +23,6 @@ The cost is that Kubernetes may stop one node while another lags. Their shards t
 
 A later review of the code found two more forms of lag that still failed `/servingz`: being sent a snapshot, and having applied nothing since the shard changed its leader. Each can hold on all three nodes at once.
 Both now count as lag (`store/replica.go: whyNotReady`), at the same cost. `TestEveryNodeMayBeSentASnapshotOfADifferentShard` failed before, and has a mutant for each.
+
+A tester paused, restarted and emptied one of three real nodes under heavy writes, so that it installed 15 snapshots. None of 707 reads through it was stale, and after each start `/servingz` came on no sooner than `/readyz`.
+No run reached the case where only `/readyz` is off: a node that had been paused was suspended or taken for slow, which turns off both. So only the store's test shows that case.

@@ -9,6 +9,8 @@ The test is `TestARefusedGenerationEndsThoughItsLeaderIsReplaced`, and the mutan
 **A destroy whose hook overwrites failed on a full disk.** `hook_room` covered only growth, while the home also refuses what is far over the allowed rate. Each refusal ended the generation, and the next ran the hook again:
 14 times for one destroy, which then failed. The home now sets `limits_hooks` for the rate too, and both hosts then keep the writes of a destroy's hooks in memory.
 The tests are `TestADestroyWhoseHookOverwritesWorksOnAFullDisk` and `full-disk.test.ts`, and the mutant is `host_saves_a_destroys_hook_too_fast`.
+That mutant is now caught by `TestADestroyWakesItsActorThoughTheHookForWakingOverwrites`, which shares `destroyOverwriters` with the first test, because `pausesHook` also keeps the first test's hook from being saved.
+This was checked independently. The first test requires all that it did, and still fails if both rules are taken out. So was the move of the mutant `shard_shows_state_without_its_lead`, which makes the same edit in another file and is still caught.
 
 **A read's fence was refused.** A repeated read saves a fence, which counts as a receipt. Once hooks had used all of the tolerance, the home refused it. A Save that adds only receipts now has 4 MiB more, which no hook can take.
 The test is `TestAFullDiskTakesAFenceAfterHooksHaveUsedItsTolerance`, and the mutant `home_keeps_no_room_for_fences`.

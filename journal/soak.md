@@ -73,3 +73,6 @@ At 9.94 s it ran again on restored state, where it had no reason to write, and t
 
 Each execution now records the count that it made. A call that was answered as a read after a loss may stand for one count before it, only if it overlaps that loss and an execution shows that it wrote there (`check/p6.go: withStraddlers`).
 `TestACallMayWriteBeforeALossAndOnlyReadAfterIt` has that record, and six doctored ones that must still fail: no earlier run, one that only read, another call's, two counts, a count after the loss, and no loss. The seed is in `TestSeedsThatOnceFailed`.
+
+**Both replacements were checked independently.** The guarantees limit the absence only in a datacenter of three nodes, so the old scenario was wrong, and the new one demands more. Its seed passed again on real processes, with service 0.4 s after the node's return.
+The simulator's seed fails under the old rule. The new rule is narrow, but no record tested two of its conditions: that the call overlaps the loss, and that its write comes before it. The test now has one for each, which fails without that condition.
