@@ -37,6 +37,11 @@ func (d *Directory) startRejoin() {
 	if d.t.Suspect {
 		progress.Vouched, progress.ServesAsHome = false, false
 	}
+	if !d.founded() && progress.LossWitnessed {
+		// Its disks were empty, and only marked as new. With the beats that it has counted since they would pass for old ones:
+		// its actors would not be held for a restore, and it would count as a witness of bindings.
+		d.own().Beat = 0
+	}
 	for _, p := range d.peers {
 		if !p.unsurveyed() {
 			p.seat.Unsurveyed = &wire.Unsurveyed{Head: progress.Head, LogHead: progress.LogHead, CompleteUntil: progress.CompleteUntil}
