@@ -133,6 +133,7 @@ func TestEmptySparesGoOnWithoutAllThreeFounders(t *testing.T) {
 	s.startAll(d, e)
 	s.run(100)
 	s.vouchOff(a, b, c)
+	l.reseated = true // by the takeover
 	s.wantLossOfAll(l)
 }
 
