@@ -66,7 +66,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 - [How `berth bench` measures](bench.md), and [the delay proxy](dev-proxy.md)
 - [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
-- [The baseline](baseline.md)
+- [The baseline](baseline.md), and [what the fixes for correctness cost](cost-of-the-fixes.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
 - [Where a call's latency goes](latency-budget.md), with urgent frames and a share of the hosts for each node
 - [The cost of an idle cluster](idle-cost.md)
