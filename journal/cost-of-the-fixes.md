@@ -14,7 +14,7 @@ Each bug's page gives its own cost. This page has the one measurement of all of 
 | Largest node, MiB | 1,165 | 1,216 | yes |
 | Space amplification | 1.99 | 2.38 | yes |
 
-We did not profile these runs, so we do not know which fixes cause the three differences. A likely part is [the record that each Save now writes](bug-spliced-state.md), and the packet that tells a third replica of each write.
+We did not profile these runs, so we do not know which fixes cause the three differences. A likely part is [the record and the packet that each Save now takes](bug-spliced-state.md).
 The fixes that came after `e7a22c8d` have not been timed.
 
 ## What that workload does not show
