@@ -66,7 +66,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 - [How `berth bench` measures](bench.md), and [the delay proxy](dev-proxy.md)
 - [One command on every machine](separate-machines.md): agreeing on time 0, following one clock, and space amplification
-- [The baseline](baseline.md)
+- [The baseline](baseline.md), and [what the fixes for correctness cost](cost-of-the-fixes.md)
 - [Waking less often](batching.md), and then [one thread, the whole way](event-loop.md)
 - [Where a call's latency goes](latency-budget.md), with urgent frames and a share of the hosts for each node
 - [The cost of an idle cluster](idle-cost.md)
@@ -110,9 +110,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
-- [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sends twice may start twice
-- [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lose the fence behind a "no"
-- [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -202,6 +199,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [overwrites-run-out](bug-overwrites-run-out.md): A shard let only 1,000 intact actors be overwritten
 - [partial-declaration](bug-partial-declaration.md): A declaration of loss could be refused after some shards had saved it
 - [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
+- [pause-skips-destroy-hook](bug-pause-skips-destroy-hook.md): After a leader's pause, destroys skipped their hook
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted
 - [proposed-life-completes-epoch](bug-proposed-life-completes-epoch.md): A life that was never committed let a vouch serve disks that lacked commits
@@ -223,11 +221,13 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
 - [resent-read-writes-later](bug-resent-read-writes-later.md): A browser's second copy of a call was answered, and its first could then write
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
+- [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
 - [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
 - [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
+- [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
@@ -242,6 +242,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stalled-body-is-final](bug-stalled-body-is-final.md): A request whose body stalled was refused for good
 - [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
+- [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
