@@ -10,3 +10,8 @@
 **Tests.** `TestADestroyRunsItsHookThoughItsHostWasJustTakenForDead` in `internal/shard`, which has a mutant. In five rounds of the tester's case with one node, none of 738 destroys skipped its hook.
 
 **Cost.** If a kind has the hook and its last host really has died, a destroy waits until 6 s after the death, and not 3.
+
+**Found by attacking the fix.** A tester paused two or three nodes for 3.6 s, three for 6.5 s, and the only host for 3.6 s and 5 s, and killed that host, in both SDKs. None of 1,800 destroys skipped its hook.
+But a host that stops in good order ends its own session, and that began no wait. When a kind's only TypeScript host got SIGTERM and was started again 0.3 s after its exit, 60 to 84 of 150 destroys skipped their hook, in each of three rounds.
+The wait now begins however a session ends (`home/session.go: endSession`), and none of 450 did. `TestADestroyRunsItsHookAcrossARestartOfItsOnlyHost` failed before.
+So a destroy also waits for up to 3 s after the last host of a kind with the hook has left for good.

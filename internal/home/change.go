@@ -252,7 +252,7 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	kind := wire.KindOf(key)
 	able := h.byKind[kind].from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
-	// A leader that was paused declares every host dead before it has read their heartbeats.
+	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
 	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength), h.mayReturn[kind]) || h.onlyOlderHosts(kind, last) {
 		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
 	}

@@ -42,7 +42,7 @@ type Home struct {
 	sessions   map[uint64]*session
 	byHost     map[wire.Addr]*session
 	byKind     map[string]hosts
-	mayReturn  map[string]time.Duration // by kind: until when a host that was declared dead may yet show that it is alive
+	mayReturn  map[string]time.Duration // by kind: until when a host whose session has ended may yet be back, or be replaced
 	slowLimits slowLimits
 	budgets    map[string]*budgets // by namespace
 

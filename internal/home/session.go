@@ -138,10 +138,6 @@ func (h *Home) heard(s *session) {
 func (h *Home) declareDead(s *session) {
 	h.t.Note("declared a host dead")
 	h.findSuspects(s)
-	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })
-	for _, kind := range s.kinds {
-		h.mayReturn[kind] = h.t.Now + sessionLength
-	}
 	h.endSession(s)
 	if s.used { // or else no call can be waiting for it, and each gateway would search all of its own
 		h.recallCalls(s)
@@ -219,7 +215,9 @@ func (h *Home) endSession(s *session) {
 	delete(h.byHost, s.host)
 	h.dir.Release(s.listed)
 	s.listed = nil
+	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })
 	for _, kind := range s.kinds {
+		h.mayReturn[kind] = h.t.Now + sessionLength
 		h.byKind[kind] = slices.DeleteFunc(h.byKind[kind], func(other *session) bool { return other == s })
 		if len(h.byKind[kind]) == 0 {
 			delete(h.byKind, kind)

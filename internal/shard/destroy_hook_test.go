@@ -72,6 +72,34 @@ func TestADestroyRunsItsHookThoughItsHostWasJustTakenForDead(t *testing.T) {
 	}
 }
 
+// A host that is restarted in good order ends its session itself.
+func TestADestroyRunsItsHookAcrossARestartOfItsOnlyHost(t *testing.T) {
+	for away, want := range map[time.Duration]bool{2 * time.Second: true, time.Hour: false} {
+		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Second, Destroys: true}), false
+		s.handle = func(c *hosting.Call) []byte {
+			ran = ran || c.Request.Method == hosting.HookDestroy
+			return nil
+		}
+		if err := s.invoke("k", "add"); err != nil {
+			t.Fatal(err)
+		}
+		s.run(10 * time.Second)
+		s.unreadUntil = s.now + away
+		s.run(10 * tick)
+		s.send(wire.Frame{From: s.config.Addr, To: wire.LeaderAddr(0), Body: &wire.Heartbeat{Gone: true}})
+		s.run(100 * time.Millisecond)
+		b := s.leaders[0].dir.Binding(kind + "k")
+		s.send(wire.Frame{
+			From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0),
+			Body: &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7},
+		})
+		s.run(5 * time.Second)
+		if destroyed := s.leaders[0].dir.Binding(b.Key).Destroyed; !destroyed || ran != want {
+			t.Errorf("with no host for %v, whether the actor was destroyed is %t, and whether its hook ran is %t", away, destroyed, ran)
+		}
+	}
+}
+
 func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
 	for method, want := range map[string]bool{"add": true, wire.MethodDestroy: false} {
 		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Second, Destroys: true}), false
