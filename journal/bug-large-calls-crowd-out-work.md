@@ -39,6 +39,12 @@ If a whole crowd's frames or replies are dropped, the calls are repeated after u
 **Tests.** `TestACrowdOfLargeCallsIsNotSentToANodeThatIsBehind` and `TestLargeCallsToSlowHandlersAreAllSent` in `client`, and their likes in `framed.test.ts`. `TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp` in `internal/throttle`.
 `TestLargeCallsAreRepeatedOnlyForAReason` and `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` in `internal/gateway`. The last had 63 calls served, and now has 281. Its leader names one host for the actors of two, which makes repeats do more harm: with two, it had 233.
 
+**Attacked by a tester,** on a cluster, with both clients and both hosts. About 4,000 calls of 70 to 512 KiB, some canceled or with short deadlines, were checked against their actors' state, over half of them while hosts and nodes were killed, paused and stopped.
+None was lost or doubled, and each "no" was true. Crowds of 120 calls of 900 KiB to a paused host were all served.
+The cost of a client that lags was measured. A Node.js client sent 64 calls of 512 KiB to handlers of 3 s. With its event loop blocked for 400 ms of each second, 40 to 48 were refused as `overloaded`, though the nodes kept up. At 150 ms none was.
+The TypeScript tests fail without the limit, and without its growth. But in neither SDK did a test fail if a client ignored its pings' lag, or never gave room back.
+`TestACrowdOfLargeCallsIsHeldBackWhileOneNodeLags`, `TestALargeCallThatHasEndedGivesBackItsRoom` and two tests in `framed.test.ts` now do.
+
 **What is open.** Nothing limits a first wave from many callers. With a client for each of the 200 writers no write was answered in 40 s, and over HTTP 5 were. The callers shared the one core, and few requests even reached a gateway, so a limit there would not have been enough.
 The next thing to try is for a node to read only so many large bodies at a time. A gateway also still repeats a large call to a home abroad every 2.5 s.
 `TestMoreLargeCallsThanCanBeServedInTimeAreRefused`, in `internal/gateway`, is expected to fail: 247 calls are served, and 34 time out.

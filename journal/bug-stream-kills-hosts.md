@@ -27,3 +27,8 @@ and `TestTheFirstStreamOfEachMethodOfASuspectIsTried` in `internal/host`, with i
 A harmless stream is now exposed to [two kills in a row](bug-two-kills-cost-a-quarantine.md), as a call is, for its first 10 s.
 A report is not repeated, so one that is lost, as in an election, costs another host.
 If only some arguments of a method kill, and a harmless stream of that method reaches the new host first, that one takes the trial, and another host dies.
+
+**Attacked by a tester,** on a cluster, with streams that were opened again without end. One that exits its host was quarantined after two deaths, in both SDKs and from another datacenter, as was one that freezes a TypeScript host.
+Beside 20 harmless actors with streams of 2 to 8 s, one that kills after 300 ms took two to five hosts, and in one run of four, two harmless actors were quarantined too.
+Ordinary calls of those lengths did no better: five hosts, and one or three harmless actors. Those are the stated limits of trials among slow actors, which now apply to streams.
+No TypeScript test noticed if every stream of a suspect was tried, and one in `trial.test.ts` now does.

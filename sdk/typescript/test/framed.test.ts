@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { WebSocketServer } from "ws";
 import { NodeList } from "../src/client/node-list.js";
+import { LargeLimit } from "../src/framed/large-limit.js";
 import { Link } from "../src/framed/link.js";
 import { Multiplexer } from "../src/framed/multiplexer.js";
 import { now } from "../src/host/clock.js";
@@ -34,10 +35,19 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces.
  * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
  * They hold their replies until so many requests have come. If they are behind, they then echo no pings.
+ * If they are also talking, they answer each with a status, and so are never taken for frozen.
  */
 async function twoNodes(
   t: TestContext,
-  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false, hold = 0, behind = false },
+  {
+    refusals = 0,
+    pieces = 1,
+    addrs = [1n, 2n] as readonly bigint[],
+    full = false,
+    hold = 0,
+    behind = false,
+    talking = false,
+  },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
   const held: (() => void)[] = [];
@@ -62,6 +72,7 @@ async function twoNodes(
             if (behind) send(create(StatusSchema, { leads: [1n] }));
           } else if (message.$typeName === "berth.v1.Ping") {
             if (!behind || seen.requests === 0) send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
+            else if (talking) send(create(StatusSchema, { leads: [1n] }));
           } else if (message.$typeName === "berth.v1.Request" && full) {
             lost ??= addr;
             if (lost === addr) client.terminate();
@@ -133,22 +144,33 @@ for (const [where, addrs, want] of [
 
 const upload = { ...call, body: new Uint8Array(512 << 10) };
 
-test("a crowd of large calls is not sent to a node that is behind", async (t) => {
-  const nodes = await twoNodes(t, { addrs: [1n], hold: Number.POSITIVE_INFINITY, behind: true });
-  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
-  const calls = Array.from({ length: 64 }, () =>
-    multiplexer.send({ ...upload, timeout: 4000 }).catch((error) => error),
-  );
-  const refused = (await Promise.all(calls)).filter((error) => error?.code === "overloaded" && error.executed === "no");
-  ok(
-    refused.length >= 32 && nodes.requests <= 64 - refused.length,
-    `${nodes.requests} came, ${refused.length} refused`,
-  );
-});
+for (const talking of [false, true]) {
+  test(`a crowd of large calls is not sent to a node that is behind, and ${talking ? "still talks" : "silent"}`, async (t) => {
+    const nodes = await twoNodes(t, { addrs: [1n], hold: Number.POSITIVE_INFINITY, behind: true, talking });
+    const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+    const calls = Array.from({ length: 64 }, () =>
+      multiplexer.send({ ...upload, timeout: 4000 }).catch((error) => error),
+    );
+    const refused = (await Promise.all(calls)).filter(
+      (error) => error?.code === "overloaded" && error.executed === "no",
+    );
+    ok(
+      refused.length >= 32 && nodes.requests <= 64 - refused.length,
+      `${nodes.requests} came, ${refused.length} refused`,
+    );
+  });
+}
 
 test("large calls to slow handlers are all sent", async (t) => {
   const nodes = await twoNodes(t, { addrs: [1n], hold: 12 });
   const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
   const outcomes = await Promise.all(Array.from({ length: 12 }, () => multiplexer.send(upload)));
   ok(outcomes.every((outcome) => outcome?.id === "id"));
+});
+
+test("a large call that has ended gives back its room", async (t) => {
+  t.mock.method(LargeLimit.prototype, "review", () => {}); // a limit that grew would hide a leak
+  const nodes = await twoNodes(t, { addrs: [1n] });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  for (let i = 0; i < 12; i++) equal((await multiplexer.send(upload))?.id, "id");
 });

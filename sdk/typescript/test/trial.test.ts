@@ -32,3 +32,17 @@ test("the first stream of each method of a suspect is tried, though another call
   await s.call("talk", { stream: true });
   deepEqual([s.trial.method, s.trial.ended], ["talk", false]);
 });
+
+test("a suspect's second stream of a method has no trial", async () => {
+  const s = new Story(actor({ name: "job", methods: { talk: () => 1 } }));
+  await s.lease();
+  await s.state([], 1);
+  await s.call("talk", { stream: true });
+  ok(s.trial);
+  await s.hear(s.trial);
+  await s.flow({ seq: 1n });
+  equal(s.trial.ended, true);
+  await s.hear(s.trial);
+  await s.call("talk", { stream: true });
+  equal(s.trial.ended, true);
+});
