@@ -20,6 +20,9 @@ func (g *Gateway) resolve(r *request) {
 		FirstLife:       r.FirstLife,
 		Repeat:          r.Op == wire.Op_GET_OR_CREATE && (r.Repeat || r.maybe),
 	}
+	if r.Op == wire.Op_GET_OR_CREATE {
+		ask.Fence = r.Fence
+	}
 	switch {
 	case r.Op == wire.Op_INQUEST:
 		ask.Op = wire.Op_LOOKUP_AUTHORITATIVE
@@ -60,6 +63,11 @@ func (g *Gateway) onAnswer(r *request, from wire.DC, m *wire.Answer) {
 			r.early.settled = true
 		}
 		g.onError(r, m.Error)
+		return
+	}
+	if r.Op == wire.Op_TICKET {
+		body, _ := m.Ticket.MarshalVT() // it never fails
+		g.finish(r, &wire.Reply{Body: body})
 		return
 	}
 	if r.version != 0 {

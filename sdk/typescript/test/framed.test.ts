@@ -36,6 +36,7 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
  * They hold their replies until so many requests have come. If they are behind, they then echo no pings.
  * If they are also talking, they answer each with a status, and so are never taken for frozen.
+ * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
  */
 async function twoNodes(
   t: TestContext,
@@ -47,6 +48,7 @@ async function twoNodes(
     hold = 0,
     behind = false,
     talking = false,
+    fence = 0n,
   },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
@@ -77,6 +79,9 @@ async function twoNodes(
             lost ??= addr;
             if (lost === addr) client.terminate();
             else send(create(ReplySchema, { seq: message.seq, error: { code: "disk_full", endsDoubt: true } }));
+          } else if (message.$typeName === "berth.v1.Request" && message.fence !== fence) {
+            const error = message.passesFences ? { code: "unavailable", fence } : { code: "bad_request" };
+            send(create(ReplySchema, { seq: message.seq, error }));
           } else if (message.$typeName === "berth.v1.Request") {
             held.push(() => send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces));
             seen.requests++;
@@ -173,4 +178,11 @@ test("a large call that has ended gives back its room", async (t) => {
   const nodes = await twoNodes(t, { addrs: [1n] });
   const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
   for (let i = 0; i < 12; i++) equal((await multiplexer.send(upload))?.id, "id");
+});
+
+test("a get-or-create passes the fence of a shard that has rejoined, and does not leave that to its gateway", async (t) => {
+  const nodes = await twoNodes(t, { fence: 7n });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  const outcome = await multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 });
+  equal(outcome?.id, "id");
 });
