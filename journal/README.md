@@ -126,6 +126,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn

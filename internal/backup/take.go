@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -159,22 +158,6 @@ func (t *Taker) Take(question *wire.Backup, m *wire.BackedUp) error {
 func (t *Taker) MayLackWritesOf(earlier *wire.Bundle) bool {
 	h, read := t.histories[source{earlier.Home, earlier.Shard}]
 	return read && len(earlier.Actors) > 0 && h.lacks(earlier.Beat)
-}
-
-// MayLackWritesIn is MayLackWritesOf for the rest of a file. It keeps only one record in memory.
-// A file that is damaged or cut short counts as far as it can be read.
-func (t *Taker) MayLackWritesIn(earlier *Reader) (bool, error) {
-	for {
-		bundle, err := earlier.nextRecord()
-		switch {
-		case errors.Is(err, io.EOF), errors.Is(err, errDamaged), errors.Is(err, errTruncated):
-			return false, nil
-		case err != nil:
-			return false, err
-		case t.MayLackWritesOf(bundle):
-			return true, nil
-		}
-	}
 }
 
 // Fail is given a question that could not be answered. If that was for actors in another home, the file records them as

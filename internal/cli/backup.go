@@ -60,13 +60,20 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		taker, err = s.take(ctx, out, megabytesPerSecond, options)
 		return err
 	}
-	var err error
+	var (
+		err    error
+		needed *wire.Omission
+	)
+	name := func() (name string, err error) {
+		name, needed, err = s.nameFor(ctx, path, taker)
+		return name, err
+	}
 	if path == stdio {
 		file := s.Out
 		s.Out = s.Notes
 		err = take(file)
 	} else {
-		path, err = writeFile(path, take, func() (string, error) { return nameFor(path, taker) })
+		path, err = writeFile(path, take, name)
 	}
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
@@ -75,10 +82,11 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 	switch {
 	case contents.Failed > 0:
 		err = fmt.Errorf("%d actors could not be backed up, and %q has all the others", contents.Failed, path)
-	case path != wanted:
-		err = fmt.Errorf("%q is kept, since it may have writes that %s has lost, and this backup is in %q: "+
-			"run `berth restore` with the kept file if you want them, and then `berth restore release %[2]s`; "+
-			"if `berth status` reports no loss, the restore needs --overwrite, and the file is kept until you move it", wanted, printable(contents.Datacenter), path)
+	case needed != nil:
+		err = fmt.Errorf("%q is kept, since %q may need it (%s), and this backup is in %q: "+
+			"run `berth restore` with the kept file if you want writes that were lost, and then `berth restore release` for the datacenter that lost them; "+
+			"if `berth status` reports no loss and every datacenter answers, the restore needs --overwrite, and the file is kept until you move it",
+			wanted, needed.Key, printable(needed.Reason), path)
 	}
 	return errors.Join(err, s.report(contents, "Backed up %v, in %.1f s.", contents, time.Since(began).Seconds()))
 }
@@ -96,31 +104,47 @@ func (s *Session) nameFailure(key, reason string) {
 func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond float64, options backup.Options) (*backup.Taker, error) {
 	buffered := bufio.NewWriterSize(out, wire.PageBytes)
 	taker := backup.NewTaker(buffered, wire.Millis(time.Now()), options)
+	var p pacer
+	pace := func(m *wire.BackedUp) error { return p.wait(ctx, float64(len(m.Data))/1e6/megabytesPerSecond) }
+	if err := s.askAll(ctx, taker, pace); err != nil {
+		return nil, err
+	}
+	s.nameFailures(taker.Omitted)
+	return taker, buffered.Flush()
+}
+
+// asker is a backup.Taker or a backup.Checker.
+type asker interface {
+	Next() *wire.Backup
+	Take(question *wire.Backup, answer *wire.BackedUp) error
+	Fail(question *wire.Backup, why error) error
+}
+
+// askAll asks questions, several at once, until there are no more. It calls pace after each answer.
+func (s *Session) askAll(ctx context.Context, asker asker, pace func(*wire.BackedUp) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var p pacer
 	failing := new(outages)
 	answers := make(chan answered, maxQuestions)
 	for underWay := 0; ; underWay-- {
 		for ; underWay < maxQuestions; underWay++ {
-			question := taker.Next()
+			question := asker.Next()
 			if question == nil {
 				break
 			}
 			go func() { answers <- s.ask(ctx, question, failing) }()
 		}
 		if underWay == 0 {
-			s.nameFailures(taker.Omitted)
-			return taker, buffered.Flush()
+			return nil
 		}
 		a := <-answers
 		if a.err == nil {
-			a.err = errors.Join(taker.Take(a.question, a.answer), p.wait(ctx, float64(len(a.answer.Data))/1e6/megabytesPerSecond))
+			a.err = errors.Join(asker.Take(a.question, a.answer), pace(a.answer))
 		} else if ctx.Err() == nil { // an interrupted backup must not end its file
-			a.err = taker.Fail(a.question, a.err)
+			a.err = asker.Fail(a.question, a.err)
 		}
 		if a.err != nil {
-			return nil, a.err
+			return a.err
 		}
 	}
 }
@@ -182,42 +206,48 @@ func (o *outages) record(datacenter string, shard uint32, err error) (down bool)
 
 // nameFor returns the name under which to keep a backup that was asked for at path. One that is not complete replaces no file,
 // since that may have the only copy of the actors that it lacks. Nor does any replace what is not an earlier one of its datacenter,
-// or one that may have the only copy of writes which its disks have lost.
-func nameFor(path string, taker *backup.Taker) (string, error) {
+// or one that an actor may still need, which it then names.
+func (s *Session) nameFor(ctx context.Context, path string, taker *backup.Taker) (name string, needed *wire.Omission, err error) {
 	contents := contentsOf(&taker.Header, taker.Tally)
 	if contents.Failed > 0 {
-		return nameBeside(path, incompleteSuffix), nil
+		return nameBeside(path, incompleteSuffix), nil, nil
 	}
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist), err == nil && info.Mode().IsRegular() && info.Size() == 0: // as mktemp leaves it
-		return path, nil
+		return path, nil, nil
 	case err != nil:
-		return "", err
+		return "", nil, err
 	case !info.Mode().IsRegular():
-		return "", fmt.Errorf("%q is not a regular file; to write to the standard output, use -", path)
+		return "", nil, fmt.Errorf("%q is not a regular file; to write to the standard output, use -", path)
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	defer file.Close()
 	earlier, err := backup.NewReader(bufio.NewReader(file))
 	if err != nil {
-		return "", fmt.Errorf("%q is kept, since it cannot be read as an earlier backup: %w", path, err)
+		return "", nil, fmt.Errorf("%q is kept, since it cannot be read as an earlier backup: %w", path, err)
 	}
 	if h := earlier.Header; h.Cluster != contents.Cluster || h.Datacenter != contents.Datacenter {
-		return "", fmt.Errorf("%q is kept, since it is a backup of %s in cluster %s, and the node that answered is of %s in cluster %s",
+		return "", nil, fmt.Errorf("%q is kept, since it is a backup of %s in cluster %s, and the node that answered is of %s in cluster %s",
 			path, printable(h.Datacenter), printable(h.Cluster), printable(contents.Datacenter), printable(contents.Cluster))
 	}
-	lacks, err := taker.MayLackWritesIn(earlier)
+	needed, err = s.check(ctx, backup.NewChecker(taker, earlier))
 	if err != nil {
-		return "", fmt.Errorf("%q is kept, since it cannot be read: %w", path, err)
+		return "", nil, fmt.Errorf("%q is kept, since it could not be checked: %w", path, err)
 	}
-	if lacks {
-		return nameBeside(path, afterLossSuffix), nil
+	if needed != nil {
+		return nameBeside(path, afterLossSuffix), needed, nil
 	}
-	return path, nil
+	return path, nil, nil
+}
+
+// check returns an actor that may need the file which is about to be replaced, or nil.
+func (s *Session) check(ctx context.Context, checker *backup.Checker) (*wire.Omission, error) {
+	err := s.askAll(ctx, checker, func(*wire.BackedUp) error { return nil })
+	return checker.Needed, errors.Join(err, checker.Err)
 }
 
 // nameBeside returns path if there is no such file, or else adds the suffix, and a number if that is taken too.

@@ -245,3 +245,40 @@ func TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten(t *test
 		t.Fatalf("restored in the order %v", order)
 	}
 }
+
+// The actor has left before the round, so the new backup is whole without it.
+func TestABackupAsksThePresentHomesOfTheActorsInTheFileThatItReplaces(t *testing.T) {
+	here, atHome := &wire.Bundle{Home: "a", Actors: []*wire.ActorState{smallActor("k")}}, new(wire.Bundle)
+	s, _ := sessionAt(t, func(body []byte) wire.Message {
+		var m wire.Backup
+		_ = m.UnmarshalVT(body)
+		answer := &wire.BackedUp{Datacenter: "a", Shards: 1, Data: wire.Marshal(here)}
+		switch {
+		case m.Datacenter == "b" && atHome == nil:
+			return nil
+		case m.Datacenter == "b":
+			answer.Datacenter, answer.Data = "b", wire.Marshal(atHome)
+		case m.Earlier != nil:
+			answer.Data = wire.Marshal(&wire.Bundle{Elsewhere: []*wire.Location{{Key: m.Wanted[0].Key, Home: "b"}}})
+		}
+		return answer
+	})
+	path := filepath.Join(t.TempDir(), "backup")
+	if err := s.Backup(t.Context(), path, 1e3, backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := os.ReadFile(path)
+	here = new(wire.Bundle)
+	const key = "default/counter/k"
+	for _, atHome = range []*wire.Bundle{nil, {Omitted: []*wire.Omission{{Key: key}}}, {Elsewhere: []*wire.Location{{Key: key, Home: "b"}}}} {
+		err := s.Backup(t.Context(), path, 1e3, backup.Options{})
+		if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), key) || !bytes.Equal(before, after) {
+			t.Fatalf("replaced, though the home answers {%v}: %v", atHome, err)
+		}
+	}
+	atHome = new(wire.Bundle)
+	err := s.Backup(t.Context(), path, 1e3, backup.Options{})
+	if after, _ := os.ReadFile(path); err != nil || bytes.Equal(before, after) {
+		t.Fatalf("kept, though the actor has lost nothing: %v", err)
+	}
+}

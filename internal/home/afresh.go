@@ -54,18 +54,14 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 	}
 	holds := h.dir.Holds()
 	if slices.ContainsFunc(h.losses.Losses, func(loss *wire.Loss) bool { return loss.Life > b.HomeLife }) {
-		if holds.Unreleased(b) || !holds.Decided.StartsAfresh(h.livesOfLosses(b)) {
+		if holds.Unreleased(b) || !holds.Decided.StartsAfresh(livesOfLosses(h.losses, b)) {
 			return false
 		}
 		note := h.restoration(b)
 		return !unchanged(note) || holds.Decided.Releases(note.LostLives)
 	}
-	lives := wire.MergeLives(holds.Losses(b), h.livesOfLosses(b))
-	if b.StateLost { // an actor with no state brings no note of which earlier home lost that
-		for _, stay := range b.Stays {
-			lives = wire.WithLife(lives, stay.Datacenter, stay.MarkedUntil)
-		}
-	}
+	lives := wire.MergeLives(holds.Losses(b), livesOfLosses(h.losses, b))
+	lives = wire.MergeLives(lives, livesOfStays(b))
 	return len(lives) > 0 && holds.Decided.StartsAfresh(lives)
 }
 

@@ -235,7 +235,10 @@ func (r *bundleReader) readWanted() (next []byte) {
 		switch {
 		case b.GetVersion() < wanted.Version: // this datacenter has yet to learn of the move, so the command must ask again
 			r.bundle.Elsewhere = append(r.bundle.Elsewhere, wanted)
-		case b.GetId() == wanted.Id:
+		case b.GetId() != wanted.Id:
+		case r.request.Earlier != nil:
+			r.check(b, wanted)
+		default:
 			r.add(b)
 		}
 	}
@@ -253,8 +256,7 @@ func (r *bundleReader) add(b *wire.Binding) {
 	}
 	b = r.afterProposedMove(b)
 	if b.Home != r.h.t.DC() {
-		home := r.h.t.Cluster.Datacenters[b.Home].Name
-		r.bundle.Elsewhere = append(r.bundle.Elsewhere, &wire.Location{Key: b.Key, Id: b.Id, Version: b.Version, Home: home})
+		r.addElsewhere(b, nil)
 		return
 	}
 	loss := r.h.storedUnmarkedLoss(b)
@@ -286,6 +288,11 @@ func (r *bundleReader) add(b *wire.Binding) {
 		held := everLostState(b, r.intactSince, r.losses) && r.holds.Cover(b) && !read.hasNothing()
 		r.omitIf(held || read.note.Replacing, b)
 	}
+}
+
+func (r *bundleReader) addElsewhere(b *wire.Binding, stays []*wire.Stay) {
+	home := r.h.t.Cluster.Datacenters[b.Home].Name
+	r.bundle.Elsewhere = append(r.bundle.Elsewhere, &wire.Location{Key: b.Key, Id: b.Id, Version: b.Version, Home: home, Stays: stays})
 }
 
 // omitIf records that the backup lacks an actor which waits for a restore. Otherwise it would pass for whole, and replace the very

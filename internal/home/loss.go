@@ -184,7 +184,7 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	prefix, mark := statePrefix(b.Id, b.Generation), markFor(loss, h.olderTime(b))
 	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(mark)))
 	// Even state from a backup is now what a loss left, since the actor may have gone on from it in the time that was lost.
-	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: h.livesOfLosses(b)}
+	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: livesOfLosses(h.losses, b)}
 	if was := h.restoration(b); unchanged(was) { // it is as old as it was
 		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(mark, was.AsOf), was.Afresh
 		note.LostLives = wire.MergeLives(note.LostLives, was.LostLives)
@@ -196,16 +196,28 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 }
 
 // livesOfLosses names the losses that affect an actor, as a release does.
-func (h *Home) livesOfLosses(b *wire.Binding) (lives []uint32) {
-	for _, loss := range h.losses.Losses {
+func livesOfLosses(all *wire.Losses, b *wire.Binding) (lives []uint32) {
+	for _, loss := range all.Losses {
 		if loss.Life > b.HomeLife {
 			lives = wire.WithLife(lives, loss.Datacenter, loss.FoundIn)
 		}
 	}
-	for i, loss := range h.losses.Late {
-		if lateLoss(h.losses.Late[i:i+1], b) != nil {
+	for i, loss := range all.Late {
+		if lateLoss(all.Late[i:i+1], b) != nil {
 			lives = wire.WithLife(lives, loss.Datacenter, loss.FoundIn)
 		}
+	}
+	return lives
+}
+
+// livesOfStays names every loss that an earlier home can have marked an actor for. An actor with no state brings no note of
+// which of them lost that.
+func livesOfStays(b *wire.Binding) (lives []uint32) {
+	if !b.StateLost {
+		return nil
+	}
+	for _, stay := range b.Stays {
+		lives = wire.WithLife(lives, stay.Datacenter, stay.MarkedUntil)
 	}
 	return lives
 }

@@ -95,7 +95,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10, 0}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // BackupHeader is the first record of a backup's file.
@@ -312,11 +312,13 @@ func (x *Omission) GetReason() string {
 
 // Location says where one version of a key's binding puts its actor.
 type Location struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Home          string                 `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Home    string                 `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
+	// Only with Backup.earlier: as in that file's ActorState. They show which losses came before it.
+	Stays         []*Stay `protobuf:"bytes,5,rep,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *Location) GetHome() string {
 		return x.Home
 	}
 	return ""
+}
+
+func (x *Location) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
 }
 
 // ActorState is what one actor had saved at one moment, less its sockets.
@@ -537,7 +546,9 @@ type Backup struct {
 	// If there are any: read these actors, in this order, and not the range that starts at "from".
 	Wanted []*Location `protobuf:"bytes,8,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// The range also covers actors that left the datacenter no longer ago than this.
-	RoundSeconds  uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
+	RoundSeconds uint32 `protobuf:"varint,9,opt,name=round_seconds,json=roundSeconds,proto3" json:"round_seconds,omitempty"`
+	// If set: read no state. The wanted actors are in a file that is to be replaced, and the answer lists as omitted those that may need it.
+	Earlier       *EarlierBundle `protobuf:"bytes,12,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +646,76 @@ func (x *Backup) GetRoundSeconds() uint32 {
 	return 0
 }
 
+func (x *Backup) GetEarlier() *EarlierBundle {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// EarlierBundle says where and when a Bundle of an earlier backup was read.
+type EarlierBundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Bundle.
+	Home string `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	Beat uint64 `protobuf:"varint,2,opt,name=beat,proto3" json:"beat,omitempty"`
+	// As in BackupHeader.
+	Taken         uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierBundle) Reset() {
+	*x = EarlierBundle{}
+	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierBundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierBundle) ProtoMessage() {}
+
+func (x *EarlierBundle) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierBundle.ProtoReflect.Descriptor instead.
+func (*EarlierBundle) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EarlierBundle) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *EarlierBundle) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *EarlierBundle) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
 type BackedUp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Seq        uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -659,7 +740,7 @@ type BackedUp struct {
 
 func (x *BackedUp) Reset() {
 	*x = BackedUp{}
-	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	mi := &file_berth_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +752,7 @@ func (x *BackedUp) String() string {
 func (*BackedUp) ProtoMessage() {}
 
 func (x *BackedUp) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	mi := &file_berth_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +765,7 @@ func (x *BackedUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackedUp.ProtoReflect.Descriptor instead.
 func (*BackedUp) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackedUp) GetSeq() uint64 {
@@ -783,7 +864,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_berth_v1_backup_proto_msgTypes[7]
+	mi := &file_berth_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +876,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[7]
+	mi := &file_berth_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +889,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restore) GetSeq() uint64 {
@@ -882,7 +963,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_berth_v1_backup_proto_msgTypes[8]
+	mi := &file_berth_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +975,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[8]
+	mi := &file_berth_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +988,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetKey() string {
@@ -992,7 +1073,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_berth_v1_backup_proto_msgTypes[9]
+	mi := &file_berth_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1085,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[9]
+	mi := &file_berth_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1098,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restored) GetSeq() uint64 {
@@ -1054,7 +1135,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_berth_v1_backup_proto_msgTypes[10]
+	mi := &file_berth_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1147,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[10]
+	mi := &file_berth_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1160,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -1137,7 +1218,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_berth_v1_backup_proto_msgTypes[11]
+	mi := &file_berth_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1230,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[11]
+	mi := &file_berth_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1243,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restoration) GetToken() uint64 {
@@ -1247,7 +1328,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_berth_v1_backup_proto_msgTypes[12]
+	mi := &file_berth_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1340,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[12]
+	mi := &file_berth_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1353,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetSeq() uint64 {
@@ -1331,7 +1412,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_berth_v1_backup_proto_msgTypes[13]
+	mi := &file_berth_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1424,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[13]
+	mi := &file_berth_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1437,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Held) GetSeq() uint64 {
@@ -1408,12 +1489,13 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04beat\x18\x06 \x01(\x04R\x04beat\"4\n" +
 	"\bOmission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"Z\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x80\x01\n" +
 	"\bLocation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\tR\x04home\"\xf0\x02\n" +
+	"\x04home\x18\x04 \x01(\tR\x04home\x12$\n" +
+	"\x05stays\x18\x05 \x03(\v2\x0e.berth.v1.StayR\x05stays\"\xf0\x02\n" +
 	"\n" +
 	"ActorState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -1428,7 +1510,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04more\x18\x83\x01 \x01(\bR\x04more\x12\"\n" +
 	"\fpart_offsets\x18\x84\x01 \x03(\x04R\vpartOffsets\x12\x1e\n" +
 	"\n" +
-	"part_bytes\x18\x85\x01 \x01(\x04R\tpartBytes\"\x8a\x02\n" +
+	"part_bytes\x18\x85\x01 \x01(\x04R\tpartBytes\"\xbd\x02\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1440,8 +1522,13 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x04part\x18\x82\x01 \x01(\rR\x04part\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12*\n" +
 	"\x06wanted\x18\b \x03(\v2\x12.berth.v1.LocationR\x06wanted\x12#\n" +
-	"\rround_seconds\x18\t \x01(\rR\froundSecondsJ\x04\b\x06\x10\aJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xbd\x02\n" +
+	"\rround_seconds\x18\t \x01(\rR\froundSeconds\x121\n" +
+	"\aearlier\x18\f \x01(\v2\x17.berth.v1.EarlierBundleR\aearlierJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"M\n" +
+	"\rEarlierBundle\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\tR\x04home\x12\x12\n" +
+	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\"\xbd\x02\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -1538,54 +1625,57 @@ func file_berth_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_berth_v1_backup_proto_goTypes = []any{
-	(Verdict_Kind)(0),    // 0: berth.v1.Verdict.Kind
-	(*BackupHeader)(nil), // 1: berth.v1.BackupHeader
-	(*Bundle)(nil),       // 2: berth.v1.Bundle
-	(*Omission)(nil),     // 3: berth.v1.Omission
-	(*Location)(nil),     // 4: berth.v1.Location
-	(*ActorState)(nil),   // 5: berth.v1.ActorState
-	(*Backup)(nil),       // 6: berth.v1.Backup
-	(*BackedUp)(nil),     // 7: berth.v1.BackedUp
-	(*Restore)(nil),      // 8: berth.v1.Restore
-	(*Piece)(nil),        // 9: berth.v1.Piece
-	(*Restored)(nil),     // 10: berth.v1.Restored
-	(*Verdict)(nil),      // 11: berth.v1.Verdict
-	(*Restoration)(nil),  // 12: berth.v1.Restoration
-	(*Hold)(nil),         // 13: berth.v1.Hold
-	(*Held)(nil),         // 14: berth.v1.Held
-	(*Entry)(nil),        // 15: berth.v1.Entry
-	(*Stay)(nil),         // 16: berth.v1.Stay
-	(*Error)(nil),        // 17: berth.v1.Error
-	(*SkippedBeats)(nil), // 18: berth.v1.SkippedBeats
-	(*Binding)(nil),      // 19: berth.v1.Binding
+	(Verdict_Kind)(0),     // 0: berth.v1.Verdict.Kind
+	(*BackupHeader)(nil),  // 1: berth.v1.BackupHeader
+	(*Bundle)(nil),        // 2: berth.v1.Bundle
+	(*Omission)(nil),      // 3: berth.v1.Omission
+	(*Location)(nil),      // 4: berth.v1.Location
+	(*ActorState)(nil),    // 5: berth.v1.ActorState
+	(*Backup)(nil),        // 6: berth.v1.Backup
+	(*EarlierBundle)(nil), // 7: berth.v1.EarlierBundle
+	(*BackedUp)(nil),      // 8: berth.v1.BackedUp
+	(*Restore)(nil),       // 9: berth.v1.Restore
+	(*Piece)(nil),         // 10: berth.v1.Piece
+	(*Restored)(nil),      // 11: berth.v1.Restored
+	(*Verdict)(nil),       // 12: berth.v1.Verdict
+	(*Restoration)(nil),   // 13: berth.v1.Restoration
+	(*Hold)(nil),          // 14: berth.v1.Hold
+	(*Held)(nil),          // 15: berth.v1.Held
+	(*Stay)(nil),          // 16: berth.v1.Stay
+	(*Entry)(nil),         // 17: berth.v1.Entry
+	(*Error)(nil),         // 18: berth.v1.Error
+	(*SkippedBeats)(nil),  // 19: berth.v1.SkippedBeats
+	(*Binding)(nil),       // 20: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
 	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
 	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
-	15, // 3: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	16, // 4: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
-	4,  // 5: berth.v1.Backup.wanted:type_name -> berth.v1.Location
-	17, // 6: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	18, // 7: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
-	1,  // 8: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	9,  // 9: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	15, // 10: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	16, // 11: berth.v1.Piece.stays:type_name -> berth.v1.Stay
-	17, // 12: berth.v1.Restored.error:type_name -> berth.v1.Error
-	11, // 13: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 14: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	17, // 15: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	19, // 16: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	17, // 17: berth.v1.Held.error:type_name -> berth.v1.Error
-	19, // 18: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 3: berth.v1.Location.stays:type_name -> berth.v1.Stay
+	17, // 4: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
+	16, // 5: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
+	4,  // 6: berth.v1.Backup.wanted:type_name -> berth.v1.Location
+	7,  // 7: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
+	18, // 8: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	19, // 9: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
+	1,  // 10: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	10, // 11: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	17, // 12: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	16, // 13: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	18, // 14: berth.v1.Restored.error:type_name -> berth.v1.Error
+	12, // 15: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 16: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	18, // 17: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	20, // 18: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	18, // 19: berth.v1.Held.error:type_name -> berth.v1.Error
+	20, // 20: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -1603,7 +1693,7 @@ func file_berth_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_backup_proto_rawDesc), len(file_berth_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

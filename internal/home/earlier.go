@@ -1,0 +1,67 @@
+package home
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A file may be all that is left of an actor that has moved since, and whose new home has then lost it. Only that home knows of
+// the loss. So before a file is replaced, the present home of each of its actors is asked: see backup.Checker.
+
+// clockSlack allows for the difference between an operator's clock and a node's.
+const clockSlack = uint64(time.Hour / time.Millisecond)
+
+// check lists an actor as omitted if it may need its copy in an earlier file, or says where else to ask.
+func (r *bundleReader) check(b *wire.Binding, copied *wire.Location) {
+	if !b.Live() {
+		return
+	}
+	if r.holds.Orphan(b) {
+		r.omitIf(r.holds.Unreleased(b), b)
+		return
+	}
+	here, earlier := r.h.t.DC(), r.request.Earlier
+	b = r.afterProposedMove(b)
+	if b.Home != here {
+		r.addElsewhere(b, copied.Stays)
+		return
+	}
+	// If it has been here since it was copied, the file's beats say exactly whether that has lost writes.
+	if earlier.Home == r.h.t.Cluster.Datacenters[here].Name && !leftSince(b, here, earlier.Taken-min(earlier.Taken, clockSlack)) {
+		return
+	}
+	note, blank := r.storedNote(b)
+	if now := r.storedBinding(b.Key); now.GetVersion() > b.Version { // a move may have erased the note
+		if now.Id == b.Id {
+			r.check(now, copied)
+		}
+		return
+	}
+	lives := wire.MergeLives(wire.MergeLives(note.LostLives, r.holds.Losses(b)), livesOfLosses(r.losses, b))
+	if blank || note.Afresh && (unchanged(note) || note.ChangedAt > earlier.Taken) {
+		lives = wire.MergeLives(lives, livesOfStays(b))
+	}
+	for _, stay := range copied.Stays { // a copy from after a loss has nothing that was lost
+		if int(stay.Datacenter) < len(lives) && lives[stay.Datacenter] <= stay.MarkedUntil {
+			lives[stay.Datacenter] = 0
+		}
+	}
+	if note.Replacing || !r.holds.Decided.Releases(lives) {
+		r.bundle.Omitted = append(r.bundle.Omitted, &wire.Omission{Key: b.Key, Reason: "it has moved, and has lost state in a loss that has not been released"})
+	}
+}
+
+// storedNote returns an actor's note, which is empty if it has none, and whether it has no state.
+func (r *bundleReader) storedNote(b *wire.Binding) (note *wire.Restoration, blank bool) {
+	note, blank = new(wire.Restoration), true
+	r.h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey), func(key, value []byte) bool {
+		if string(key) == wire.RestorationKey {
+			lead.Decode(value, note)
+		}
+		blank = note.Partial
+		return false
+	})
+	return note, blank
+}

@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/backup"
+	"berth.dev/berth/internal/wire"
+)
+
+// takeFile backs up a, with the actors that have left during the round.
+func (s *backupStage) takeFile(out io.Writer, round time.Duration) *backup.Taker {
+	taker := backup.NewTaker(out, s.wall(), backup.Options{Round: round})
+	for m := taker.Next(); m != nil; m = taker.Next() {
+		if err := taker.Take(m, s.ask(s.named(m.Datacenter, dcA), m).(*wire.BackedUp)); err != nil {
+			s.Fatal(err)
+		}
+	}
+	return taker
+}
+
+func (s *backupStage) fileOfA() []byte {
+	var file bytes.Buffer
+	if s.takeFile(&file, time.Hour).Actors != 1 {
+		s.Fatal("the file lacks the actor")
+	}
+	return file.Bytes()
+}
+
+// keeps reports whether a backup of a that is taken now leaves an earlier file alone.
+func (s *backupStage) keeps(file []byte, round time.Duration) bool {
+	s.run(time.Second)
+	taker := s.takeFile(io.Discard, round)
+	earlier, err := backup.NewReader(bytes.NewReader(file))
+	if err != nil {
+		s.Fatal(err)
+	}
+	checker := backup.NewChecker(taker, earlier)
+	for m := checker.Next(); m != nil && err == nil; m = checker.Next() {
+		if dc := s.named(m.Datacenter, dcA); s.cut[dc] {
+			err = checker.Fail(m, errors.New("cut off"))
+		} else {
+			err = checker.Take(m, s.ask(dc, m).(*wire.BackedUp))
+		}
+	}
+	if err != nil {
+		s.Fatal(err)
+	}
+	return taker.Failed > 0 || checker.Needed != nil
+}
+
+// loseMoveToB moves the actor to b, whose disks then go back to before that.
+func (s *backupStage) loseMoveToB() {
+	old := s.copyDisk(dcB)
+	s.moveTo(dcB)
+	s.putBack(old)
+}
+
+func TestAFileIsKeptForAnActorThatHasMovedAndLostItsState(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(*backupStage){
+		"empty disks":         func(s *backupStage) { s.moveTo(dcB); s.lead(s.T, dcB, true); s.run(2 * prologue) },
+		"old disks":           (*backupStage).loseMoveToB,
+		"it starts afresh":    func(s *backupStage) { s.loseMoveToB(); s.write(s.call(dcB), 2, 1) },
+		"it moves on":         func(s *backupStage) { s.loseMoveToB(); s.moveTo(dcC) },
+		"it writes and moves": func(s *backupStage) { s.loseMoveToB(); s.write(s.call(dcB), 2, 1); s.moveTo(dcC) },
+		"it comes back":       func(s *backupStage) { s.loseMoveToB(); s.moveTo(dcA) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			file := s.fileOfA()
+			story(s)
+			if !s.keeps(file, 0) || !s.keeps(file, time.Hour) {
+				t.Fatal("lost state: a backup may replace the only file that has it")
+			}
+			if s.hold(false); s.keeps(file, 0) || s.keeps(file, time.Hour) {
+				t.Fatal("a file is kept after the release")
+			}
+		})
+	}
+}
+
+func TestAFileIsKeptWhileTheHomeOfOneOfItsActorsDoesNotAnswer(t *testing.T) {
+	s := newBackupStage(t)
+	s.moveTo(dcB)
+	file := s.fileOfA()
+	if s.cut[dcB] = true; !s.keeps(file, 0) {
+		t.Fatal("lost state: a backup may replace the only file that has it")
+	}
+	if s.cut[dcB] = false; s.keeps(file, 0) {
+		t.Fatal("a file is kept, though nothing was lost")
+	}
+}
+
+// The new backup reads nothing from b, since the actor left before its round.
+func TestAFileIsKeptForWritesThatAnotherHomeHasLost(t *testing.T) {
+	s := newBackupStage(t)
+	s.moveTo(dcB)
+	s.run(2 * time.Second)
+	old := s.copyDisk(dcB)
+	s.write(s.call(dcB), 2, 1)
+	file := s.fileOfA()
+	if s.putBack(old); !s.keeps(file, 0) {
+		t.Fatal("lost state: a backup may replace the only file that has it")
+	}
+	if s.hold(false); s.keeps(file, 0) {
+		t.Fatal("a file is kept after the release")
+	}
+}
+
+func TestAFileThatNoActorNeedsIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(*backupStage){
+		"nothing":          func(*backupStage) {},
+		"a move":           func(s *backupStage) { s.moveTo(dcB) },
+		"there and back":   func(s *backupStage) { s.moveTo(dcB); s.moveTo(dcA) },
+		"a restart":        func(s *backupStage) { s.moveTo(dcB); s.restart(dcB); s.run(2 * prologue); s.moveTo(dcC) },
+		"a destroy":        func(s *backupStage) { s.change(wire.Op_DESTROY) },
+		"a successor":      func(s *backupStage) { s.change(wire.Op_DESTROY); s.call(dcA) },
+		"a loss elsewhere": func(s *backupStage) { s.lead(s.T, dcB, true); s.run(2 * prologue); s.moveTo(dcB) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			intact := newBackupStage(t)
+			afterLoss, _ := newRollbackStage(t, func(*backupStage) {}) // which is before the file, and is never released
+			for _, s := range []*backupStage{intact, afterLoss} {
+				s.onRing = func(*host, *wire.Ring) {}
+				file := s.fileOfA()
+				if story(s); s.keeps(file, 0) || s.keeps(file, time.Hour) {
+					t.Fatalf("a file is kept, though nothing in it was lost (after a loss: %v)", s == afterLoss)
+				}
+			}
+		})
+	}
+}
