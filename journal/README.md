@@ -128,6 +128,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
 - [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
+- [backup-undoes-overwrite](bug-backup-undoes-overwrite.md): An earlier backup brought back the state that an overwrite had discarded
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
 - [blocking-handler-never-overruns](bug-blocking-handler-never-overruns.md): A TypeScript handler that kept blocking never overran

@@ -215,6 +215,9 @@ func (h *Home) fill(c *change) {
 	note := in.partial
 	if r.Last {
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.writtenUntil, AsOf: in.asOf, Accepted: true}
+		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
+			note.WrittenUntil = max(note.WrittenUntil, wire.Millis(h.t.Wall()))
+		}
 	}
 	h.t.Put(lead.States, restorationKey(b), note)
 	h.writeEntries(b.Id, b.Generation, r.Entries)

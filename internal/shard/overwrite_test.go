@@ -147,3 +147,32 @@ func TestAHostWitnessesRestoredStateThatItHasOnlyLoaded(t *testing.T) {
 		t.Error("not told: a restore was lost, and a host that had loaded its state never stopped")
 	}
 }
+
+// The operator discards a bad write, of which a backup was taken first. The actor has written nothing since.
+func TestAnEarlierBackupDoesNotUndoAnOverwrite(t *testing.T) {
+	for name, wiped := range map[string]bool{"no loss": false, "empty disks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.run(time.Second)
+			good := s.homeBackUp() // has 1s
+			s.write(s.call(0), 2, savedPages)
+			s.run(time.Second)
+			bad := s.homeBackUp()
+			if got := s.overwrite(good, 1, 2*savedPages); got != wire.Verdict_RESTORED {
+				t.Fatal(got)
+			}
+			if wiped {
+				later := s.homeBackUp()
+				s.wipe()
+				s.homeRestore(later, 2, 2*savedPages)
+			}
+			if got := s.homeRestore(bad, 3, 2*savedPages); s.homeFill() != 1 {
+				t.Fatalf("the discarded state is back: the restore gets %v", got)
+			}
+			if mark := markOf(s.call(0).woken.Entries); mark != good.header.Taken {
+				t.Fatalf("the actor is told of the time %d, and its state is of %d", mark, good.header.Taken)
+			}
+		})
+	}
+}
