@@ -128,15 +128,28 @@ type reader func(table lead.Table, key string, m wire.Message) bool
 
 // unmarkedLoss returns, merged into one, the losses for which an actor's state has yet to be marked, or nil.
 func unmarkedLoss(all *wire.Losses, b *wire.Binding, read reader) *wire.Loss {
-	var p wire.Placement
-	read(lead.Placements, b.Key, &p)
-	unmarked := unmarkedLateLoss(all, b, read)
-	for _, loss := range all.Losses {
-		if loss.Life > b.HomeLife && loss.Number > p.LastLoss {
-			unmarked = mergeLosses(unmarked, loss)
-		}
+	unmarked, own := unmarkedLateLoss(all, b, read), unmarkedOwnLosses(all, b, read)
+	for _, loss := range own {
+		unmarked = mergeLosses(unmarked, loss)
+	}
+	// The actor has not run since the first of these, or its placement would show that. By the time of a later one, its
+	// state would pass for newer than a backup which has the writes that the first took.
+	if len(own) > 0 && unmarked != own[0] {
+		unmarked.WrittenUntil = own[0].WrittenUntil
 	}
 	return unmarked
+}
+
+// unmarkedOwnLosses lists those of them that this shard has had while it was the actor's home, oldest first.
+func unmarkedOwnLosses(all *wire.Losses, b *wire.Binding, read reader) (own []*wire.Loss) {
+	var p wire.Placement
+	read(lead.Placements, b.Key, &p)
+	for _, loss := range all.Losses {
+		if loss.Life > b.HomeLife && loss.Number > p.LastLoss {
+			own = append(own, loss)
+		}
+	}
+	return own
 }
 
 // markFor returns the time with which to mark state after a loss. The state's present mark is 0 if it has none.
@@ -174,7 +187,9 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	writtenUntil := loss.WrittenUntil
 	if unmarkedLateLoss(h.losses, b, h.t.Get) != nil {
 		h.noteLateMarks(b)
-		writtenUntil = max(writtenUntil, wire.Millis(h.t.Wall())) // it has gone on writing since it left that home
+		if unmarkedOwnLosses(h.losses, b, h.t.Get) == nil { // it has gone on writing since it left that home
+			writtenUntil = max(writtenUntil, wire.Millis(h.t.Wall()))
+		}
 	}
 	h.putPlacement(b.Key, p, p.Size())
 	if h.blank(b) { // a host tells an actor that has nothing without any mark

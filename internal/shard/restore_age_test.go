@@ -110,3 +110,29 @@ func TestANewerBackupReplacesRestoredStateThatDisksWentBackTo(t *testing.T) {
 		})
 	}
 }
+
+// The backup has a write that the first loss took. Only an actor that has written between the losses has newer state.
+func TestASecondLossMakesNoSleepersStateNewer(t *testing.T) {
+	for name, writes := range map[string]bool{"it sleeps": false, "it writes in between": true} {
+		t.Run(name, func(t *testing.T) {
+			var file homeBackup
+			s, _ := newRollbackStage(t, func(s *backupStage) { s.run(time.Second); file = s.homeBackUp() }) // has 2s
+			want := byte(2)
+			if writes {
+				want = 3
+				s.write(s.call(0), want, savedPages)
+				s.run(time.Second)
+			}
+			s.putBack(s.copyDisk(0))
+			if losses := len(s.leaders[0].home.Losses().Losses); losses != 2 {
+				t.Fatalf("%d losses", losses)
+			}
+			left := s.homeBackUp() // of what the losses have left, which must not pass for newer either
+			s.homeRestore(file, 1, 2*savedPages)
+			s.homeRestore(left, 2, 2*savedPages)
+			if fill := s.homeFill(); fill != want {
+				t.Fatalf("wrong state: the actor wakes with write %d, and the newest is %d", fill, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# After two losses in a row, a restore took older state for newer than the backup
+
+A tester of the operator's tools found it.
+
+**How it showed.** A shard's disks went back to before a write that a backup had. Before the restore, the shard had a second loss, while the actor slept. The restore said that the actor had newer state than the backup, left it, and succeeded.
+
+**The cause.** The losses that an actor had yet to be marked for were merged, and its state was dated by the latest of them.
+
+**The fix.** An actor that is not marked for a loss of its home has not run since, so the first such loss dates its state (`home/loss.go: unmarkedLoss`). Restores, backups and salvage all use that date.
+It also holds if the actor has yet to be marked for a late loss of an earlier home, for which it was dated by the present time.
+
+**Test.** `TestASecondLossMakesNoSleepersStateNewer` in `internal/shard`.
+
+**Cost.** None.
+
+**Limits.** A shard lists 16 losses, and then merges the oldest two. An actor that has slept through more is dated by the later of those. The restore names it as `newer:`, and `--overwrite` restores it.
