@@ -14,7 +14,7 @@ For an actor that has stayed, the file's beats decide that, as before. For one t
 Dropping the older rule, that a backup is not whole if it lacks a held actor which once lived in its datacenter: only that rule warns those who write to the standard output, or to a new name each time.
 
 **Tests.** `TestAFileIsKeptForAnActorThatHasMovedAndLostItsState`, `TestAFileIsKeptWhileTheHomeOfOneOfItsActorsDoesNotAnswer`, `TestAFileIsKeptForWritesThatAnotherHomeHasLost` and `TestAFileThatNoActorNeedsIsReplaced` in `internal/shard`.
-`TestABackupAsksThePresentHomesOfTheActorsInTheFileThatItReplaces` in `internal/cli`.
+`TestABackupAsksThePresentHomesOfTheActorsInTheFileThatItReplaces` in `internal/cli`. `TestACheckAsksAboutEveryActorAndHoldsFewAtOnce` in `internal/backup`.
 
 **Cost.** A backup that replaces a file asks one more question for each record of that file, twelve at a time, and one of each other home that the record's actors are in. These read no state, and memory holds only their keys.
 While a datacenter does not answer, the backups of those whose files have its actors fail, and each leaves one more file. `Backup` and `Location` have new fields. The file's format is the same.
