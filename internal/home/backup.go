@@ -327,13 +327,21 @@ func untoldOfLoss(state *wire.ActorState, note *wire.Restoration) bool {
 // afterProposedMove returns the binding of a move that this datacenter has proposed for one of its actors, or else b.
 // The others can finish that move without it, and the actor can then save more. The state that is still here would lack those writes.
 func (r *bundleReader) afterProposedMove(b *wire.Binding) *wire.Binding {
-	var vote wire.Vote
-	if b.Home != r.h.t.DC() || !r.h.t.Stored(lead.Votes, b.Key, &vote) || vote.Intended {
+	if b.Home != r.h.t.DC() {
 		return b
+	}
+	return cmp.Or(r.h.storedMove(b), b)
+}
+
+// storedMove returns the claim of a move that has been proposed for one of this datacenter's actors, or nil.
+func (h *Home) storedMove(b *wire.Binding) *wire.Binding {
+	var vote wire.Vote
+	if !h.t.Stored(lead.Votes, b.Key, &vote) || vote.Intended {
+		return nil
 	}
 	claim := vote.Claim
 	if !claim.Live() || claim.Id != b.Id || claim.Version <= b.Version || claim.Home == b.Home {
-		return b
+		return nil
 	}
 	return claim
 }

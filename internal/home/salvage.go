@@ -101,6 +101,10 @@ func (s *Salvage) date(b *wire.Binding, r *reading) {
 			r.state.WrittenUntil = loss.WrittenUntil
 		}
 	}
+	// The others can finish a move without this datacenter, which goes on dating its disks while the actor writes in its next home.
+	if move := s.h.storedMove(b); move != nil && leftSince(move, s.dc, 0) {
+		asOf, r.state.WrittenUntil = min(asOf, move.LeftAt[s.dc]), min(r.state.WrittenUntil, move.LeftAt[s.dc])
+	}
 	if s.doubts(lead.Losses) { // the state may be older for a loss that no longer shows
 		asOf = 1
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -174,5 +175,39 @@ func TestAnEarlierBackupDoesNotUndoAnOverwrite(t *testing.T) {
 				t.Fatalf("the actor is told of the time %d, and its state is of %d", mark, good.header.Taken)
 			}
 		})
+	}
+}
+
+// a proposes a move, and from then on hears nothing, but goes on dating its disks. The actor saves more at b.
+func TestSalvageDatesAnActorByAMoveWhoseDecisionItsHomeMissed(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(time.Second)
+	b, proposed := s.latest(), false
+	s.drops = func(f wire.Frame) bool {
+		_, isConsensus := f.Body.(*wire.Consensus)
+		proposed = proposed || isConsensus
+		return proposed && f.To.DC() == dcA
+	}
+	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+		Seq: 2, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 1,
+	}})
+	s.run(15 * time.Second)
+	if s.leaders[0].dir.Binding(savedKey).Home != 0 || s.leaders[1].dir.Binding(savedKey).Home != 1 {
+		t.Fatal("the move is not decided, or a has learned of it")
+	}
+	s.write(s.call(1), 2, 1)
+	written := s.wall()
+	s.run(5 * time.Second)
+
+	var first *wire.ActorState
+	err := home.NewSalvage(s.copyDisk(0).data, func(_, _ []byte) bool { return false }, 0, 0).Each(func(b *wire.Bundle) error {
+		first = cmp.Or(first, b.Actors[0])
+		return nil
+	})
+	if err != nil || first == nil {
+		t.Fatalf("the actor is left out: %v", err)
+	}
+	if mark := markOf(first.Entries); mark >= written || first.WrittenUntil >= written {
+		t.Fatalf("wrong time: state that lacks a write of %d is complete up to %d, and ordered at %d", written, mark, first.WrittenUntil)
 	}
 }
