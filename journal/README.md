@@ -123,7 +123,9 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
+- [backup-undoes-overwrite](bug-backup-undoes-overwrite.md): An earlier backup brought back the state that an overwrite had discarded
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
 - [blocking-handler-never-overruns](bug-blocking-handler-never-overruns.md): A TypeScript handler that kept blocking never overran
@@ -228,9 +230,11 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
 - [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
 - [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
+- [salvage-ignores-move](bug-salvage-ignores-move.md): Salvage dated an actor too late if its home had missed the decision on its move
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
+- [second-loss-hides-backup](bug-second-loss-hides-backup.md): After two losses in a row, a restore took older state for newer than the backup
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
