@@ -11,8 +11,9 @@ import (
 //
 //	var document = actor.NewLocal(func(ctx *actor.Context) (*Doc, error) { return parse(ctx.Scan("update/")) })
 //
-// An actor's value lasts until its generation ends, or a call that got it fails. That call's writes are undone,
-// so the value, which it may have changed to match them, is dropped, and the next to want one makes another.
+// An actor's value lasts until its generation ends, or a call that got any of the actor's locals fails. That call's writes
+// are undone, so the value, which it may have changed to match them, is dropped, and the next to want one makes another.
+// They are all dropped together, so one may be built from another.
 // A value that is an [io.Closer] is then closed, in a goroutine of its own.
 type Local[T any] struct {
 	build func(*Context) (T, error)

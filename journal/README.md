@@ -180,6 +180,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
 - [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
+- [local-holds-another](bug-local-holds-another.md): A local that held another kept a failed call's changes
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail

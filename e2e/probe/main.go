@@ -63,6 +63,7 @@ func main() {
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap, "linger": actor.JSON(linger),
 			"hang": hang, "crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray), "sendKept": actor.JSON(sendKept),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
+			"edit": actor.JSON(edit),
 			"note": actor.JSON(note), "tell": actor.JSON(tell),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
 		},
@@ -199,6 +200,33 @@ var brittleLocal = actor.NewLocal(func(*actor.Context) (brittle, error) { return
 func stray(c *actor.Context, _ *state, _ none) (none, error) {
 	_, err := brittleLocal.Get(c)
 	return none{}, errors.Join(err, errors.New("no"))
+}
+
+// The second of these locals holds the first.
+var (
+	document = actor.NewLocal(func(c *actor.Context) (*string, error) {
+		saved, _ := c.Get("text")
+		return new(string(saved)), nil
+	})
+	view = actor.NewLocal(document.Get)
+)
+
+// edit adds to a text through one of the locals, and answers with all of it. It fails after adding "!".
+func edit(c *actor.Context, _ *state, in struct{ Through, Add string }) (string, error) {
+	through := document
+	if in.Through == "view" {
+		through = view
+	}
+	text, err := through.Get(c)
+	if err != nil {
+		return "", err
+	}
+	*text += in.Add
+	c.Put("text", []byte(*text))
+	if in.Add == "!" {
+		return "", errors.New("no")
+	}
+	return *text, nil
 }
 
 func put(c *actor.Context, _ *state, entries map[string]*string) (none, error) {

@@ -74,7 +74,8 @@ func TestAGenerationThatNeverLoadedRunsNoHook(t *testing.T) {
 	s.want("load g5", "stopped g5")
 }
 
-func TestALocalIsDroppedWhenACallThatUsedItFails(t *testing.T) {
+// One local may hold another, so a call that used one may have changed any.
+func TestAllLocalsAreDroppedWhenACallThatUsedOneFails(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")
 	for _, name := range []string{"x", "y"} {
@@ -83,14 +84,22 @@ func TestALocalIsDroppedWhenACallThatUsedItFails(t *testing.T) {
 	s.finish("ok")
 	s.call("b")
 	s.skip()
-	s.shard.Local(s.running, "x")
 	s.failHandler()
-	s.want("dropped x", "#2 actor_error")
+	s.want("#2 actor_error")
 	if _, ok := s.shard.Local(s.running, "y"); ok {
 		t.Error("a handler whose turn is over reached a local")
 	}
+	s.call("c")
+	s.skip()
+	s.shard.Local(s.running, "x")
+	s.failHandler()
+	s.want("dropped x", "dropped y", "#3 actor_error")
+	s.call("d")
+	s.shard.Keep(s.running, "z", "z", func() { s.note("dropped z") })
+	s.finish("ok")
+	s.skip()
 	s.order(wire.Order_EVICT)
-	s.want("dropped y")
+	s.want("dropped z")
 }
 
 // A home ignores a Save that is too large, so its generation would never stop.

@@ -2,8 +2,8 @@ package host
 
 import "slices"
 
-// local is something that an actor keeps in memory. It lasts until its generation ends, or a call that
-// used it fails: that call's writes are undone, and whatever it did to the local cannot be.
+// local is something that an actor keeps in memory. It lasts until its generation ends, or a call that used
+// any of the actor's locals fails: that call's writes are undone, and whatever it did to the local cannot be.
 type local struct {
 	key, value any
 	drop       func()
@@ -31,15 +31,14 @@ func (s *Shard) Keep(c *Call, key, value any, drop func()) bool {
 	return c.running()
 }
 
+// settleLocals drops all of the locals or none, since one may hold another, as a view holds its document.
+// A document that was kept would have what a failed call did through the view, and a view that was kept would have the old document.
 func (s *Shard) settleLocals(a *actor, failed bool) {
-	if locals := s.locals[a]; locals != nil {
-		s.locals[a] = slices.DeleteFunc(locals, func(l *local) bool {
-			spoilt := failed && l.used
-			if l.used = false; spoilt {
-				l.drop()
-			}
-			return spoilt
-		})
+	if failed && slices.ContainsFunc(s.locals[a], func(l *local) bool { return l.used }) {
+		s.dropLocals(a)
+	}
+	for _, l := range s.locals[a] {
+		l.used = false
 	}
 }
 

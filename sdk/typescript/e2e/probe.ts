@@ -3,7 +3,7 @@
 import { once } from "node:events";
 import { readSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type ActorDefinition, actor, BerthError, type Context, serve } from "@berth/sdk";
+import { type ActorDefinition, actor, BerthError, type Context, local, serve } from "@berth/sdk";
 
 interface State {
   count: number;
@@ -20,6 +20,9 @@ const name = process.argv[2] as string;
 let overran = false;
 /** A connection that outlives its handler, and its generation. */
 let kept: { send(message: string): void } | undefined;
+
+const document = local((c) => ({ text: Buffer.from(c.kv.bytes.get("text") ?? []).toString() }));
+const view = local((c: C) => c.local(document));
 
 function note(c: C, event: string): void {
   c.state.log += `${event};`;
@@ -120,6 +123,13 @@ const probe = actor({
     stray() {
       void Promise.reject(new Error("left behind"));
       throw new Error("no");
+    },
+    edit(c, { through, add }: { through: string; add: string }) {
+      const kept = through === "view" ? c.local(view) : c.local(document);
+      kept.text += add;
+      c.kv.bytes.put("text", Buffer.from(kept.text));
+      if (add === "!") throw new Error("no");
+      return kept.text;
     },
     put(c, entries: Record<string, string | null>) {
       for (const [key, value] of Object.entries(entries)) {

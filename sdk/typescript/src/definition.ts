@@ -118,7 +118,8 @@ export function actor<
 
 /**
  * Declares something that each awake actor keeps in memory, and can make again from its state: a parsed document, an index.
- * An actor's value lasts until its generation ends, or a call that got it fails, since that call may have changed it.
+ * An actor's value lasts until its generation ends, or a call that got any of the actor's locals fails, since that call
+ * may have changed it. They are all dropped together, so one may be built from another.
  *
  * ```ts
  * const index = local((c) => new Map(c.kv.scan<string>({ prefix: "title/" })));

@@ -35,6 +35,32 @@ test("a failed call undoes its writes, and drops the locals that it used", async
   deepEqual(disposed, [2, 2]);
 });
 
+for (const failing of ["direct", "view"] as const) {
+  test(`a local that holds another keeps nothing of a failed call: ${failing}`, async () => {
+    type C = Context<unknown>;
+    const document = local((c) => ({ text: c.kv.get<string>("text") ?? "" }));
+    const view = local((c: C) => ({ document: c.local(document) }));
+    const write = (c: C, kept: { text: string }, more: string) => {
+      kept.text += more;
+      c.kv.put("text", kept.text);
+      if (more === "!") throw new Error("no");
+      return kept.text;
+    };
+    const editor = actor({
+      name: "editor",
+      methods: {
+        direct: (c: C, more: string) => write(c, c.local(document), more),
+        view: (c: C, more: string) => write(c, c.local(view).document, more),
+      },
+    });
+    const { call } = new TestCluster([editor]).actor(editor, "k");
+    await call.view("a");
+    await rejects(call[failing]("!"), { code: "actor_error" });
+    await call.direct("b");
+    equal(await call.view("c"), "abc");
+  });
+}
+
 test("hooks run in order, and lost state is an error unless one deals with it", async () => {
   const events: string[] = [];
   const methods = { get: () => "ok" };

@@ -1,41 +1,41 @@
 interface Kept {
   readonly value: unknown;
   readonly drop: () => void;
-  /** By the running handler. */
-  used: boolean;
 }
 
 /** What an actor keeps in memory. A failed call's writes are undone, and what it did to these cannot be, so they are dropped. */
 export class Locals {
   readonly #kept = new Map<object, Kept>();
+  /** The running handler has got one of them. */
+  #used = false;
 
   get(key: object): { readonly value: unknown } | undefined {
     const kept = this.#kept.get(key);
-    if (kept) kept.used = true;
+    if (kept) this.#used = true;
     return kept;
   }
 
   keep(key: object, value: unknown, drop: () => void): void {
-    this.#kept.set(key, { value, drop, used: true });
+    this.#kept.set(key, { value, drop });
+    this.#used = true;
   }
 
   forget(key: object, value: unknown): void {
     if (this.#kept.get(key)?.value === value) this.#kept.delete(key);
   }
 
+  /**
+   * Drops all of them or none, since one may hold another, as a view holds its document. A document that was kept
+   * would have what a failed call did through the view, and a view that was kept would have the old document.
+   */
   endTurn(failed: boolean): void {
-    for (const [key, kept] of this.#kept) {
-      if (failed && kept.used) this.#drop(key, kept);
-      kept.used = false;
-    }
+    if (failed && this.#used) this.clear();
+    this.#used = false;
   }
 
   clear(): void {
-    for (const [key, kept] of this.#kept) this.#drop(key, kept);
-  }
-
-  #drop(key: object, { drop }: Kept): void {
-    this.#kept.delete(key);
-    queueMicrotask(drop); // it is the user's code, which must not run in the middle of the host's
+    // It is the user's code, which must not run in the middle of the host's.
+    for (const { drop } of this.#kept.values()) queueMicrotask(drop);
+    this.#kept.clear();
   }
 }
