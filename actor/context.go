@@ -115,7 +115,8 @@ func (c *Context) Put(key string, value []byte) {
 	if key == stateKey {
 		panic("actor: Put with an empty key")
 	}
-	c.put(key, bytes.Clone(value))
+	value = bytes.Clone(value)
+	c.write("Put", func(call *host.Call) { call.Put(key, value) })
 }
 
 // Delete removes a key, if it is there.
@@ -153,8 +154,11 @@ func (c *Context) get(key string) (value []byte, ok bool) {
 	return value, ok
 }
 
-func (c *Context) put(key string, value []byte) {
-	c.write("Put", func(call *host.Call) { call.Put(key, value) })
+// putState is the one write that follows the handler's return, so it goes to the call itself and not to its View.
+func (c *Context) putState(encoded []byte) {
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
+	c.call.Put(stateKey, encoded)
 }
 
 func (c *Context) seek(from string) (key string, value []byte, ok bool) {

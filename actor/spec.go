@@ -174,10 +174,20 @@ func (s Spec[S]) compile() (*program, error) {
 	return p, nil
 }
 
+// run makes whatever is written through ctx late from the moment that the method returns or panics.
+func (m Method[S]) run(ctx *Context, state *S, body []byte) ([]byte, error) {
+	defer func() {
+		ctx.shard.mu.Lock()
+		defer ctx.shard.mu.Unlock()
+		ctx.call.Return()
+	}()
+	return m(ctx, state, body)
+}
+
 // withState gives each call its own copy of the state, so that one which fails or runs away leaves no trace.
 func withState[S any](method Method[S], zero []byte) handler {
 	if reflect.TypeFor[S]().Size() == 0 {
-		return func(ctx *Context, body []byte) ([]byte, error) { return method(ctx, new(S), body) }
+		return func(ctx *Context, body []byte) ([]byte, error) { return method.run(ctx, new(S), body) }
 	}
 	layout := layoutFor[S]()
 	// If the zero S does not read back, a new actor that started with it would fail every call, or write at a read.
@@ -204,7 +214,7 @@ func withState[S any](method Method[S], zero []byte) handler {
 		if decodesItself {
 			given = copyGiven(state, before)
 		}
-		reply, err := method(ctx, state, body)
+		reply, err := method.run(ctx, state, body)
 		if err != nil {
 			return nil, err
 		}
@@ -213,7 +223,7 @@ func withState[S any](method Method[S], zero []byte) handler {
 			return nil, fmt.Errorf("the actor's state cannot be saved: %w", err)
 		}
 		if after != nil {
-			ctx.put(stateKey, after)
+			ctx.putState(after)
 		} else {
 			after = before
 		}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // One local holds another. Whichever of them a failed call used, its change is gone from both, and they go on as one.
@@ -18,4 +19,13 @@ func tellLocals(s *story) {
 		text += "bc"
 		s.call("k", "edit", edit("view", "c"), strconv.Quote(text))
 	}
+}
+
+// A write is late from the moment that its handler returns, though its call has yet to end.
+func tellTrail(s *story) {
+	trailing := s.second("PROBE_TRAILING=1")
+	s.first.stop()
+	s.expectFrom(trailing, s.call("k", "trail", "", ""))
+	s.call("k", "get", "", `"1 early=0;"`)
+	s.until("the host has logged the lost write", func() bool { return strings.Contains(trailing.output(), "its handler had returned") })
 }

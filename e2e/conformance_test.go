@@ -30,7 +30,7 @@ var stories = map[string]func(*story){
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
-	"locals": tellLocals,
+	"locals": tellLocals, "trail": tellTrail,
 }
 
 func TestConformance(t *testing.T) {

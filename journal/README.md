@@ -253,3 +253,4 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
+- [write-just-after-return](bug-write-just-after-return.md): A write just after its handler had returned was saved, in part

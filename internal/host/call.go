@@ -1,6 +1,7 @@
 package host
 
 import (
+	"maps"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -19,6 +20,7 @@ type Call struct {
 	// The flags are together, to keep a Call small.
 	hurried  bool // the caller left the handler less than its CallTimeout, so an overrun is not the actor's fault
 	runaway  bool // its handler was given up on, and has not returned
+	returned bool // see Return
 	detached bool // it is the View of another call
 	effect   bool // it wrote, now or in an earlier attempt
 	saves    bool // its result waits for a Save
@@ -36,6 +38,7 @@ type Call struct {
 	extended   time.Duration // how far pauses of the host have moved its deadline
 	view       *Call         // see View
 	ended      *endedState   // of a View whose generation has ended
+	lostSends  []lostSend    // that came between Return and Finish
 
 	attempts []attempt  // those not yet answered
 	first    [1]attempt // spares most calls an allocation
@@ -117,11 +120,14 @@ func (c *Call) reject(err *wire.Error) {
 	}
 }
 
-// View returns the call through which the handler is to read and write. While its turn lasts, that is c.
+// View returns the call through which the handler is to read and write. Until it returns or is given up on, that is c.
 // Afterwards it is one that no queue holds, so that the handler still sees its own writes, and they can never be saved.
 func (c *Call) View() *Call {
-	if c.view == nil && !c.running() {
+	if c.view == nil && !c.active() {
 		c.view = c.newView()
+		if c.running() {
+			c.copyWritesTo(c.view)
+		}
 	}
 	if c.view != nil {
 		return c.view
@@ -131,6 +137,22 @@ func (c *Call) View() *Call {
 
 func (c *Call) newView() *Call {
 	return &Call{Request: c.Request, detached: true, actor: c.actor, state: c.state, err: errTurnOver()}
+}
+
+// copyWritesTo shows a View the writes that its call has yet to commit.
+func (c *Call) copyWritesTo(v *Call) {
+	for key, value := range c.writes.all() {
+		v.writes.set(key, value)
+	}
+	if c.socket != nil {
+		v.socket = new(socketCall)
+		for id, entry := range c.socket.connections.all() {
+			v.socket.connections.set(id, entry)
+		}
+	}
+	if own := c.alarms; own != nil {
+		v.alarms = &alarmCall{writes: maps.Clone(own.writes), added: own.added, bytes: own.bytes}
+	}
 }
 
 // detach moves all that a handler has written to its View, because it is being given up on.
@@ -168,9 +190,17 @@ func present(value []byte) []byte {
 // SleepAfter replaces the kind's idle time for the rest of this generation, if the call succeeds.
 func (c *Call) SleepAfter(idle time.Duration) { c.sleepAfter = max(idle, 1) }
 
-// OnEnd has f called once the handler has finished or been given up on, which may be at once.
+// OnEnd has f called once the handler has returned or been given up on, which may be at once.
 func (c *Call) OnEnd(f func()) {
-	if c.onEnd = f; !c.running() {
+	c.onEnd = f
+	if !c.active() {
+		c.tellOfEnd()
+	}
+}
+
+func (c *Call) tellOfEnd() {
+	if f := c.onEnd; f != nil {
+		c.onEnd = nil
 		f()
 	}
 }
@@ -181,6 +211,9 @@ func (c *Call) wrote() bool { return c.written() > 0 }
 func (c *Call) written() int { return c.writes.size + c.socketBytes() + c.alarms.size() }
 
 func (c *Call) running() bool { return c.actor.work != nil && c.actor.work.running == c }
+
+// active reports whether what the handler's code does now is still part of its call.
+func (c *Call) active() bool { return c.running() && !c.returned }
 
 // calls is a queue. A call is in one at most.
 type calls struct{ head, tail *Call }

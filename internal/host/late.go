@@ -18,8 +18,15 @@ var lateReason = wire.CloseReason(wire.Errorf(wire.CodeActorError, "a message wa
 // Running reports whether what the call's handler does now can still take effect.
 func (c *Call) Running() bool { return c.running() }
 
+// Return hears that the handler has returned, ahead of Finish. Its typed state is encoded in between, which may take long.
+// That can still be Put, but what comes through the View is late: it would be saved without the change to the state that goes with it.
+func (c *Call) Return() {
+	c.returned = true
+	c.tellOfEnd()
+}
+
 // Returned reports whether the call's handler has returned. One that was given up on may be neither running nor returned.
-func (c *Call) Returned() bool { return !c.running() && !c.runaway }
+func (c *Call) Returned() bool { return c.returned || !c.running() && !c.runaway }
 
 // Watch looks for a late change that no method of a Call can see, because it is made straight to a handler's memory.
 type Watch interface {
@@ -42,18 +49,26 @@ func (a *actor) setWatch(w Watch) {
 }
 
 // LoseSend closes the connection that a late send was meant for.
-func (s *Shard) LoseSend(now time.Duration, c *Call, id string) { s.lose(now, c.actor, id, nil) }
+func (s *Shard) LoseSend(now time.Duration, c *Call, id string) { s.lose(now, c, id, nil) }
 
 // LoseBroadcast closes the connections that a late broadcast was meant for.
 func (s *Shard) LoseBroadcast(now time.Duration, c *Call, except []string) {
-	s.lose(now, c.actor, "", except)
+	s.lose(now, c, "", except)
+}
+
+type lostSend struct {
+	to     string
+	except []string
 }
 
 // lose commits a close at once if the actor runs here, so that it is numbered ahead of anything that a handler goes on to send.
-func (s *Shard) lose(now time.Duration, sender *actor, to string, except []string) {
+func (s *Shard) lose(now time.Duration, c *Call, to string, except []string) {
 	s.setTime(now)
-	if a := s.actors[sender.id]; a == nil || a.phase != serving && a.phase != stopping {
-		s.reportLoss(sender, to, except)
+	if c.running() {
+		// A close ahead of the call's own commit would overtake what it sent in time, and miss a connection that it accepts.
+		c.lostSends = append(c.lostSends, lostSend{to, except})
+	} else if a := s.actors[c.actor.id]; a == nil || a.phase != serving && a.phase != stopping {
+		s.reportLoss(c.actor, to, except)
 	} else if s.closeLate(a, to, except) {
 		s.advance(a)
 	}

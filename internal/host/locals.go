@@ -12,7 +12,7 @@ type local struct {
 
 // Local returns what the actor keeps in memory under a key. A handler whose turn is over finds nothing.
 func (s *Shard) Local(c *Call, key any) (value any, ok bool) {
-	if c.running() {
+	if c.active() {
 		for _, l := range s.locals[c.actor] {
 			if l.key == key {
 				l.used = true
@@ -25,10 +25,10 @@ func (s *Shard) Local(c *Call, key any) (value any, ok bool) {
 
 // Keep adds a local, unless the handler's turn is over, and reports whether it did. drop must not block or call the Shard.
 func (s *Shard) Keep(c *Call, key, value any, drop func()) bool {
-	if c.running() {
+	if c.active() {
 		s.locals[c.actor] = append(s.locals[c.actor], &local{key, value, drop, true})
 	}
-	return c.running()
+	return c.active()
 }
 
 // settleLocals drops all of the locals or none, since one may hold another, as a view holds its document.

@@ -71,7 +71,7 @@ func (s *Shard) Call(now time.Duration, c *Call, key, method string, body []byte
 
 func (c *Call) mayCall(key string, body []byte) *wire.Error {
 	switch {
-	case !c.running():
+	case !c.active():
 		return errTurnOver()
 	case key == c.actor.key:
 		return wire.Errorf(wire.CodeCallCycle, "an actor cannot call itself")

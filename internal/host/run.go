@@ -174,6 +174,10 @@ func (s *Shard) Finish(now time.Duration, c *Call, reply []byte, err *wire.Error
 	} else if c.runaway {
 		s.runawayReturned(c)
 	}
+	for _, lost := range c.lostSends {
+		s.lose(now, c, lost.to, lost.except)
+	}
+	c.lostSends = nil
 	s.advanceTrials()
 }
 
@@ -225,9 +229,7 @@ func (s *Shard) halt(c *Call) {
 	if c.stream != nil {
 		c.stream.wakeWaiters()
 	}
-	if c.onEnd != nil {
-		c.onEnd()
-	}
+	c.tellOfEnd()
 }
 
 // hold keeps a call's result until every write so far is saved.

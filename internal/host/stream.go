@@ -54,7 +54,7 @@ func (c *Call) Streaming() bool { return c.stream != nil }
 func (s *Shard) Emit(now time.Duration, c *Call, part []byte, retry func()) (taken bool, _ *wire.Error) {
 	s.setTime(now)
 	switch o := c.stream; {
-	case !c.running():
+	case !c.active():
 		return false, errTurnOver()
 	case c.err != nil:
 	case len(part) > stream.MaxPart:

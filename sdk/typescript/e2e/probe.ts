@@ -239,4 +239,19 @@ const newer = actor({
   },
 });
 
-await serve([process.env.PROBE_NEWER ? newer : probe]);
+/** Its method's last write comes as soon after its return as the language allows. */
+const trailing = actor({
+  name,
+  state: { count: 0, log: "" },
+  attachment: "",
+  methods: {
+    get: (c) => `${c.state.count} ${scan(c, "")}`,
+    trail(c) {
+      c.state.count++;
+      c.kv.bytes.put("early", Buffer.alloc(0));
+      queueMicrotask(() => c.kv.bytes.put("late", Buffer.alloc(0)));
+    },
+  },
+});
+
+await serve([process.env.PROBE_NEWER ? newer : process.env.PROBE_TRAILING ? trailing : probe]);

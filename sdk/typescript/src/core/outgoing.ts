@@ -45,7 +45,7 @@ export class Outgoing {
       request.seq = this.nextSeq();
       this.#bySeq.set(request.seq, pending);
       this.#byTurn.set(turn, siblings.add(pending));
-      if (turn.over) this.abandon(turn);
+      if (turn.over || turn.returned) this.abandon(turn);
       else if (siblings.size > MAX_PER_TURN)
         this.#fail(pending, "overloaded", "the handler has too many calls under way");
       else this.#send(pending);

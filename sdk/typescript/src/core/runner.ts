@@ -201,11 +201,11 @@ export class Runner {
 
   #onReturn(turn: Turn, outcome: Outcome): void {
     turn.returned = true;
-    if (turn.over) {
-      this.#actor.shard.runaways.returned(turn);
-      return;
-    }
-    this.#settle(turn, outcome);
+    const { over } = turn;
+    if (over) this.#actor.shard.runaways.returned(turn);
+    else this.#settle(turn, outcome);
+    for (const close of turn.lostSends?.splice(0) ?? []) close();
+    if (over) return;
     this.#actor.advance();
     this.#actor.shard.host.trials?.advance();
   }
@@ -238,6 +238,7 @@ export class Runner {
   #settle(turn: Turn, returned: Outcome, overrun = this.#overrun(turn, returned instanceof Failure)): void {
     const { storage, calls, shard } = this.#actor;
     const { task, call, draft } = turn;
+    turn.dropLateWrites();
     storage.receipts?.expire(shard.host.now());
     const replyBytes = returned instanceof Failure ? 0 : returned.length;
     if (overrun) this.#actor.kind?.overran(turn, overrun);

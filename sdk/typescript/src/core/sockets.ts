@@ -160,12 +160,19 @@ function closeTask(told: wire.SocketEvent, { attachment, failure }: wire.Connect
 // A send is late if its handler has already returned, as when it comes from a timer or through a connection that was kept.
 // No call is left to save it with, so it is lost. A socket must never go on past a gap, so the host posts a close in its place.
 
-export const loseSend = (sender: Actor, to: string): void => lose(sender, { to, except: [] });
+export const loseSend = (sender: Turn, to: string): void => lose(sender, { to, except: [] });
 
-export const loseBroadcast = (sender: Actor, except: string[]): void => lose(sender, { to: "", except });
+export const loseBroadcast = (sender: Turn, except: string[]): void => lose(sender, { to: "", except });
 
 /** Commits a close at once if the actor runs here, so that it is numbered ahead of anything that a handler goes on to send. */
-function lose(sender: Actor, recipients: Recipients): void {
+function lose(turn: Turn, recipients: Recipients): void {
+  if (!turn.over) {
+    // A close ahead of the turn's own commit would overtake what it sent in time, and miss a connection that it accepts.
+    turn.lostSends ??= [];
+    turn.lostSends.push(() => lose(turn, recipients));
+    return;
+  }
+  const sender = turn.actor;
   const actor = sender.shard.running(sender.id);
   // This is the user's code, which may be running in the middle of the host's.
   if (!actor) asHost(() => sender.shard.lossReports.add(sender, recipients));
@@ -228,5 +235,5 @@ export function close(turn: Turn, id: string, code: number, reason: string): voi
   const connection = findConnection(turn, id);
   if (!connection) return;
   write(turn, id, { ...connection, closing: true });
-  post(turn, { to: id, code, reason });
+  if (!turn.returned) post(turn, { to: id, code, reason });
 }

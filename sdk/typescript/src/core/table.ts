@@ -137,6 +137,12 @@ export class Draft implements Entries {
     this.#entries = this.writes = undefined;
   }
 
+  copy(): Draft {
+    const copy = new Draft(this.#base);
+    for (const [key, value] of this.writes ?? []) copy.set(key, value);
+    return copy;
+  }
+
   get #base(): Table<Bytes> {
     if (this.#entries) return this.#entries;
     throw new StateFreed();

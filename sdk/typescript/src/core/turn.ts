@@ -47,10 +47,12 @@ export class Turn {
   failure: Failure | undefined;
   /** The Save that holds the last write before it. What the handler sends out on its way waits for that. */
   readonly after: number;
-  /** The turn is over and its handler has returned. One that was given up on may run on for a while before that. */
+  /** Its handler has returned. The turn ends a few microtasks later, unless it was given up on before. */
   returned = false;
   /** How many writes and sends have come since. */
   lateWrites = 0;
+  /** Each closes the sockets that lost a send between the handler's return and the turn's end. */
+  lostSends: (() => void)[] | undefined;
   /** How many errors have escaped from the timers, promises and callbacks that its handler started. */
   uncaughtErrors = 0;
   /** Frees what its handler's context has made of the state. */
@@ -62,6 +64,8 @@ export class Turn {
   #ownDeadline: number;
   readonly #expires: number;
   #ended: Failure | undefined;
+  /** The draft as it was when the handler returned, if a late write has changed it since. */
+  #timely: Draft | undefined;
   #controller: AbortController | undefined;
 
   constructor(
@@ -123,6 +127,7 @@ export class Turn {
    */
   write(key: Bytes, value: Bytes | null): void {
     if ((this.draft.writes?.bytes ?? 0) > MAX_UNSAVED && this.draft.get(key) === undefined) return;
+    if (this.returned && !this.over) this.#timely ??= this.draft.copy();
     this.draft.set(key, value);
     this.#checkSize();
   }
@@ -136,7 +141,12 @@ export class Turn {
 
   /** Fails the turn if something is over its limit, whatever the handler goes on to do. */
   limit(what: string, size: number, limit: number): void {
-    this.failure ??= tooLarge(what, size, limit);
+    if (!this.returned) this.failure ??= tooLarge(what, size, limit);
+  }
+
+  /** Drops the writes that came after its handler had returned. The typed state that goes with them is not saved. */
+  dropLateWrites(): void {
+    this.draft = this.#timely ?? this.draft;
   }
 
   /** Drops the writes that would change nothing. */
@@ -164,6 +174,7 @@ export class Turn {
 
   end(why: Failure): void {
     this.#ended = why;
+    this.#timely = undefined;
     // The signal's listeners are the user's code, which must not run in the middle of the host's.
     if (this.#controller) queueMicrotask(() => asHandler(this, () => this.#abort()));
   }

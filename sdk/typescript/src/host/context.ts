@@ -12,7 +12,7 @@ import { alarmsOf } from "./alarms.js";
 import { Caller } from "./caller.js";
 import { trapAssignments } from "./defaults.js";
 import { keyValuesOf } from "./kv.js";
-import { isLate, logLate, watchObjects } from "./late.js";
+import { isLate, watchObjects } from "./late.js";
 import type { Log } from "./options.js";
 import { ActorConnection, encodeMessage } from "./sockets.js";
 import { checkStorable, objectsIn, parseStored } from "./storable.js";
@@ -41,8 +41,6 @@ export class ActorContext implements Context<unknown, unknown> {
   #state: { value: unknown; before: string | undefined; loaded: Set<object>; hasDefaults: boolean } | undefined;
   /** The handler has assigned to a part of the state that was only the initial one, and had never been saved. */
   #assignedDefault = false;
-  /** The handler has returned, so no change to the state can be saved any more. */
-  #finished = false;
   #kv: KeyValues | undefined;
   #caller: Caller | undefined;
 
@@ -119,8 +117,8 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   local<T>(local: Local<T, this>): T {
-    const { actor, over } = this.#turn;
-    if (over) throw new DOMException("the handler's turn is over", "AbortError");
+    const { actor, over, returned } = this.#turn;
+    if (over || returned) throw new DOMException("the handler's turn is over", "AbortError");
     actor.locals ??= new Locals();
     const { locals } = actor;
     const kept = locals.get(local);
@@ -141,7 +139,7 @@ export class ActorContext implements Context<unknown, unknown> {
     const caller = this.#caller;
     // A forgotten await must not end the process, and all its actors with it.
     const onFailure = (method: string) => {
-      if (!this.#turn.over) return;
+      if (!this.#turn.over && !this.#turn.returned) return;
       this.#program.log.warn(
         `berth: ${this.#turn.actor.key}: the handler ended before its call to ${name}.${method} did`,
       );
@@ -153,7 +151,7 @@ export class ActorContext implements Context<unknown, unknown> {
 
   broadcast(message: Message, { except = [] }: { except?: Connection<unknown> | readonly Connection<unknown>[] } = {}) {
     const ids = [except].flat().map(({ id }) => id);
-    if (isLate(this.#turn, this.#program, "broadcast")) loseBroadcast(this.#turn.actor, ids);
+    if (isLate(this.#turn, this.#program, "broadcast")) loseBroadcast(this.#turn, ids);
     else broadcast(this.#turn, ids, ...encodeMessage(message));
   }
 
@@ -188,9 +186,9 @@ export class ActorContext implements Context<unknown, unknown> {
     this.#turn.write(STATE_KEY, actor.encodedState ?? null);
   }
 
-  /** Hears that the handler has returned. From now on `state` is a copy that is never saved, and each use is logged. */
+  /** Hears that the handler has returned. From now on every write is late, and `state` is a copy that is never saved. */
   finish(): void {
-    this.#finished = true;
+    this.#turn.returned = true;
     this.#state = undefined;
   }
 
@@ -213,7 +211,7 @@ export class ActorContext implements Context<unknown, unknown> {
   }
 
   #loadState() {
-    if (this.#finished) logLate(this.#turn, this.#program, "c.state");
+    isLate(this.#turn, this.#program, "c.state");
     if (!this.#state) {
       const saved = this.#turn.draft.get(STATE_KEY);
       const before = saved === undefined ? this.#program.initialState : toText(saved);

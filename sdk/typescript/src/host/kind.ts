@@ -130,38 +130,25 @@ class DefinedKind implements Kind, Program {
     );
   }
 
+  /** No await may come between the handler's return and `c.finish()`, or a late write would be taken for part of the call. */
   async #run(turn: Turn, trace?: Trace): Promise<Outcome> {
     const { job } = turn.task;
     const c = new ActorContext(turn, this, trace);
     try {
-      let reply: Uint8Array = NO_REPLY;
-      if (job.type === "method") reply = await this.#runMethod(turn, c, job.name, job.body);
-      else await this.#runHook(turn, c, job);
-      c.saveState();
-      return reply;
-    } catch (error) {
-      return this.#failure(turn, error);
-    } finally {
-      c.finish();
-    }
-  }
-
-  async #runMethod(turn: Turn, c: ActorContext, name: string, body: Uint8Array): Promise<Uint8Array> {
-    const method = this.#spec.methods?.[name] as Handler;
-    const encode = RAW in method ? encodeBytes : encodeJson;
-    const returned = method(c, RAW in method ? new Uint8Array(body) : decodeInput(body));
-    // A generator's body starts at its first next(), and no await may come between that and the check of the lease.
-    const result = isGenerator(returned) ? returned : await returned;
-    if (!isGenerator(result)) return encode(result);
-    try {
-      for (;;) {
-        const next = await result.next();
-        if (next.done) return encode(next.value);
-        await emit(turn, encode(next.value));
-        if (turn.over || turn.failure) return NO_REPLY;
+      if (job.type !== "method") {
+        const returned = this.#runHook(turn, c, job);
+        if (isThenable(returned)) await returned;
+        return succeed(c, NO_REPLY);
       }
-    } finally {
-      await result.return(undefined); // so that its own finally blocks run
+      const method = this.#spec.methods?.[job.name] as Handler;
+      const encode = RAW in method ? encodeBytes : encodeJson;
+      const returned = method(c, RAW in method ? new Uint8Array(job.body) : decodeInput(job.body));
+      // A generator's body starts at its first next(), and no await may come between that and the check of the lease.
+      const result = isThenable(returned) && !isGenerator(returned) ? await returned : returned;
+      return isGenerator(result) ? await runGenerator(turn, c, result, encode) : succeed(c, encode(result));
+    } catch (error) {
+      c.finish();
+      return this.#failure(turn, error);
     }
   }
 
@@ -211,6 +198,30 @@ function isUnexpected(error: unknown): boolean {
   return fromNode || BUGS.some((type) => error instanceof type);
 }
 
+function succeed(c: ActorContext, reply: Uint8Array): Uint8Array {
+  c.saveState();
+  c.finish();
+  return reply;
+}
+
+async function runGenerator(
+  turn: Turn,
+  c: ActorContext,
+  generator: AsyncGenerator<unknown, unknown>,
+  encode: (value: unknown) => Uint8Array,
+): Promise<Uint8Array> {
+  try {
+    while (!turn.over && !turn.failure) {
+      const next = await generator.next();
+      if (next.done) return succeed(c, encode(next.value));
+      await emit(turn, encode(next.value));
+    }
+  } finally {
+    await generator.return(undefined); // so that its own finally blocks run
+  }
+  return succeed(c, NO_REPLY);
+}
+
 async function emit(turn: Turn, part: Uint8Array): Promise<void> {
   const { pacer } = turn.actor.shard.host;
   turn.limit("the bytes of a part", part.length, MAX_PART);
@@ -230,6 +241,8 @@ function decodeInput(body: Uint8Array): unknown {
 /** A copy, since the handler may go on to change its own. */
 const encodeBytes = (value: unknown): Uint8Array =>
   value === undefined ? NO_REPLY : Buffer.from(checkBytes(value, "what a raw method returns"));
+
+const isThenable = (value: unknown): boolean => typeof (value as PromiseLike<unknown> | null)?.then === "function";
 
 const isGenerator = (value: unknown): value is AsyncGenerator<unknown, unknown> =>
   typeof value === "object" && value !== null && Symbol.asyncIterator in value && "next" in value;

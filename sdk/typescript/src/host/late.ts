@@ -12,7 +12,7 @@ export function isLate(turn: Turn, program: Program, operation: string): boolean
  * A late write is a bug in the program, which no caller will hear of. An exception could be caught and dropped,
  * so this logs a turn's 1st, 2nd, 4th, 8th and so on, which a loop cannot turn into a flood.
  */
-export function logLate(turn: Turn, { log }: Program, operation: string): void {
+function logLate(turn: Turn, { log }: Program, operation: string): void {
   const count = ++turn.lateWrites;
   if ((count & (count - 1)) !== 0) return;
   const problem = `${operation} was used after its handler had returned, so it had no effect (late use ${count})`;

@@ -41,13 +41,13 @@ export class ActorConnection implements Connection<unknown> {
   }
 
   send(message: Message): void {
-    if (isLate(this.#turn, this.#program, "send")) loseSend(this.#turn.actor, this.id);
+    if (isLate(this.#turn, this.#program, "send")) loseSend(this.#turn, this.id);
     else send(this.#turn, this.id, ...encodeMessage(message));
   }
 
   close(code = 1000, reason = ""): void {
     if (isLate(this.#turn, this.#program, "close")) {
-      loseSend(this.#turn.actor, this.id);
+      loseSend(this.#turn, this.id);
       close(this.#turn, this.id, 1000, ""); // this is never saved, but a loop that closes every connection must see it
       return;
     }
