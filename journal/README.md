@@ -157,6 +157,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
+- [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
@@ -251,6 +252,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
+- [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
 - [write-just-after-return](bug-write-just-after-return.md): A write just after its handler had returned was saved, in part

@@ -1,6 +1,7 @@
 // Turns the type of an actor's definition into methods to call. A client, a handler and a test all use these.
 
 import type { MethodsOf } from "./definition.js";
+import { isBytes } from "./input.js";
 
 /** What is left of a value once it has travelled as JSON: a Date is a string, and a Map is empty. */
 export type Received<T> = T extends Uint8Array
@@ -63,7 +64,7 @@ export const json: Codec = {
 const bytes: Codec = { encode: (value) => new Uint8Array(value as Uint8Array), decode: (value) => value };
 
 /** A caller has no definition to look at, but only a raw method takes bytes. */
-const codecFor = (input: unknown) => (input instanceof Uint8Array ? bytes : json);
+const codecFor = (input: unknown) => (isBytes(input) ? bytes : json);
 
 type Send<Options, R> = (method: string, body: Uint8Array, options: Options | undefined) => R;
 

@@ -1,11 +1,11 @@
 // What is saved must read back as it is, or be refused.
 
-import { deepEqual, equal, throws } from "node:assert/strict";
+import { deepEqual, equal, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
 import { parseState } from "../src/host/context.js";
 import { checkStorable } from "../src/host/storable.js";
-import { actor } from "../src/index.js";
+import { actor, raw } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
 
 const quiet = { info() {}, warn() {}, error() {} };
@@ -59,4 +59,78 @@ test("a dictionary whose prototype is an empty dictionary is refused too", () =>
 test("a long text with many escapes can be read beside a long number", () => {
   const state = { text: "\n".repeat(1_000_000), at: 1_700_000_000_000_000 };
   deepEqual(parseState(JSON.stringify(state), undefined), state);
+});
+
+test("the whole state cannot be undefined if its initial value would come back", async () => {
+  const methods = {
+    set: (c: { state: unknown }, value?: unknown) => void Object.assign(c, { state: value }),
+  };
+  const voucher = actor({ name: "voucher", state: { worth: 5 } as unknown, methods });
+  const bare = actor({ name: "bare", state: undefined as unknown, methods });
+  const cluster = new TestCluster([voucher, bare], { log: quiet });
+  const [one, other] = [cluster.actor(voucher, "k"), cluster.actor(bare, "k")];
+  await rejects(one.call.set(), { code: "actor_panic" });
+  await one.call.set(null);
+  await rejects(one.call.set(), { code: "actor_panic" });
+  equal(one.state, null);
+  await other.call.set(1);
+  await other.call.set();
+  equal(other.state, undefined);
+});
+
+test("an attachment cannot be undefined if its initial value would come back", async () => {
+  for (const initial of ["guest", undefined]) {
+    const room = actor({
+      name: "room",
+      attachment: initial as unknown,
+      onConnect(_, connection) {
+        connection.attach("admin");
+        connection.attach(undefined);
+        connection.send(`${connection.attachment}`);
+      },
+    });
+    const connecting = new TestCluster([room], { log: quiet }).actor(room, "k").connect();
+    if (initial) await rejects(connecting, { code: "actor_panic" });
+    else deepEqual((await connecting).messages, ["undefined"]);
+  }
+});
+
+test("-0 reads back as -0 wherever it is saved, and 0 can replace it", async () => {
+  const nest = (zero: number) => ({ 'a"': [1, "-0", null, { zero }] });
+  let found: unknown[] = [];
+  const keeper = actor({
+    name: "keeper",
+    state: nest(-0),
+    attachment: nest(1),
+    methods: {
+      set(c, sign: number) {
+        const value = { ...nest(sign * 0), omitted: undefined };
+        c.state = value;
+        c.kv.put("k", value);
+        c.alarms.set("a", c.now() + 1e9, value);
+        for (const connection of c.connections()) connection.attach(value);
+      },
+      read(c) {
+        found = [c.state, c.kv.get("k"), c.alarms.get("a")?.payload, [...c.connections()][0]?.attachment];
+      },
+    },
+    onConnect() {},
+    onAlarm() {},
+  });
+  const one = new TestCluster([keeper]).actor(keeper, "k");
+  await one.connect();
+  await one.call.read();
+  deepEqual(found[0], nest(-0));
+  for (const sign of [1, -1, 1]) {
+    await one.call.set(sign);
+    await one.sleep();
+    await one.call.read();
+    deepEqual(found, Array(4).fill(nest(sign * 0)));
+  }
+});
+
+test("bytes from another realm travel as bytes", async () => {
+  const meter = actor({ name: "meter", methods: { echo: raw((_, body) => body) } });
+  const reply = await new TestCluster([meter]).actor(meter, "k").call.echo(runInNewContext("Uint8Array.of(1, 2)"));
+  deepEqual(reply, Uint8Array.of(1, 2));
 });

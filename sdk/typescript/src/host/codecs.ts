@@ -1,5 +1,5 @@
 import { view } from "../core/bytes.js";
-import { checkStorable, parseStored } from "./storable.js";
+import { checkStorable, parseStored, stringifyStored } from "./storable.js";
 
 // No bytes stand for undefined. Buffer's own methods are several times cheaper than TextEncoder's for short texts.
 
@@ -8,7 +8,7 @@ export const encodeJson = (value: unknown): Uint8Array => Buffer.from(JSON.strin
 /** For what is saved, which must read back as it is. */
 export function encodeStorable(value: unknown, name: string): Uint8Array {
   if (value !== undefined) checkStorable(value, name);
-  return encodeJson(value);
+  return Buffer.from(stringifyStored(value) ?? "");
 }
 
 export const decodeJson = (bytes: Uint8Array): unknown =>

@@ -15,7 +15,7 @@ import { keyValuesOf } from "./kv.js";
 import { isLate, watchObjects } from "./late.js";
 import type { Log } from "./options.js";
 import { ActorConnection, encodeMessage } from "./sockets.js";
-import { checkStorable, objectsIn, parseStored } from "./storable.js";
+import { checkStorable, objectsIn, parseStored, stringifyStored } from "./storable.js";
 
 const STATE_KEY = USER as Bytes;
 
@@ -178,7 +178,7 @@ export class ActorContext implements Context<unknown, unknown> {
     const visit = (object: object) => (loaded.has(object) ? Object.freeze(object) : added.push(object));
     if (value !== undefined) checkStorable(value, "state", visit);
     this.#refuseMissingDefaults(value);
-    const after: string | undefined = JSON.stringify(value);
+    const after = stringifyStored(value);
     const { actor } = this.#turn;
     if (added.length > 0) actor.watch = watchObjects(added, actor.key, this.#program.log);
     if (!this.#assignedDefault && (after === before || this.#onlyRespells(after))) return;
@@ -192,8 +192,11 @@ export class ActorContext implements Context<unknown, unknown> {
     this.#state = undefined;
   }
 
-  /** The next call would find the initial value in place of a property that is deleted, or that JSON leaves out. */
+  /** The next call would find the initial value in place of a state or property that is deleted, or that JSON leaves out. */
   #refuseMissingDefaults(state: unknown): void {
+    if (state === undefined && this.#program.initialState !== undefined) {
+      throw new TypeError("state is undefined, which would read back as its initial value: use null");
+    }
     if (typeof state !== "object" || state === null || Array.isArray(state)) return;
     for (const key of this.#program.initialProperties) {
       const present = Object.hasOwn(state, key);
@@ -207,7 +210,7 @@ export class ActorContext implements Context<unknown, unknown> {
   #onlyRespells(after: string | undefined): boolean {
     const saved = this.#turn.draft.get(STATE_KEY);
     if (saved === undefined || saved === this.#turn.actor.encodedState) return false;
-    return after === JSON.stringify(parseState(this.#state?.before, this.#program.initialState));
+    return after === stringifyStored(parseState(this.#state?.before, this.#program.initialState));
   }
 
   #loadState() {

@@ -17,7 +17,7 @@ import { decodeJson, encodeJson, encodeStorable } from "./codecs.js";
 import { ActorContext, type Program } from "./context.js";
 import type { Log } from "./options.js";
 import { ActorConnection } from "./sockets.js";
-import { checkStorable } from "./storable.js";
+import { checkStorable, stringifyStored } from "./storable.js";
 
 type Handler = (c: ActorContext, input: unknown) => unknown;
 type Spec = ActorSpec<string, unknown, unknown, Record<string, Handler>>;
@@ -73,7 +73,7 @@ class DefinedKind implements Kind, Program {
     this.streamTimeout = spec.streamTimeout ?? 300_000;
     this.streamIdleTimeout = spec.streamIdle ?? 60_000;
     if (spec.state !== undefined) checkStorable(spec.state, `${this.name}: state`);
-    this.initialState = JSON.stringify(spec.state);
+    this.initialState = stringifyStored(spec.state);
     this.initialProperties = this.initialState?.[0] === "{" ? Object.keys(JSON.parse(this.initialState)) : [];
     this.initialAttachment = encodeStorable(spec.attachment, `${this.name}: attachment`);
     this.hasAlarms = spec.onAlarm !== undefined;

@@ -6,7 +6,7 @@ import type { Turn } from "../core/turn.js";
 import { checkBytes } from "../input.js";
 import type { Program } from "./context.js";
 import { isLate } from "./late.js";
-import { checkStorable, parseStored } from "./storable.js";
+import { checkStorable, parseStored, stringifyStored } from "./storable.js";
 
 const MAX_KEY = 1 << 10;
 
@@ -18,7 +18,7 @@ interface Codec<V> {
 const json: Codec<unknown> = {
   encode(value) {
     checkStorable(value, "value");
-    return fromText(JSON.stringify(value));
+    return fromText(stringifyStored(value) as string);
   },
   decode: (bytes) => parseStored(toText(bytes)),
 };

@@ -36,6 +36,9 @@ export class ActorConnection implements Connection<unknown> {
 
   attach(attachment: unknown): void {
     if (isLate(this.#turn, this.#program, "attach")) return;
+    if (attachment === undefined && this.#program.initialAttachment.length > 0) {
+      throw new TypeError("attachment is undefined, which would read back as its initial value: use null");
+    }
     this.#lastAttachment = encodeStorable(attachment, "attachment");
     attach(this.#turn, this.id, this.#lastAttachment);
   }

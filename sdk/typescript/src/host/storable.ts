@@ -50,6 +50,23 @@ function isPlain(value: object): value is Record<string, unknown> {
   return Object.getPrototypeOf(prototype) === null && Object.hasOwn(prototype, "isPrototypeOf");
 }
 
+/** Like JSON.stringify, but it keeps the sign of -0. Refusing that would fail a call for as little as `Math.round(-0.2)`. */
+export function stringifyStored(value: unknown): string | undefined {
+  return hasNegativeZero(value) ? spellOut(value) : JSON.stringify(value);
+}
+
+function hasNegativeZero(value: unknown): boolean {
+  if (typeof value !== "object" || value === null) return Object.is(value, -0);
+  return (Array.isArray(value) ? value : Object.values(value)).some(hasNegativeZero);
+}
+
+function spellOut(value: unknown): string {
+  if (typeof value !== "object" || value === null) return Object.is(value, -0) ? "-0" : JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(spellOut).join()}]`;
+  const defined = Object.entries(value).filter(([, property]) => property !== undefined);
+  return `{${defined.map(([key, property]) => `${JSON.stringify(key)}:${spellOut(property)}`).join()}}`;
+}
+
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 /** Parses what was saved. It throws at an integer that a host in another language saved, and that JavaScript would round. */

@@ -12,6 +12,7 @@ import { BerthError } from "../errors.js";
 import { toAlarm } from "../host/alarms.js";
 import { parseState } from "../host/context.js";
 import { encodeMessage } from "../host/sockets.js";
+import { stringifyStored } from "../host/storable.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import * as wire from "../wire/messages.js";
 import type { ActorRecord, Home } from "./home.js";
@@ -51,7 +52,7 @@ export class TestActor<D extends ActorDefinition> {
     this.#home = home;
     this.#own = own;
     this.#key = `${definition.namespace ?? "default"}/${definition.name}/${key}`;
-    this.#initialState = JSON.stringify((definition as { state?: unknown }).state);
+    this.#initialState = stringifyStored((definition as { state?: unknown }).state);
     this.#subject = subject;
     this.as = (other) => new TestActor(home, own, definition, key, other);
   }
