@@ -51,6 +51,8 @@ type Config struct {
 	// Token returns the token to use now. It is asked again halfway through each token's life, at least once a minute, and when
 	// a node has refused one; connections and sockets take the new token as they run. The default is BERTH_TOKEN, or else
 	// whatever the file BERTH_TOKEN_FILE holds each time. Without any, only open namespaces can be used.
+	// If the next token has another subject, or only one of the two is narrowed, a call or change that is left without an answer
+	// cannot be retried. It fails with [ErrUnauthenticated], and may have taken effect.
 	Token func(context.Context) (string, error)
 	// Trace watches every attempt.
 	Trace Trace

@@ -74,6 +74,9 @@ func newDatacenter(t testing.TB, nodes int, serve func(arrival)) *datacenter {
 					return
 				}
 				_ = conn.Run(func(f wire.Frame) {
+					if _, refreshes := f.Body.(*wire.Refresh); refreshes {
+						return
+					}
 					a := arrival{f.Body.(*wire.Request), i, f.Shard, conn, &l.frozen}
 					if wire.KindOf(a.Key) == "probe/probe" {
 						a.answer(&wire.Reply{Generation: uint64(i)})

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
@@ -163,11 +164,12 @@ func (c *Client) followLeaders() {
 }
 
 // send tries the healthy nodes in turn, from the given one on, and returns the link that took the frame. Slow nodes come last.
-func (c *Client) send(f wire.Frame, from int) *link {
+// If a scope is given, only the links that have it will do.
+func (c *Client) send(f wire.Frame, from int, scope *bearer.KeyScope) *link {
 	nodes := c.nodes()
 	for i := range 2 * len(nodes) {
 		l, secondPass := nodes[(from+i)%len(nodes)].link.Load(), i >= len(nodes)
-		if !l.healthy() || l.avoided(f.Shard) != secondPass {
+		if !l.healthy() || l.avoided(f.Shard) != secondPass || scope != nil && l.conn.KeyScope() != *scope {
 			continue
 		}
 		sent := l.conn.Send(f)

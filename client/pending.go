@@ -14,6 +14,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"berth.dev/berth/internal/attempt"
+	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/wire"
@@ -50,7 +51,8 @@ type request struct {
 	link     *link    // that the attempt in flight was sent on, if there is one
 	traced   *Attempt // that attempt, if anyone is watching
 
-	datacenters uint64 // a bit for each that has been sent a get-or-create
+	datacenters uint64          // a bit for each that has been sent a get-or-create
+	keyScope    bearer.KeyScope // of the last attempt
 
 	// Of a large call. The lock of largeCalls guards these.
 	hasRoom bool
@@ -195,12 +197,17 @@ func (r *request) attempt(now time.Duration) {
 	r.traced = r.describe(req)
 	// Sending each shard to the node that leads it saves a hop, and keeps each route in one cache.
 	first := int(r.client.leaders[r.shard].Load()) + r.detours
-	r.link = r.client.send(wire.Frame{Shard: r.shard, Body: req}, first)
+	var scope *bearer.KeyScope
+	if r.plan.ReliesOnKey() {
+		scope = &r.keyScope // in any other, it would pass for a new request
+	}
+	r.link = r.client.send(wire.Frame{Shard: r.shard, Body: req}, first, scope)
 	req.Body = nil
 	if r.link == nil {
 		r.unsent(now)
 		return
 	}
+	r.keyScope = r.link.conn.KeyScope()
 	if req.Op == wire.Op_GET_OR_CREATE {
 		r.datacenters |= 1 << r.link.dc
 	}
@@ -208,8 +215,13 @@ func (r *request) attempt(now time.Duration) {
 	r.traceSent()
 }
 
-// unsent waits for a node to send to, unless an operator has stopped this client. No retry could get past that.
+// unsent waits for a node to send to, unless an operator has stopped this client, or the request needs a token that it has
+// given up. No retry could get past either.
 func (r *request) unsent(now time.Duration) {
+	if r.plan.ReliesOnKey() && r.client.tokens.KeyScope() != r.keyScope {
+		r.abandon(wire.CodeUnauthenticated, "the token changed its subject or narrowing, so a repeat could take effect twice", nil)
+		return
+	}
 	refusal := r.client.refusal.Load()
 	if refusal != nil && wire.Blocked(refusal.Code) {
 		r.abandon(refusal.Code, refusal.Detail, nil)

@@ -189,6 +189,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
+- [new-subject-saves-twice](bug-new-subject-saves-twice.md): A client's own retry saved a call twice when its token changed subject
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old

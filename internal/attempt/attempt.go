@@ -108,6 +108,9 @@ func (p *Plan) Deadline() time.Duration { return p.deadline }
 // InDoubt reports whether an earlier attempt may have taken effect.
 func (p *Plan) InDoubt() bool { return p.maybe }
 
+// ReliesOnKey reports whether only its idempotency key keeps the request from taking effect twice.
+func (p *Plan) ReliesOnKey() bool { return p.maybe && NeedsIdempotencyKey(p.intent.Op) }
+
 // Admitted reports whether a gateway may have started on the request. Its later attempts then come before new requests.
 func (p *Plan) Admitted() bool { return p.admitted }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"berth.dev/berth/internal/attempt"
+	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -169,6 +170,29 @@ func TestANarrowedTokenHasIdempotencyKeysOfItsOwn(t *testing.T) {
 	}
 	if next := keyOf("alice", browser, 2*time.Hour, hook); next != alice {
 		t.Errorf("a repeat under the next token has %q, not %q", next, alice)
+	}
+}
+
+func TestAClientKnowsWhichTokensShareKeys(t *testing.T) {
+	o, wide := newOffice(t), Scope{Role: RoleClient, Namespace: "acme"}
+	tokens := []string{""}
+	for _, subject := range []string{"alice", "bob"} {
+		for _, scope := range []Scope{browser, wide, {Role: RoleAdmin, Namespace: "acme"}, {Role: RoleClient, Namespace: "acme", Actor: "other"}} {
+			tokens = append(tokens, o.sign(o.customer, subject, scope, time.Hour))
+		}
+	}
+	tokens = append(tokens, o.sign(o.customer, "", wide, time.Hour))
+	keyOf := func(token string) string {
+		m := &wire.Request{IdempotencyKey: "order-7"}
+		o.pass(token).Confine(m)
+		return m.IdempotencyKey
+	}
+	for i, a := range tokens {
+		for j, b := range tokens {
+			if shared := keyOf(a) == keyOf(b); shared != (bearer.KeyScopeOf(a) == bearer.KeyScopeOf(b)) {
+				t.Errorf("a client is wrong about tokens %d and %d, for which sharing keys is %v", i, j, shared)
+			}
+		}
 	}
 }
 

@@ -109,6 +109,7 @@ func (p *Pass) Has(right Right) bool { return p.rights&right == right }
 // With a free choice of keys a caller could read the reply to somebody else's call, or take in advance the key of a call
 // that a backend, a hook or an alarm is going to make, which would then never run. Narrowed tokens have scopes of their
 // own, so that a user who picks a backend's name, or has none, does not share that backend's keys.
+// Clients must know which tokens share a scope: see bearer.KeyScope, and keyScope in the TypeScript SDK.
 func (p *Pass) Confine(m *wire.Request) {
 	m.Subject, m.CreateForbidden = p.subject, p.noCreate
 	if m.IdempotencyKey == "" || !wire.ValidIdempotencyKey(m.IdempotencyKey) { // the gateway refuses an invalid one

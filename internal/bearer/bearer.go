@@ -170,14 +170,44 @@ func (k *Keeper) Follow(ctx context.Context, sent string, send func(token string
 	}
 }
 
-// expiry is long ago for what is not a JWT.
-func expiry(token string) time.Time {
+type claims struct {
+	Exp   float64
+	Sub   string
+	Berth struct{ Actor string }
+}
+
+// claimsOf returns none for what is not a JWT.
+func claimsOf(token string) (c claims) {
 	_, rest, _ := strings.Cut(token, ".")
 	payload, _, _ := strings.Cut(rest, ".")
 	text, _ := base64.RawURLEncoding.DecodeString(payload)
-	var claims struct{ Exp float64 }
-	_ = json.Unmarshal(text, &claims)
-	return time.Unix(int64(claims.Exp), 0)
+	_ = json.Unmarshal(text, &c)
+	return c
+}
+
+// expiry is long ago for what is not a JWT.
+func expiry(token string) time.Time { return time.Unix(int64(claimsOf(token).Exp), 0) }
+
+// KeyScope says whose idempotency keys a token uses: see auth.Pass.Confine. The zero value is that of no token.
+// A request that is repeated in another scope finds none of its receipts or fences, and takes effect again.
+type KeyScope struct {
+	subject  string
+	narrowed bool
+}
+
+// KeyScopeOf returns a token's scope.
+func KeyScopeOf(token string) KeyScope {
+	c := claimsOf(token)
+	return KeyScope{c.Sub, c.Berth.Actor != ""}
+}
+
+// KeyScope returns the scope of the last token, with which any new connection is made.
+func (k *Keeper) KeyScope() KeyScope {
+	if k == nil {
+		return KeyScope{}
+	}
+	token, _ := k.last()
+	return KeyScopeOf(token)
 }
 
 // Authorize gives a request the token, if there is one.

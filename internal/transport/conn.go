@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/wire"
 )
@@ -56,6 +57,8 @@ type Conn struct {
 	quiet  time.Duration
 	driver driver
 	guest  guest
+
+	keyScope bearer.KeyScope
 
 	tunnelled bool // see ServeTunnel
 	eager     bool // see ReadEagerly

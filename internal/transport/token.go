@@ -43,8 +43,12 @@ func DialAs(ctx context.Context, address string, config *tls.Config, hello *wire
 		}
 		return nil, nil, err
 	}
+	c.keyScope = bearer.KeyScopeOf(token)
 	following, stop := context.WithCancel(context.WithoutCancel(ctx))
 	go func() { <-c.written; stop() }()
 	go tokens.Follow(following, token, func(next string) { c.Send(wire.Frame{Body: &wire.Refresh{Token: next}}) })
 	return c, welcome, nil
 }
+
+// KeyScope is that of the token with which DialAs made the connection. A node takes no refresh that would change it.
+func (c *Conn) KeyScope() bearer.KeyScope { return c.keyScope }

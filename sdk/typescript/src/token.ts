@@ -35,6 +35,11 @@ export class Tokens {
     return typeof this.#source !== "string";
   }
 
+  /** That of the last token, with which any new connection is made. */
+  get keyScope(): string {
+    return keyScope(this.#token);
+  }
+
   /** Returns the last token, and asks for another if that is due. While the source fails, the last has to do. */
   async get(): Promise<string> {
     if (Date.now() < this.#due) return this.#token;
@@ -134,12 +139,27 @@ function checkToken(token: string, last: string): string {
   throw new Error("what it returned is not a token");
 }
 
-/** It is long ago for what is not a JWT. */
-function expiry(token: string): number {
+/** What is not a JWT has none. */
+function claimsOf(token: string): { exp?: number; sub?: string; berth?: { actor?: string } } {
   try {
-    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    return Number(JSON.parse(atob(payload)).exp) * 1000 || 0;
+    const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0)))) ?? {};
   } catch {
-    return 0;
+    return {};
   }
 }
+
+/** It is long ago for what is not a JWT. */
+const expiry = (token: string): number => Number(claimsOf(token).exp) * 1000 || 0;
+
+/**
+ * Says whose idempotency keys a token uses, as a node decides it. A request that is repeated in another scope finds none
+ * of its receipts or fences, and takes effect again.
+ */
+export function keyScope(token = ""): string {
+  const { sub, berth } = claimsOf(token);
+  return `${berth?.actor ? "narrowed" : "wide"}/${sub ?? ""}`;
+}
+
+/** Why a request in doubt ends, with "unauthenticated", once its scope is no longer to be had. */
+export const SCOPE_CHANGED = "the token changed its subject or narrowing, so a repeat could take effect twice";

@@ -22,6 +22,8 @@ export interface ClientOptions {
   /**
    * A token, or a function that returns one, such as by asking your backend. That is called again halfway through each token's
    * life, and when a node has refused one; open sockets take the new token as they run. If left out it is $BERTH_TOKEN.
+   * If the next token has another subject, or only one of the two is narrowed, a call or change that is left without an answer
+   * cannot be retried. It fails with `unauthenticated`, and may have taken effect.
    */
   readonly token?: TokenSource;
   /** Bounds each request, with all its retries, in milliseconds. It is 10 s if left out, and never more. */

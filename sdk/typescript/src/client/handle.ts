@@ -2,6 +2,7 @@ import { BerthError } from "../errors.js";
 import { isWellFormed } from "../input.js";
 import type { Errand, Pursuer } from "../retry/pursue.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
+import { keyScope, SCOPE_CHANGED } from "../token.js";
 import { readParts } from "./events.js";
 import type { Answer } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
@@ -242,6 +243,7 @@ export class ActorHandle<D> {
     checkIdempotencyKey(idempotencyKey);
     const path = this.#path + request.path;
     const { nodes, pursuer } = this.#shared;
+    let lastToken: string | undefined;
     const errand = (onSend: () => void): Errand<T> => ({
       ...this.#limits(options),
       key: this.#path,
@@ -256,7 +258,15 @@ export class ActorHandle<D> {
         };
         if (request.calls) headers["Berth-Attempt"] = repeat || nodes.mayResend ? "repeat" : "first";
         if (fence) headers["Berth-Fence"] = String(fence);
-        return nodes.send({ ...request, path, headers, left, signal, onSend }, read);
+        const checkToken = (token: string) => {
+          // In a browser even an attempt that was refused may have had a copy that took effect.
+          const inDoubt = repeat || (nodes.mayResend && lastToken !== undefined);
+          if (inDoubt && keyScope(token) !== keyScope(lastToken)) {
+            throw new BerthError("unauthenticated", SCOPE_CHANGED, { executed: "maybe" });
+          }
+          lastToken = token;
+        };
+        return nodes.send({ ...request, path, headers, left, signal, checkToken, onSend }, read);
       },
       doneBefore,
       isFinal: (error) => error.streamOpened,

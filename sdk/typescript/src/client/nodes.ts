@@ -36,6 +36,8 @@ export interface Attempt {
   readonly streams?: boolean;
   /** It calls a method, so a copy to a second node must say that it is a repeat. */
   readonly calls?: boolean;
+  /** Sees each token before it is used, and may refuse it by throwing a BerthError. */
+  readonly checkToken?: (token: string) => void;
   /** Hears that a request is about to leave. */
   readonly onSend?: (() => void) | undefined;
 }
@@ -101,6 +103,7 @@ export class Nodes {
     if (!tokens) return this.#hedge(attempt, read);
     const deadline = performance.now() + attempt.left;
     const sendWith = (token: string) => {
+      attempt.checkToken?.(token);
       const headers = { ...attempt.headers, Authorization: `Bearer ${token}` };
       return this.#hedge({ ...attempt, headers, left: deadline - performance.now() }, read);
     };

@@ -4,6 +4,7 @@ import type { Socket } from "node:net";
 import { create } from "@bufbuild/protobuf";
 import { WebSocket } from "ws";
 import { now } from "../host/clock.js";
+import { keyScope } from "../token.js";
 import { Decoder, Encoder, MAX_FRAME, type Message, OLDEST_PROTOCOL, PROTOCOL, toNanoseconds } from "../wire/frame.js";
 import { Hello_Role, HelloSchema, type Reply, type Status, type Welcome } from "../wire/messages.js";
 import { Pings } from "../wire/pings.js";
@@ -27,6 +28,8 @@ export class Link {
   /** Resolves once the connection has ended. It is true if the node or a proxy refused it, as opposed to being out of reach. */
   readonly ended: Promise<boolean>;
   readonly url: string;
+  /** That of its first token. A node takes no refresh that would change it. */
+  readonly keyScope: string;
   /** The node's address in the cluster, once it has said. */
   node: bigint | undefined;
   /** Which shards the node leads, and whether it is slow. */
@@ -48,6 +51,7 @@ export class Link {
 
   constructor(url: string, token: string | undefined, listener: LinkListener) {
     this.url = url;
+    this.keyScope = keyScope(token);
     this.#listener = listener;
     this.#socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/frames`, {
       headers: token ? { Authorization: `Bearer ${token}` } : {},

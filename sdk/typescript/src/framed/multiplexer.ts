@@ -6,7 +6,7 @@ import type { Operation, Outcome, Transport } from "../client/transport.js";
 import { BerthError } from "../errors.js";
 import { now } from "../host/clock.js";
 import { Budget } from "../retry/budget.js";
-import type { Tokens } from "../token.js";
+import { SCOPE_CHANGED, type Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
 import { Op, type Reply } from "../wire/messages.js";
 import { LargeLimit, MIN_LARGE_BODY } from "./large-limit.js";
@@ -56,6 +56,8 @@ interface Pending {
   /** Of the attempt in flight, if there is one. */
   seq: number;
   link: Link | undefined;
+  /** Of the last attempt. */
+  keyScope: string | undefined;
   /** A bit for each datacenter that has been sent an attempt. A URL may lead to another after a failover. */
   datacenters: number;
   /** Set while it waits between attempts. */
@@ -66,6 +68,7 @@ interface Pending {
 
 export class Multiplexer implements Transport {
   readonly #pool: Pool;
+  readonly #tokens: Tokens | undefined;
   readonly #budget = new Budget();
   readonly #onIdle: () => void;
   /** By seq. */
@@ -88,6 +91,7 @@ export class Multiplexer implements Transport {
   #sweeper: NodeJS.Timeout | undefined;
 
   constructor(list: NodeList, tokens: Tokens | undefined, onIdle: () => void) {
+    this.#tokens = tokens;
     this.#onIdle = onIdle;
     this.#pool = new Pool(list, tokens, {
       replied: (reply) => this.#replied(reply),
@@ -110,6 +114,7 @@ export class Multiplexer implements Transport {
         detours: 0,
         seq: 0,
         link: undefined,
+        keyScope: undefined,
         datacenters: 0,
         timer: undefined,
         hasRoom: false,
@@ -199,11 +204,15 @@ export class Multiplexer implements Transport {
     pending.seq = ++this.#lastSeq;
     request.seq = BigInt(pending.seq);
     request.throttled = window.limited(time);
-    pending.link = this.#pool.send(shard, request, pending.detours, time);
+    // In any other scope, it would pass for a new request.
+    const scope = plan.inDoubt && pending.intent.idempotencyKey ? pending.keyScope : undefined;
+    pending.link = this.#pool.send(shard, request, pending.detours, time, scope);
     if (!pending.link) {
-      this.#follow(pending, plan.unsent(time), time);
+      const givenUp = scope !== undefined && this.#tokens !== undefined && this.#tokens.keyScope !== scope;
+      this.#follow(pending, givenUp ? plan.abandon("unauthenticated", SCOPE_CHANGED) : plan.unsent(time), time);
       return;
     }
+    pending.keyScope = pending.link.keyScope;
     pending.datacenters |= 1 << Number((pending.link.node ?? 0n) >> 8n);
     this.#inFlight.set(pending.seq, pending);
     window.sent(pending.intent.body.length);

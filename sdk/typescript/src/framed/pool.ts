@@ -96,15 +96,16 @@ export class Pool {
 
   /**
    * Tries the nodes in turn, starting `detours` after the shard's leader, and returns the link that took the message.
-   * A slow node that would only pass it on comes last.
+   * A slow node that would only pass it on comes last. If a scope is given, only the links that have it will do.
    */
-  send(shard: number, message: Message, detours: number, time: number): Link | undefined {
+  send(shard: number, message: Message, detours: number, time: number, keyScope?: string): Link | undefined {
     const links = this.#links;
     const first = (this.#leaders[shard] ?? shard) + detours;
     for (let i = 0; i < 2 * links.length; i++) {
       const link = links[(first + i) % links.length] as Link;
       const avoided = Boolean(link.status?.health?.slow && !link.status.leads[shard]);
       if (!link.usable(time) || avoided !== i >= links.length) continue;
+      if (keyScope !== undefined && link.keyScope !== keyScope) continue;
       const sent = link.send(shard, message);
       if (sent) return link;
     }
