@@ -34,10 +34,19 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * Two nodes. They refuse the first few questions about their URLs, and send each reply in so many pieces.
  * If their disks are full, the first to be sent a request hangs up on every one, and the other refuses it behind a fence.
  * They hold their replies until so many requests have come. If they are behind, they then echo no pings.
+ * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
  */
 async function twoNodes(
   t: TestContext,
-  { refusals = 0, pieces = 1, addrs = [1n, 2n] as readonly bigint[], full = false, hold = 0, behind = false },
+  {
+    refusals = 0,
+    pieces = 1,
+    addrs = [1n, 2n] as readonly bigint[],
+    full = false,
+    hold = 0,
+    behind = false,
+    fence = 0n,
+  },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
   const held: (() => void)[] = [];
@@ -66,6 +75,9 @@ async function twoNodes(
             lost ??= addr;
             if (lost === addr) client.terminate();
             else send(create(ReplySchema, { seq: message.seq, error: { code: "disk_full", endsDoubt: true } }));
+          } else if (message.$typeName === "berth.v1.Request" && message.fence !== fence) {
+            const error = message.passesFences ? { code: "unavailable", fence } : { code: "bad_request" };
+            send(create(ReplySchema, { seq: message.seq, error }));
           } else if (message.$typeName === "berth.v1.Request") {
             held.push(() => send(create(ReplySchema, { seq: message.seq, id: "id", generation: 1n }), pieces));
             seen.requests++;
@@ -151,4 +163,11 @@ test("large calls to slow handlers are all sent", async (t) => {
   const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
   const outcomes = await Promise.all(Array.from({ length: 12 }, () => multiplexer.send(upload)));
   ok(outcomes.every((outcome) => outcome?.id === "id"));
+});
+
+test("a get-or-create passes the fence of a shard that has rejoined, and does not leave that to its gateway", async (t) => {
+  const nodes = await twoNodes(t, { fence: 7n });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  const outcome = await multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 });
+  equal(outcome?.id, "id");
 });
