@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -145,5 +146,68 @@ func TestAHostWitnessesRestoredStateThatItHasOnlyLoaded(t *testing.T) {
 	s.leadOn(t, 0, disks.data, true)
 	if s.run(2 * prologue); len(s.leaders[0].home.Losses().GetLosses()) == 0 {
 		t.Error("not told: a restore was lost, and a host that had loaded its state never stopped")
+	}
+}
+
+// The operator discards a bad write, of which a backup was taken first. The actor has written nothing since.
+func TestAnEarlierBackupDoesNotUndoAnOverwrite(t *testing.T) {
+	for name, wiped := range map[string]bool{"no loss": false, "empty disks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.run(time.Second)
+			good := s.homeBackUp() // has 1s
+			s.write(s.call(0), 2, savedPages)
+			s.run(time.Second)
+			bad := s.homeBackUp()
+			if got := s.overwrite(good, 1, 2*savedPages); got != wire.Verdict_RESTORED {
+				t.Fatal(got)
+			}
+			if wiped {
+				later := s.homeBackUp()
+				s.wipe()
+				s.homeRestore(later, 2, 2*savedPages)
+			}
+			if got := s.homeRestore(bad, 3, 2*savedPages); s.homeFill() != 1 {
+				t.Fatalf("the discarded state is back: the restore gets %v", got)
+			}
+			if mark := markOf(s.call(0).woken.Entries); mark != good.header.Taken {
+				t.Fatalf("the actor is told of the time %d, and its state is of %d", mark, good.header.Taken)
+			}
+		})
+	}
+}
+
+// a proposes a move, and from then on hears nothing, but goes on dating its disks. The actor saves more at b.
+func TestSalvageDatesAnActorByAMoveWhoseDecisionItsHomeMissed(t *testing.T) {
+	s := newBackupStage(t)
+	s.run(time.Second)
+	b, proposed := s.latest(), false
+	s.drops = func(f wire.Frame) bool {
+		_, isConsensus := f.Body.(*wire.Consensus)
+		proposed = proposed || isConsensus
+		return proposed && f.To.DC() == dcA
+	}
+	s.send(wire.Frame{From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0), Body: &wire.Ask{
+		Seq: 2, Op: wire.Op_MOVE, Key: savedKey, Id: b.Id, Version: b.Version, Home: 1, Token: 1,
+	}})
+	s.run(15 * time.Second)
+	if s.leaders[0].dir.Binding(savedKey).Home != 0 || s.leaders[1].dir.Binding(savedKey).Home != 1 {
+		t.Fatal("the move is not decided, or a has learned of it")
+	}
+	s.write(s.call(1), 2, 1)
+	written := s.wall()
+	s.run(5 * time.Second)
+
+	var first *wire.ActorState
+	err := home.NewSalvage(s.copyDisk(0).data, func(_, _ []byte) bool { return false }, 0, 0).Each(func(b *wire.Bundle) error {
+		first = cmp.Or(first, b.Actors[0])
+		return nil
+	})
+	if err != nil || first == nil {
+		t.Fatalf("the actor is left out: %v", err)
+	}
+	if mark := markOf(first.Entries); mark >= written || first.WrittenUntil >= written {
+		t.Fatalf("wrong time: state that lacks a write of %d is complete up to %d, and ordered at %d", written, mark, first.WrittenUntil)
 	}
 }
