@@ -110,6 +110,9 @@ In `mayhem` the 3,095 slow calls waited a median of 20 s for the bridge, and 1.7
 
 **`restore from` gave up on one actor after 30 s,** in `unheld 2` and in an earlier run of `afresh 3`, while the load went on changing actors. It said so, and a repeat succeeded.
 
+**At `0abc5425`,** with the fixes of `rollback-loses-fence` and `resent-stream-starts-twice`, the five lines of `lostfences` and `browser` were run with `SEED=215494`, at a load average of up to 108. K6 and W6 held. Only `browser 1` failed, with E4 12 times.
+**At `87095308`,** with [the fix of that](bug-resent-stream-loses-parts.md), `browser 1` and `lostfences 1` passed with `SEED=216453`, at up to 128.
+
 ### What was added
 
 `fulllocks`, `revoked` and `afresh` are new, with the item B9. `hangs` has 4,000 hung handlers and pauses of hosts, and `latewrites` has late sends.

@@ -9,5 +9,6 @@ If a stream had finished and written when its connection broke, the browser sent
 A page's own repeat has a new ticket, and still gets `parts_lost`. The client could not have made this change by itself: if the page chose the idempotency key, it cannot tell the two apart.
 
 **Tests.** `TestAStreamIsBrokenIfAnotherCopyHadItsParts` in `internal/httpapi`, with a mutant, and "a stream that a browser sends again after it has finished" in `sdk/typescript/e2e/cluster.test.ts`.
+`browser 1` now passes, and so does the case in Chromium.
 
 **Cost.** With a ticket, `parts_lost` takes one more round trip inside the datacenter.

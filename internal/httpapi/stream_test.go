@@ -151,7 +151,7 @@ func TestAStreamIsBrokenIfAnotherCopyHadItsParts(t *testing.T) {
 		"the page's own repeat":   {"YWJj", nil, wire.CodePartsLost},
 		"a repeat with no ticket": {"", used, wire.CodePartsLost},
 	} {
-		r, w := httptest.NewRequest("POST", "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
+		r, w := httptest.NewRequest(http.MethodPost, "http://localhost"+actors+"k/call/ask", nil), httptest.NewRecorder()
 		r.Header.Set("Accept", eventStream)
 		if c.ticket != "" {
 			r.Header.Set(headerTicket, c.ticket)
