@@ -27,4 +27,4 @@ The stand-in for a gateway in `internal/shard/rejoin_test.go`, `getOrCreate`, no
 `Request` and `Ask` each have one more field. The fence is one more record of the kind that there was, so the format of data folders is the same.
 
 **Attacked.** The audit's `lostfences 1`, which had broken K6, now passes. After a power cut of every node, a tester made creates in frames and over HTTP, with a timeout of 300 ms, after a destroy, and 2,000 at once, and all succeeded.
-A datacenter that was cut off after its rejoin refused them with `no_majority` and `"no"`. A client with nodes in two datacenters [could create nothing](bug-fence-sends-create-away.md), which is fixed. Restores were not tried.
+A datacenter that was cut off after its rejoin refused them with `no_majority` and `"no"`. A client with nodes in two datacenters [could create nothing](bug-fence-sends-create-away.md), which is fixed. The audit's `backup 1`, which restores under load, passes too.
