@@ -168,7 +168,7 @@ func (k *connect) attempt(ctx context.Context) (*Socket, *wire.Reply) {
 	//nolint:bodyclose // it is in memory
 	conn, response, err := websocket.Dial(ctx, k.address(), &websocket.DialOptions{HTTPClient: &http.Client{Transport: shake}, HTTPHeader: header})
 	if err == nil {
-		return c.newSocket(ctx, conn, present, response.Header, token), nil
+		return c.newSocket(ctx, conn, shake.conn, present, response.Header, token), nil
 	}
 	_ = shake.conn.Close() // it may be closed already
 	if shake.refusal == nil {

@@ -4,16 +4,24 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"berth.dev/berth/internal/wire"
 )
+
+// maxCloseTime is how long Close waits for an actor that is behind.
+const maxCloseTime = 2 * time.Minute
 
 // Socket is a WebSocket to an actor. It stays open while the actor sleeps, restarts or moves.
 // Until it closes, each side gets the other's messages once, in order and with no gap.
@@ -22,10 +30,19 @@ import (
 // nothing to expect: that answers the node's pings. The other methods may be called meanwhile.
 // While the Client is open, it ends a Socket with [CloseBroken] once its node has been silent or out of reach for six seconds.
 type Socket struct {
-	conn  *websocket.Conn
-	ended context.CancelFunc // stops the refreshing of its token, and the watch on its node
 	// Actor says who accepted it.
 	Actor Result
+
+	conn  *websocket.Conn
+	raw   net.Conn           // beneath that
+	ended context.CancelFunc // stops the refreshing of its token, and the watch on its node
+
+	reading chan struct{} // a lock that can be waited for under a context
+
+	mu      sync.Mutex
+	closing bool           // no more writes may begin
+	writes  sync.WaitGroup // that have
+	end     error          // of the first read that failed
 }
 
 // Message is one message on a Socket, of at most 1 MiB.
@@ -60,19 +77,21 @@ func (e *CloseError) Error() string {
 }
 
 // newSocket takes a connection that has been accepted, with the headers of that answer and the token that it was opened with.
-func (c *Client) newSocket(ctx context.Context, conn *websocket.Conn, node *presence, header http.Header, token string) *Socket {
+func (c *Client) newSocket(ctx context.Context, conn *websocket.Conn, raw net.Conn, node *presence, header http.Header, token string) *Socket {
 	conn.SetReadLimit(wire.MaxMessage)
 	actor := Result{ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host")}
 	actor.Generation, _ = strconv.ParseUint(header.Get("Berth-Generation"), 10, 64) // a node wrote it
 	open, ended := context.WithCancel(context.WithoutCancel(ctx))
+	s := &Socket{Actor: actor, conn: conn, raw: raw, ended: ended, reading: make(chan struct{}, 1)}
 	go c.tokens.Follow(open, token, func(next string) {
-		if conn.Write(open, websocket.MessageText, []byte(wire.RefreshPrefix+next)) != nil {
+		err := s.write(open, websocket.MessageText, []byte(wire.RefreshPrefix+next))
+		if err != nil && !errors.Is(err, errClosing) { // Close still needs the watch
 			ended()
 		}
 	})
 	unwatch := context.AfterFunc(node, func() { _ = conn.CloseNow() })
 	context.AfterFunc(open, func() { unwatch() })
-	return &Socket{conn: conn, ended: ended, Actor: actor}
+	return s
 }
 
 // Send sends a message. It waits only while the actor is far behind. If ctx ends meanwhile, the Socket closes.
@@ -85,22 +104,94 @@ func (s *Socket) Send(ctx context.Context, m Message) error {
 		}
 		kind = websocket.MessageText
 	}
-	return closeError(ctx, s.conn.Write(ctx, kind, m.Data))
+	return closeError(ctx, s.write(ctx, kind, m.Data))
+}
+
+var errClosing = errors.New("the socket has been closed")
+
+func (s *Socket) write(ctx context.Context, kind websocket.MessageType, data []byte) error {
+	s.mu.Lock()
+	if s.closing {
+		s.mu.Unlock()
+		return errClosing
+	}
+	s.writes.Add(1)
+	s.mu.Unlock()
+	defer s.writes.Done()
+	return s.conn.Write(ctx, kind, data)
 }
 
 // Receive returns the next message, or else a [*CloseError]. If ctx ends first, it returns its error, and the Socket closes.
 func (s *Socket) Receive(ctx context.Context) (Message, error) {
-	kind, data, err := s.conn.Read(ctx)
-	if err != nil {
-		s.ended()
+	select {
+	case s.reading <- struct{}{}:
+		defer func() { <-s.reading }()
+	case <-ctx.Done():
+		s.hangUp()
+		return Message{}, ctx.Err()
 	}
-	return Message{Data: data, Text: kind == websocket.MessageText}, closeError(ctx, err)
+	m, err := s.read(ctx)
+	return m, closeError(ctx, err)
 }
 
-// Close ends the Socket with the code 1000. The actor still gets what was sent before.
+// read needs the lock for reading. The library tells only one reader how the socket ended, so that is kept for the others.
+func (s *Socket) read(ctx context.Context) (Message, error) {
+	kind, data, err := s.conn.Read(ctx)
+	if err == nil {
+		return Message{Data: data, Text: kind == websocket.MessageText}, nil
+	}
+	s.ended()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end = cmp.Or(s.end, err)
+	return Message{}, s.end
+}
+
+func (s *Socket) hangUp() {
+	s.ended()
+	_ = s.conn.CloseNow() // it may be closed already
+}
+
+// Close ends the Socket with the code 1000, and waits until the actor has handled all that was sent before.
+// It returns nil only then, or if the actor itself closes the Socket with 1000 meanwhile. After a [*CloseError],
+// the last messages may have been lost. It gives up after two minutes, and discards what the actor sends while it waits.
 func (s *Socket) Close() error {
-	defer s.ended()
-	return closeError(context.Background(), s.conn.Close(websocket.StatusNormalClosure, ""))
+	s.mu.Lock()
+	again, end := s.closing, s.end
+	s.closing = true
+	s.mu.Unlock()
+	if again {
+		return closeError(context.Background(), errClosing)
+	}
+	defer s.hangUp()
+	if end != nil {
+		return closeError(context.Background(), end)
+	}
+
+	timer := time.AfterFunc(maxCloseTime, s.hangUp)
+	defer timer.Stop()
+	go s.writeClose() // it may wait behind messages, and a node drops a client that does not read
+	s.reading <- struct{}{}
+	defer func() { <-s.reading }()
+	for end == nil {
+		_, end = s.read(context.Background())
+	}
+	if websocket.CloseStatus(end) == websocket.StatusNormalClosure {
+		return nil
+	}
+	return closeError(context.Background(), end)
+}
+
+// writeClose goes round the library, whose own Close hangs up after five seconds, and can return nil with no answer.
+// The frame cannot land inside another: no message is being written, and a pong is one write.
+func (s *Socket) writeClose() {
+	s.writes.Wait()
+	const finalClose, maskedTwoBytes = 0x88, 0x82 // from RFC 6455
+	var mask [4]byte
+	rand.Read(mask[:])
+	frame := append([]byte{finalClose, maskedTwoBytes}, mask[:]...)
+	frame = binary.BigEndian.AppendUint16(frame, uint16(websocket.StatusNormalClosure)^binary.BigEndian.Uint16(mask[:]))
+	_, _ = s.raw.Write(frame) // the reader sees a failure too
 }
 
 func closeError(ctx context.Context, err error) error {

@@ -87,8 +87,12 @@ func (s *Shard) runEvent(c *Call) {
 			event.Code, event.Reason = wire.CloseFailed, entry.Failure
 		}
 		c.removeConnection()
-	case c.closes(), entry.GetClosing(), entry.GetFailure() != "", event.Number <= entry.GetReceived():
+	case c.closes(), event.Number <= entry.GetReceived():
 		s.hold(c, nil, nil)
+		return
+	case entry.GetClosing(), entry.GetFailure() != "":
+		// With an empty reply, the gateway would tell a client that is closing that the message had been handled.
+		s.hold(c, wire.Marshal(wire.Errorf(wire.CodeOutOfOrder, "the connection has been closed")), nil)
 		return
 	case entry == nil || event.Number > entry.Received+1:
 		s.hold(c, nil, wire.Errorf(wire.CodeOutOfOrder, "that is not the connection's next message"))

@@ -71,7 +71,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	reply := <-client.opened
 	if setActorHeaders(w, reply); reply.Error != nil {
 		refuseSocket(w, r, reply.Error)
-	} else if conn, err := accept(w, r, protocolAccepted); err != nil {
+	} else if conn, err := accept(holdingWriter{w, client}, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
 	} else {
 		var lapsed atomic.Bool

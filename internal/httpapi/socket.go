@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -37,6 +38,7 @@ const (
 type socket struct {
 	opened  chan *wire.Reply
 	heard   atomic.Bool
+	leaving atomic.Bool // the client's close has come, and nothing after it is read
 	backlog *backlog
 	meter   *meter // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
@@ -54,6 +56,10 @@ type socket struct {
 	reserved  int // of those bytes, in the namespace's account
 	closed    bool
 	hangUp    *time.Timer // once it runs
+
+	// These decide the answer to a client's close: see awaitAnswer.
+	ownClose                          *wire.Post // the node's, once it is being written
+	skipped, unwritable, disconnected bool
 
 	// The gateway keeps a socket, and its last messages, after the client has gone. Both stay charged for as long.
 	// Otherwise a caller could take any amount of memory by closing each socket that it has filled.
@@ -174,6 +180,13 @@ func (s *socket) Handled(bytes int) {
 	s.readable.Signal()
 }
 
+// Skipped implements sockets.Client.
+func (s *socket) Skipped() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.skipped = true
+}
+
 // Close implements sockets.Client.
 func (s *socket) Close(code uint32, reason string) {
 	s.mu.Lock()
@@ -225,14 +238,14 @@ func (s *socket) read(ctx context.Context, hangUp func(), conn *websocket.Conn, 
 			return uint32(websocket.StatusMessageTooBig), ""
 		case errors.Is(err, errNoRoom):
 			reason := wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "%v", err))
-			_ = conn.Close(wire.CloseTryLater, reason) // a failure means that the client has gone
+			s.writeClose(conn, &wire.Post{Code: wire.CloseTryLater, Reason: reason})
 			return wire.CloseTryLater, reason
 		case err != nil:
 			return wire.CloseAbnormal, ""
 		case text && !utf8.Valid(data):
 			s.meter.account().Release(reserved)
 			code, reason := websocket.StatusInvalidFramePayloadData, wire.CloseReason(badRequest("a text message is not UTF-8"))
-			_ = conn.Close(code, reason) // a failure means that the client has gone
+			s.writeClose(conn, &wire.Post{Code: uint32(code), Reason: reason})
 			return uint32(code), reason
 		default:
 			s.heard.Store(true)
@@ -316,7 +329,7 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 	for {
 		post, kind := s.next(), websocket.MessageBinary
 		if post.Code != 0 {
-			_ = conn.Close(websocket.StatusCode(post.Code), post.Reason)
+			s.writeClose(conn, post.Post)
 			return
 		}
 		if s.mayWrite != nil && !s.mayWrite(ctx) {
@@ -330,9 +343,15 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 		}
 		err := send(kind, post.Data)
 		if s.release(post); err != nil {
+			s.tellReader(func() { s.unwritable = true })
 			return
 		}
 	}
+}
+
+func (s *socket) writeClose(conn *websocket.Conn, post *wire.Post) {
+	s.tellReader(func() { s.ownClose = cmp.Or(s.ownClose, post) })
+	_ = conn.Close(websocket.StatusCode(post.Code), post.Reason) // a failure means that the client has gone
 }
 
 func (s *socket) next() queued {
@@ -347,9 +366,10 @@ func (s *socket) next() queued {
 }
 
 // watch pings a silent client until ctx ends, and hangs up on one that stays silent.
+// One that has sent its close cannot answer. Its wait ends when the gateway has passed on its messages, or given up.
 func (s *socket) watch(ctx context.Context, hangUp func(), conn *websocket.Conn) {
 	time.AfterFunc(pingEvery, func() {
-		if ctx.Err() == nil && (s.heard.Swap(false) || answers(ctx, conn) || s.heard.Load()) {
+		if ctx.Err() == nil && (s.heard.Swap(false) || s.leaving.Load() || answers(ctx, conn) || s.heard.Load() || s.leaving.Load()) {
 			s.watch(ctx, hangUp, conn)
 		} else {
 			hangUp()

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bufio"
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,17 +16,16 @@ import (
 // pipe is an http.RoundTripper that reaches a handler in memory, where the test's clock is in force.
 type pipe struct {
 	*httptest.ResponseRecorder
-	handler  http.Handler
-	server   net.Conn
-	hijacked chan struct{}
+	handler        http.Handler
+	client, server net.Conn
+	hijacked       chan struct{}
 }
 
 func (p *pipe) RoundTrip(r *http.Request) (*http.Response, error) {
-	var client io.ReadWriteCloser
-	client, p.server = net.Pipe()
+	p.client, p.server = net.Pipe()
 	go p.handler.ServeHTTP(p, r)
 	<-p.hijacked
-	return &http.Response{StatusCode: p.Code, Header: p.Header(), Body: client}, nil
+	return &http.Response{StatusCode: p.Code, Header: p.Header(), Body: p.client}, nil
 }
 
 func (p *pipe) Hijack() (net.Conn, *bufio.ReadWriter, error) {

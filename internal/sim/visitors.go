@@ -30,6 +30,7 @@ type visitor struct {
 	connection    string
 	last          *deed
 	said, handled uint32
+	skipped       bool
 	failedAt      uint32 // the number of the message whose failure its actor has committed, if any
 	toldOfFailure bool   // it was closed with 1011
 }
@@ -116,7 +117,13 @@ func (v *visitor) Handled(int) {
 	if !v.did(heard, v.handled) && !v.did(dismissed, 0) && !afterFailure {
 		v.node.w.failf("lost message: number %d of %s counts as handled", v.handled, v.name)
 	}
+	if !v.did(heard, v.handled) && !v.skipped {
+		v.node.w.failf("lost message: number %d of %s was skipped, and a close would be answered as if it were not", v.handled, v.name)
+	}
 }
+
+// Skipped implements sockets.Client.
+func (v *visitor) Skipped() { v.skipped = true }
 
 // Dropped implements sockets.Client.
 func (*visitor) Dropped() {}

@@ -191,14 +191,14 @@ func (k *Socket) pump() {
 		k.sent, k.inFlight = k.sent+1, k.inFlight+1
 		call := request(k.party.key, k.actor, event)
 		call.Subject, call.Repeat = k.subject, k.failures > 0
-		k.s.Call(call, func(reply *wire.Reply) { k.onReply(event, reply.Error) })
+		k.s.Call(call, func(reply *wire.Reply) { k.onReply(event, reply) })
 	}
 }
 
 // onReply takes the outcome of the call that carried a message, or the close.
-func (k *Socket) onReply(event *wire.SocketEvent, err *wire.Error) {
+func (k *Socket) onReply(event *wire.SocketEvent, reply *wire.Reply) {
 	k.inFlight--
-	closes := event.Kind == wire.SocketEvent_CLOSE
+	err, closes := reply.Error, event.Kind == wire.SocketEvent_CLOSE
 	switch {
 	case k.phase == over:
 		return
@@ -206,6 +206,9 @@ func (k *Socket) onReply(event *wire.SocketEvent, err *wire.Error) {
 		k.party.remove(k)
 		return
 	case err == nil:
+		if len(reply.Body) > 0 { // the close that tells the client so comes by way of the outbox, and may be far behind
+			k.client.Skipped()
+		}
 		k.onHandled(event.Number)
 	case !closes && !k.awaits(event.Number):
 	case err.Code == wire.CodeStaleActor && k.phase == open:

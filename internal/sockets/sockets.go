@@ -49,6 +49,9 @@ type Client interface {
 	// Handled says that the actor has dealt with the client's oldest message, of so many bytes.
 	// The client must bound what it has sent and not seen handled.
 	Handled(bytes int)
+	// Skipped says that some of the messages which are Handled from now on took no effect, because the hook for one failed
+	// or the actor has closed the connection. Close follows, unless the client goes first.
+	Skipped()
 	// Close is to follow all that was delivered. Messages that the client sent before it may still be Handled or Dropped.
 	Close(code uint32, reason string)
 	// Dropped says that the socket has closed, and that the messages which were not Handled are no longer kept.

@@ -72,6 +72,7 @@ func (s *story) idle(d time.Duration) {
 
 func (s *story) Opened(reply *wire.Reply) { s.opened = reply }
 func (s *story) Handled(int)              { s.freed = append(s.freed, "handled") }
+func (s *story) Skipped()                 { s.freed = append(s.freed, "skipped") }
 func (s *story) Dropped()                 { s.freed = append(s.freed, "dropped") }
 func (s *story) Ended()                   { s.freed = append(s.freed, "ended") }
 
@@ -157,6 +158,18 @@ func TestOnlyTheActorClosesASocketAsFailed(t *testing.T) {
 	s.socket.Say(nil, false)
 	s.calls[0](&wire.Reply{Error: wire.Errorf(wire.CodeActorError, "the actor's hook for waking failed")})
 	s.want("close 1012")
+}
+
+// The close with 1011 may be far behind, and a client that is closing must not be answered with an echo meanwhile.
+func TestAMessageThatTookNoEffectDoesNotPassForHandled(t *testing.T) {
+	s := newStory(t)
+	s.socket.Say(nil, false)
+	s.socket.Say(nil, false)
+	s.calls[0](&wire.Reply{})
+	s.calls[1](&wire.Reply{Body: wire.Marshal(wire.Errorf(wire.CodeActorError, "as asked"))})
+	if want := []string{"handled", "skipped", "handled"}; !slices.Equal(s.freed, want) {
+		t.Fatalf("the client was told %q; want %q", s.freed, want)
+	}
 }
 
 // No home sweeps a party that is followed, so nobody else would ever run this close hook.

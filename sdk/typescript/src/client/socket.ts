@@ -47,8 +47,9 @@ export interface SocketOptions {
   /** The connection broke, or could not be made, and the socket will try again. */
   readonly onInterrupt?: (close: SocketClose) => void;
   /**
-   * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` the
-   * code is 1006 if a message that `send` took may not have reached a node, unless `onOpen` has since said `missed`.
+   * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` it
+   * waits for the actor to handle what `send` took. If some of that may be lost, the code is 1006 or the node's own, such as 1012,
+   * unless `onOpen` has since said `missed`.
    * It is 1011 if `onOpen` or `onMessage` threw.
    */
   readonly onClose?: (close: SocketClose) => void;
@@ -244,16 +245,20 @@ export class Socket {
       const close = () => {
         raw.close(signal.reason.code, signal.reason.reason);
         if (!this.#open || !this.#unconfirmed) return finish(signal.reason);
-        // Only the node's answer to the close shows that it has read the messages before it.
+        // Only the node's answer to the close shows that the actor has handled the messages before it.
         stopRefreshing?.();
         heartbeats?.stop();
         this.#open = undefined;
-        raw.onmessage = null;
+        const wait = () => {
+          clearTimeout(timer);
+          timer = setTimeout(() => this.#interrupt?.("the node did not answer the close"), OPEN_TIMEOUT);
+        };
+        raw.onmessage = wait; // a node that still sends heartbeats is waiting for an actor that is behind
         raw.onclose = (event) => {
           this.#unconfirmed = ![1000, 1005, signal.reason.code].includes(event.code);
           finish(this.#unconfirmed ? event : signal.reason);
         };
-        timer = setTimeout(() => this.#interrupt?.("the node did not answer the close"), OPEN_TIMEOUT);
+        wait();
       };
       this.#interrupt = (reason) => {
         if (raw.terminate) raw.terminate();

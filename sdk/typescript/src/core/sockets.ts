@@ -102,7 +102,12 @@ export function socketTask(storage: Storage, body: Uint8Array): Task | Outcome {
         reply: toBinary(wire.OutboxSchema, numbering.position),
       };
     case wire.SocketEvent_Kind.MESSAGE:
-      if (known && (known.closing || known.failure || known.received >= event.number)) return NO_REPLY;
+      if (known && known.received >= event.number) return NO_REPLY;
+      // With an empty reply, the gateway would tell a client that is closing that the message had been handled.
+      if (known?.closing || known?.failure) {
+        const skipped = { code: "out_of_order", detail: "the connection has been closed" };
+        return toBinary(wire.ErrorSchema, create(wire.ErrorSchema, skipped));
+      }
       if (known?.received !== event.number - 1n) return new Failure("out_of_order", "an earlier message is missing");
       return {
         job,

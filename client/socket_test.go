@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"berth.dev/berth/client"
+)
+
+// tapped keeps the connection of a WebSocket, so that a test can read a close without answering it.
+type tapped struct {
+	http.ResponseWriter
+	conn net.Conn
+}
+
+func (w *tapped) Hijack() (conn net.Conn, buffers *bufio.ReadWriter, err error) {
+	w.conn, buffers, err = http.NewResponseController(w.ResponseWriter).Hijack()
+	return w.conn, buffers, err
+}
+
+func TestCloseWaitsForTheNodesAnswerAndReportsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		after time.Duration
+		code  websocket.StatusCode
+	}{
+		"the actor is far behind": {6 * time.Second, websocket.StatusNormalClosure},
+		"a message is given up":   {0, client.CloseLost},
+		"the connection breaks":   {0, client.CloseBroken},
+	} {
+		for how, receives := range map[string]bool{"alone": false, "beside Receive": true} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				t.Parallel()
+				d := newDatacenter(t, 1, exists)
+				d.script(func(k knock) {
+					w := &tapped{ResponseWriter: k.w}
+					conn, err := websocket.Accept(w, k.Request, nil)
+					if err != nil {
+						return
+					}
+					defer func() { _ = conn.CloseNow() }()
+					const messageAndClose = 7 + 8
+					_, _ = io.ReadFull(w.conn, make([]byte, messageAndClose))
+					_ = conn.Write(t.Context(), websocket.MessageText, []byte("still here"))
+					if time.Sleep(c.after); c.code != client.CloseBroken {
+						_ = conn.Close(c.code, "")
+					}
+				})
+				socket, err := counter(d.dial(t)).Connect(t.Context(), nil)
+				if err == nil {
+					err = socket.Send(t.Context(), client.Message{Data: []byte("x")})
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				go func() {
+					for open := receives; open; {
+						_, err := socket.Receive(t.Context())
+						open = err == nil
+					}
+				}()
+
+				began := time.Now()
+				err = socket.Close()
+				closed, failed := errors.AsType[*client.CloseError](err)
+				switch {
+				case time.Since(began) < c.after:
+					t.Fatalf("Close returned %v before the node had answered", err)
+				case c.code == websocket.StatusNormalClosure && err == nil:
+				case !failed || closed.Code != int(c.code) || !closed.Retryable:
+					t.Fatalf("Close returned %v; want the code %d", err, c.code)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"berth.dev/berth/internal/sockets"
+	"berth.dev/berth/internal/wire"
+)
+
+// slowActor is a doorman that leaves it to a test to say what has become of each message.
+type slowActor struct {
+	doorman
+	client sockets.Client
+}
+
+func (a *slowActor) Connect(req *wire.Request, query string, client sockets.Client) Socket {
+	a.client = client
+	return a.doorman.Connect(req, query, client)
+}
+
+// clientFrame has a payload that looks like close frames.
+func clientFrame(opcode byte, size int) []byte {
+	frame := []byte{finalBit | opcode}
+	switch {
+	case size < length16:
+		frame = append(frame, maskBit|byte(size))
+	case size < 1<<16:
+		frame = binary.BigEndian.AppendUint16(append(frame, maskBit|length16), uint16(size))
+	default:
+		frame = binary.BigEndian.AppendUint64(append(frame, maskBit|length64), uint64(size))
+	}
+	return append(frame, bytes.Repeat([]byte{finalBit | opcodeClose}, maskBytes+size)...)
+}
+
+func TestACloseIsEchoedOnlyOnceItsMessagesAreHandled(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(sockets.Client)
+		want uint16
+	}{
+		"the last is handled": {func(c sockets.Client) { c.Handled(1) }, 1000},
+		"it is given up":      {func(c sockets.Client) { c.Close(wire.CloseLost, "why"); c.Dropped() }, wire.CloseLost},
+		"the node stops":      {func(c sockets.Client) { c.Close(wire.CloseLost, "why"); c.Handled(1) }, wire.CloseLost},
+		"its hook fails": {func(c sockets.Client) {
+			c.Skipped()
+			c.Handled(1)
+			synctest.Wait()
+			c.Close(wire.CloseFailed, "why")
+		}, wire.CloseFailed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := &slowActor{doorman: make(doorman, 4)}
+				way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: SocketHandler(a), hijacked: make(chan struct{})}
+				conn, _, err := websocket.Dial(t.Context(), "ws://localhost"+actors+"k/connect", &websocket.DialOptions{ //nolint:bodyclose // there is none
+					HTTPClient: &http.Client{Transport: way},
+				})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer func() { _ = conn.CloseNow() }()
+				answer := make(chan []byte, 1)
+				go func() {
+					all, _ := io.ReadAll(way.client)
+					answer <- all
+				}()
+				message := clientFrame(2, 1)
+				if _, err := way.client.Write(bytes.Join([][]byte{message, message, closeFrame(&wire.Post{Code: 1000})}, nil)); err != nil {
+					t.Fatal(err)
+				}
+				synctest.Wait()
+				a.client.Handled(1)
+				if time.Sleep(2 * (pingEvery + patience)); len(answer) > 0 {
+					t.Fatalf("the close was answered with %x while a message was waiting", <-answer)
+				}
+				c.then(a.client)
+				if got := <-answer; len(got) < 4 || got[0] != finalBit|opcodeClose || binary.BigEndian.Uint16(got[2:]) != c.want {
+					t.Fatalf("the answer is %x; want a close with %d", got, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestACloseIsFoundHoweverItsConnectionIsRead(t *testing.T) {
+	var frames []byte
+	for _, size := range []int{0, 8, 125, 126, 0x0808, 1<<16 - 1, 1 << 16, 0} {
+		frames = append(frames, clientFrame(2, size)...)
+	}
+	want := len(frames)
+	frames = append(frames, clientFrame(opcodeClose, 2)...)
+	for _, step := range []int{1, 2, 3, 7, 4096, len(frames)} {
+		var scanner frameScanner
+		got := 0
+		for got < len(frames) {
+			piece := frames[got:min(got+step, len(frames))]
+			before := scanner.untilClose(piece)
+			got += before
+			if before < len(piece) {
+				break
+			}
+		}
+		if got != want {
+			t.Errorf("in reads of %d bytes, the close is found at %d; want %d", step, got, want)
+		}
+	}
+}
