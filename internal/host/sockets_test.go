@@ -112,6 +112,21 @@ func (s *story) wantClose(code uint32) *wire.Post {
 	return posts[0]
 }
 
+// A gateway takes an empty reply to mean that the message has been handled, and may then echo its client's close.
+func TestTheReplyToASkippedMessageIsNotEmpty(t *testing.T) {
+	s := connectedStory(t)
+	s.message(1)
+	s.running.Disconnect(visitor, 4000, "")
+	s.finish("")
+	s.ack()
+	for number, skipped := range map[uint64]bool{1: false, 2: true} {
+		s.message(number)
+		if s.reply.Error != nil || skipped != (len(s.reply.Body) > 0) {
+			t.Errorf("message %d gets the reply %v", number, s.reply)
+		}
+	}
+}
+
 // A gateway repeats a message that is slow to be answered, so a copy of it may wait behind the one that fails.
 func TestNoMessageIsHandledAfterOneHasFailed(t *testing.T) {
 	for name, fail := range map[string]func(*story, *Call){

@@ -1,4 +1,4 @@
-import { deepEqual, equal } from "node:assert/strict";
+import { deepEqual, doesNotMatch, equal, match } from "node:assert/strict";
 import { test } from "node:test";
 import { actor, type SocketClose } from "../src/index.js";
 import { SocketEvent_Kind as Kind } from "../src/wire/messages.js";
@@ -46,3 +46,16 @@ for (const how of ["overruns", "throws"]) {
     deepEqual(closed, { code: 1011, reason: outbox?.posts[0]?.reason });
   });
 }
+
+// A gateway takes an empty reply to mean that the message has been handled, and may then echo its client's close.
+test("the reply to a skipped message is not empty", async () => {
+  const story = await Story.awake(
+    actor({ name: "room", methods: {}, onMessage: (_c, connection) => connection.close(4000) }),
+  );
+  await story.socket({ kind: Kind.CONNECT });
+  await story.saved(1);
+  await story.socket({ kind: Kind.MESSAGE, number: 1n });
+  await story.saved(2);
+  doesNotMatch(String(await story.socket({ kind: Kind.MESSAGE, number: 1n })), /out_of/);
+  match(String(await story.socket({ kind: Kind.MESSAGE, number: 2n })), /out_of/);
+});

@@ -21,6 +21,7 @@ function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}
       this.host = new URL(url).host;
       attempts.push(this);
     }
+    send() {}
     close() {}
   }
   Object.defineProperty(globalThis, "WebSocket", { value: Unanswered, configurable: true });
@@ -39,7 +40,7 @@ function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}
     }
     return attempts.length;
   };
-  return { attempts, messages, pass };
+  return { attempts, messages, pass, socket };
 }
 
 test("a connect goes on from a node that is stopping", async (t) => {
@@ -89,3 +90,19 @@ test("a socket with no heartbeat waits for as long as its connection does", asyn
   attempts[0]?.onmessage?.({ data: "\0" });
   deepEqual([await pass(20_000), messages], [1, ["\0"]]);
 });
+
+for (const code of [1000, 1012]) {
+  test(`a close waits while its node sends heartbeats, and reports its answer of ${code}`, async (t) => {
+    const { attempts, pass, socket } = connecting(t, false);
+    await pass(0);
+    attempts[0]?.onopen?.();
+    socket.send("edit");
+    socket.close();
+    for (let beats = 0; beats < 10; beats++) {
+      await pass(2000);
+      attempts[0]?.onmessage?.({ data: "\0" });
+    }
+    attempts[0]?.onclose?.({ code, reason: "" });
+    equal((await socket.closed).code, code);
+  });
+}
