@@ -39,6 +39,35 @@ func newerKind() actor.Kind {
 	}}
 }
 
+// trailingKind has a method whose last write comes as soon after its return as the language allows.
+func trailingKind() actor.Kind {
+	type trailing struct{ Count hookedCount }
+	return actor.Spec[trailing]{Name: os.Args[1], Methods: actor.Methods[trailing]{
+		"get": actor.JSON(func(c *actor.Context, s *trailing, _ none) (string, error) {
+			entries, err := scan(c, nil, "")
+			return fmt.Sprint(s.Count, " ", entries), err
+		}),
+		"trail": actor.JSON(func(c *actor.Context, s *trailing, _ none) (none, error) {
+			s.Count++
+			c.Put("early", nil)
+			onEncode.Store(new(func() { c.Put("late", nil) }))
+			return none{}, nil
+		}),
+	}}
+}
+
+// hookedCount calls onEncode when it is next encoded, which is between a handler's return and the end of its call.
+type hookedCount int
+
+var onEncode atomic.Pointer[func()]
+
+func (n hookedCount) MarshalJSON() ([]byte, error) {
+	if hook := onEncode.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	return json.Marshal(int(n))
+}
+
 type none = struct{}
 
 func main() {
@@ -63,6 +92,7 @@ func main() {
 			"put": actor.JSON(put), "scan": actor.JSON(scan), "nap": nap, "linger": actor.JSON(linger),
 			"hang": hang, "crash": actor.JSON(crash), "pause": actor.JSON(pause), "stray": actor.JSON(stray), "sendKept": actor.JSON(sendKept),
 			"count": actor.JSON(count), "relay": actor.JSON(relay),
+			"edit": actor.JSON(edit),
 			"note": actor.JSON(note), "tell": actor.JSON(tell),
 			"remind": actor.JSON(remind), "forget": actor.JSON(forget), "alarms": actor.JSON(alarms),
 		},
@@ -78,6 +108,9 @@ func main() {
 	}
 	if os.Getenv("PROBE_NEWER") != "" {
 		kind = newerKind()
+	}
+	if os.Getenv("PROBE_TRAILING") != "" {
+		kind = trailingKind()
 	}
 	if err := actor.Serve(ctx, actor.Config{}, kind); err != nil {
 		log.Fatal(err)
@@ -199,6 +232,33 @@ var brittleLocal = actor.NewLocal(func(*actor.Context) (brittle, error) { return
 func stray(c *actor.Context, _ *state, _ none) (none, error) {
 	_, err := brittleLocal.Get(c)
 	return none{}, errors.Join(err, errors.New("no"))
+}
+
+// The second of these locals holds the first.
+var (
+	document = actor.NewLocal(func(c *actor.Context) (*string, error) {
+		saved, _ := c.Get("text")
+		return new(string(saved)), nil
+	})
+	view = actor.NewLocal(document.Get)
+)
+
+// edit adds to a text through one of the locals, and answers with all of it. It fails after adding "!".
+func edit(c *actor.Context, _ *state, in struct{ Through, Add string }) (string, error) {
+	through := document
+	if in.Through == "view" {
+		through = view
+	}
+	text, err := through.Get(c)
+	if err != nil {
+		return "", err
+	}
+	*text += in.Add
+	c.Put("text", []byte(*text))
+	if in.Add == "!" {
+		return "", errors.New("no")
+	}
+	return *text, nil
 }
 
 func put(c *actor.Context, _ *state, entries map[string]*string) (none, error) {
