@@ -18,11 +18,21 @@ Letting the call in was rejected: the waiting handler has writes that may yet be
 
 The inner idempotency key is a hash of the outer one and of these.
 
-- The actor's key, not its ID: after an inquest a call runs again on the key's next actor.
+- The actor's key, not its ID: after an inquest a call runs again on the key's next actor. See below for what that costs.
 - The target, the method, and a count of calls to those two. One count for all would change if a handler's goroutines ran in another order.
 - The body, though it may hold the time. Leaving it out [lost data](bug-inner-call-wrong-receipt.md). The count is among calls with the same body.
 
 `TestStreamsCallsAndHooks` has a host die between the inner call and its own save. The counter that it called counts once.
+
+### A key that is used again after a destroy
+
+Two testers noticed that if a caller sends the same `Idempotency-Key`, method and body after a destroy, the next actor runs the call, while its inner calls get the last actor's replies and write nothing.
+That is so, and we left it. Such a request is byte for byte what a caller sends to repeat a call whose answer it has lost, so no host can tell new work from a repeat. With the ID in the inner key:
+
+- A call that had charged an account, lost its host before its own save, and gone on to the next actor would charge it again. Berth makes that repeat by itself, with no error.
+- So would a caller's own unpinned repeat. Adding the ID only for keys that callers chose has both faults too.
+
+As it is, each body has taken effect once for each key, which is what is promised. `TestInnerKeysAreTheSameOnTheKeysNextActor` and its mutant now guard that.
 
 ## Hooks
 

@@ -112,3 +112,20 @@ func TestADestroysHookIsANewCallOnceItsActorHasChanged(t *testing.T) {
 		t.Errorf("its call has the key %.8s, then %.8s, and after a change %.8s", first, again, next)
 	}
 }
+
+// A call that the last actor did not save goes on to the next, though its own calls may have been saved.
+func TestInnerKeysAreTheSameOnTheKeysNextActor(t *testing.T) {
+	s := leasedStory(t)
+	run := func(id string) string {
+		state, m := s.state(), s.request("a")
+		state.Id, m.Id, m.KeepReceipt = id, id, true
+		s.hear(s.leader, state)
+		s.hear(nodeA, m)
+		s.callOut("ledger")
+		s.want("run a", "CALL default/doc/ledger")
+		return s.inner.IdempotencyKey
+	}
+	if last, next := run("last"), run("next"); last != next {
+		t.Errorf("the call to the ledger has the key %.8s, and from the next actor %.8s", last, next)
+	}
+}
