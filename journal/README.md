@@ -212,12 +212,14 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
+- [repeat-refused-before-receipt](bug-repeat-refused-before-receipt.md): A repeat of a saved call was refused before its receipt was looked for
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
 - [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
 - [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads made some fail
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
+- [reschedule-told-no](bug-reschedule-told-no.md): A reschedule that had stopped its actor was told "no"
 - [resent-read-writes-later](bug-resent-read-writes-later.md): A browser's second copy of a call was answered, and its first could then write
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
@@ -233,6 +235,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
+- [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so

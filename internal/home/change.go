@@ -13,8 +13,10 @@ const (
 	resendEvery = 500 * time.Millisecond
 	// A stage may have to outlast a lease, or a handler and then a lease.
 	stagePatience = 7 * time.Second
-	maxHeld       = 1 << 14
-	maxChanges    = 1 << 10
+	// A destroy's hook may have to wait this much longer: for a handler, and then the hooks for lost state and for waking.
+	hookPatience = 3 * wire.MaxTimeout
+	maxHeld      = 1 << 14
+	maxChanges   = 1 << 10
 )
 
 // A destroy is marked, stopped and proposed. A move is also copied. A reschedule is only stopped.
@@ -53,11 +55,13 @@ type change struct {
 	resend timer.Timer
 	held   []func()
 	ranOn  *session // that ran the actor when it was told to stop
+	lifted bool     // it has ended the actor's quarantine
 	copy   outgoing
 	// restore is nil unless the change is one.
 	restore *incoming
 
 	hostVersion uint64 // that a moving actor takes along
+	askedOf     uint64 // the last generation that was asked, within the stage's time, to run its hook for a destroy
 	ready       bool   // the actor has had its chance to run its hook for a destroy
 }
 
@@ -75,6 +79,13 @@ func (c *change) hold(retry func()) {
 	if len(c.held) < maxHeld { // else its gateway will ask again
 		c.held = append(c.held, retry)
 	}
+}
+
+// fail answers a change that has begun. What a reschedule is for cannot be rolled back: its actor stops even if it has no host to wake on,
+// and an order to stop is obeyed even after the home has given up waiting.
+func (c *change) fail(err *wire.Error) {
+	err.Maybe = c.Op == wire.Op_RESCHEDULE && (c.ranOn != nil || c.lifted)
+	c.Failed(err)
 }
 
 // Change starts a change to an actor whose next version is not in flight.
@@ -177,11 +188,11 @@ func (h *Home) timeInStage(c *change) time.Duration { return h.t.Now - (c.giveUp
 
 // nudge repeats what a stage is waiting for, or rolls the change back if the stage has taken too long.
 func (h *Home) nudge(c *change) {
-	if h.t.Now >= c.giveUp {
+	if h.t.Now >= c.giveUp && !h.awaitsHook(c) {
 		h.t.Note("rolled back a change")
 		h.dir.Unmark(c.Binding.Key)
 		h.finish(c, func() {
-			c.Failed(wire.Errorf(wire.CodeUnavailable, "gave up waiting for the actor's host or for other datacenters"))
+			c.fail(wire.Errorf(wire.CodeUnavailable, "gave up waiting for the actor's host or for other datacenters"))
 		})
 		return
 	}
@@ -193,6 +204,13 @@ func (h *Home) nudge(c *change) {
 	case copying:
 		h.resendPages(c)
 	}
+}
+
+// awaitsHook reports whether a destroy is to outlast its stage, and its request, because a host is on its way to the actor's hook.
+// Otherwise an actor whose hook for waking hangs could never be destroyed: each attempt would wake it, and give up before that hook did.
+func (h *Home) awaitsHook(c *change) bool {
+	a := h.awake[c.Binding.Key]
+	return (c.ready || a != nil && a.generation == c.askedOf) && c.Op == wire.Op_DESTROY && h.t.Now < c.giveUp+hookPatience
 }
 
 // stop goes on with a change if no copy of the actor can be running, and otherwise asks its host again.
@@ -229,11 +247,11 @@ func (h *Home) stop(c *change) {
 		}
 		h.propose(c, tombstone)
 	default:
-		h.endQuarantine(c.Binding.Key)
+		c.lifted = h.endQuarantine(c.Binding.Key)
 		route, err := h.wake(c.Binding, c.ranOn, 0)
 		h.finish(c, func() {
 			if err != nil {
-				c.Failed(err)
+				c.fail(err)
 			} else {
 				h.remember(c.Change)
 				c.Done(route.Generation)
@@ -277,6 +295,9 @@ func (h *Home) needHostForHook(b *wire.Binding) *wire.Error {
 func (h *Home) askForHook(c *change) {
 	if route, err := h.wake(c.Binding, nil, 0); err == nil {
 		h.t.Note("asked for the hook of a destroy")
+		if h.t.Now < c.giveUp {
+			c.askedOf = route.Generation
+		}
 		h.NoteUnanswered(c.Binding, route.Generation)
 		h.NoteOverdue(c.Binding, route.Generation, h.timeInStage(c))
 		h.t.Send(route.Host, &wire.Order{

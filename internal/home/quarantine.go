@@ -325,14 +325,15 @@ func (h *Home) checkQuarantine(key string, last *past) *wire.Error {
 }
 
 // endQuarantine leaves the actor a suspect. If it is not mended, it then costs one more host and not two.
-func (h *Home) endQuarantine(key string) {
+func (h *Home) endQuarantine(key string) (ended bool) {
 	record := h.suspects.byKey[key]
 	if record.GetQuarantinedUntil() == 0 {
-		return
+		return false
 	}
 	record.QuarantinedUntil, record.AlarmsWaitUntil, record.Expires = 0, 0, int64(h.t.Age()+suspectLife)
 	h.t.Put(lead.Suspects, key, record)
 	h.sweepSuspectsBy(h.t.Age())
+	return true
 }
 
 func (h *Home) forgetSuspect(key string) {

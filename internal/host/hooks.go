@@ -14,7 +14,7 @@ const (
 	HookDestroy = wire.MethodDestroy
 )
 
-// A stop waits for its hooks, and a destroy or move gives up on a stop after 7 s.
+// A stop waits for its hooks, and a home waits only so long for a stop. The hooks that must come before HookDestroy have the kind's limit.
 const (
 	sleepLimit   = time.Second
 	destroyLimit = 2 * time.Second

@@ -109,3 +109,34 @@ func TestAFarewellWaitsForABacklogAsACallDoes(t *testing.T) {
 	s.ack()
 	s.want("#1 ok", "destroy", "save 2 in term 1: big=\x00\x00\x00 slot1")
 }
+
+// The hook runs for one call, which has no receipt. If that call leaves the queue, the next may have one.
+func TestARepeatGetsItsReplyThoughTheHookForWakingFails(t *testing.T) {
+	s := awakeStory(t)
+	s.edit(s.request("a"), "first", "k=v")
+	s.kind.Wakes = true
+	s.restart()
+	s.call("b")
+	hurried := s.request("c")
+	hurried.TimeoutMs = 2000
+	s.hear(nodeA, hurried)
+	s.call("a")
+	s.pass(TickEvery)
+	s.failHandler()
+	s.want("wake", "#2 actor_error", "wake")
+	s.pass(1700 * time.Millisecond)
+	s.failHandler()
+	s.renew()
+	s.want("#3 actor_error", "#4 first")
+}
+
+func TestTheHookForWakingHasItsOwnLimitBeforeADestroy(t *testing.T) {
+	s := hookedStory(t)
+	s.wake()
+	s.doom()
+	s.pass(s.kind.CallTimeout - TickEvery)
+	s.finish("")
+	s.want("wake", "destroy")
+	s.pass(destroyLimit)
+	s.want("stopped g5, ready to destroy")
+}

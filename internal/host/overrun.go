@@ -49,7 +49,7 @@ func (s *Shard) setDeadline(c *Call) {
 	switch {
 	case c.closes():
 		limit = min(limit, maxCloseHook)
-	case c.Hook && c.actor.work.parting:
+	case c.Request.Method == HookDestroy:
 		limit = min(limit, destroyLimit)
 	case c.Request.Method == HookSleep:
 		limit = min(limit, sleepLimit)

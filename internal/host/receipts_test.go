@@ -224,3 +224,13 @@ func misbehave(s *story, random *rand.Rand, call func()) {
 		s.generation++
 	}
 }
+
+func TestARepeatGetsItsReplyThoughADeployHasDroppedItsMethod(t *testing.T) {
+	s := awakeStory(t)
+	s.edit(s.request("a"), "first", "k=v")
+	s.kind.Methods, s.kind.Wakes = []string{"other"}, true
+	s.restart()
+	s.call("a")
+	s.call("b")
+	s.want("#2 first", "#3 unknown_method")
+}

@@ -62,8 +62,6 @@ func (s *Shard) admit(a *actor, at attempt, m *wire.Request) *wire.Error {
 		return earlier.join(at, m, expires)
 	case a.phase >= stopping:
 		return staleRoute()
-	case !slices.Contains(a.kind.Methods, m.Method):
-		return wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", a.kind.Name, m.Method)
 	}
 	if err := s.refuse(a); err != nil {
 		return err
@@ -133,6 +131,8 @@ func (s *Shard) startNext(a *actor) bool {
 	case c.effect:
 		w.recalling.push(w.queued.pop())
 		s.recall(c)
+	case c != w.ring && !slices.Contains(a.kind.Methods, c.Request.Method): // only now, since an earlier host may have had the method, and saved this call
+		s.hold(w.queued.pop(), nil, wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", a.kind.Name, c.Request.Method))
 	case fence != 0 && fence != c.fence:
 		s.hold(w.queued.pop(), nil, &wire.Error{Code: wire.CodeUnavailable, Detail: "another attempt at this call has been answered", Fence: fence})
 	case c == w.ring && !s.pickAlarm(c):

@@ -238,3 +238,26 @@ func TestAHeldActorWhoseHostsHaveGoneCanBeDestroyed(t *testing.T) {
 		t.Fatal("not destroyed")
 	}
 }
+
+// Such a destroy outlasts its request. If the home gave up on it, the actor could never be destroyed.
+func TestADestroyWaitsForASlowHookForWaking(t *testing.T) {
+	for wake, want := range map[time.Duration]bool{2500 * time.Millisecond: true, 9900 * time.Millisecond: true, time.Hour: false} {
+		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Hour, Wakes: true, Destroys: true}), false
+		s.takes = map[string]time.Duration{hosting.HookWake: wake, hosting.HookDestroy: 1900 * time.Millisecond}
+		s.handle = func(c *hosting.Call) []byte {
+			ran = ran || c.Request.Method == hosting.HookDestroy
+			return nil
+		}
+		s.begin(s.route("k"), "add") // a hook that hangs runs twice: for this call, and then for the destroy
+		s.run(100 * time.Millisecond)
+		b := s.leaders[0].dir.Binding(kind + "k")
+		s.send(wire.Frame{
+			From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0),
+			Body: &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7},
+		})
+		s.run(25 * time.Second)
+		if destroyed := s.leaders[0].dir.Binding(b.Key).Destroyed; !destroyed || ran != want {
+			t.Errorf("with a hook for waking of %v, whether the actor was destroyed is %t, and whether its hook ran is %t", wake, destroyed, ran)
+		}
+	}
+}

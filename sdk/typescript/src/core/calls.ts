@@ -70,7 +70,7 @@ export class Calls {
       ? new Failure("call_cycle", `${this.#actor.key} is waiting for this call, or over ${MAX_CHAIN} actors are`)
       : earlier
         ? join(earlier, attempt, call)
-        : (this.#closed() ?? this.#unknown(request.method) ?? this.#full());
+        : (this.#closed() ?? this.#full());
     if (refusal) {
       this.#answer(attempt, refusal, earlier !== undefined);
     } else if (!earlier) {
@@ -188,13 +188,6 @@ export class Calls {
 
   #closed(): Failure | undefined {
     return this.#actor.phase === "loading" || this.#actor.phase === "serving" ? undefined : STALE_ROUTE;
-  }
-
-  #unknown(method: string): Failure | undefined {
-    const { kind } = this.#actor;
-    return kind?.methods.has(method)
-      ? undefined
-      : new Failure("unknown_method", `${kind?.name} has no method "${method}"`);
   }
 
   #full(): Failure | undefined {

@@ -142,6 +142,9 @@ export class Runner {
   /** Returns what to run for a call, or its outcome if nothing is to be. */
   #taskFor({ ring, request, idempotencyKey, fence: named }: Call, kind: Kind): Task | Outcome {
     const { storage, shard } = this.#actor;
+    // Only now that the call has no receipt, since an earlier host may have had the method, and saved this call.
+    if (!ring && !kind.methods.has(request.method))
+      return new Failure("unknown_method", `${kind.name} has no method "${request.method}"`);
     const fence = storage.fence(idempotencyKey);
     if (fence && fence !== named) return new Fenced(fence);
     if (storage.garbled) return new Failure("actor_error", GARBLED);
@@ -169,7 +172,7 @@ export class Runner {
     const { suspect } = this.#actor;
     if (runs && last === "$destroy" && suspect && shard.host.trials?.admits(suspect) === false) return false;
     if (hook === last || !runs) this.#farewell = undefined;
-    const limit = last === "$sleep" ? SLEEP_LIMIT : DESTROY_LIMIT;
+    const limit = hook === "$sleep" ? SLEEP_LIMIT : hook === "$destroy" ? DESTROY_LIMIT : kind.callTimeout;
     return runs && this.#run(kind, { job: { type: "hook", name: hook } }, undefined, limit);
   }
 
@@ -258,7 +261,7 @@ export class Runner {
     }
     turn.draft = draft; // a handler that runs on goes on from its own writes
     if (call) calls.hold(call, outcome);
-    else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, !task.before);
+    else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, task.before);
   }
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
@@ -271,14 +274,16 @@ export class Runner {
     return tooLarge("the bytes of a reply", returned.length, MAX_BODY);
   }
 
-  #afterHook(hook: Hook, failure: Failure | undefined, parting: boolean): void {
+  #afterHook(hook: Hook, failure: Failure | undefined, before: Call | undefined): void {
     const { storage, calls } = this.#actor;
     if (failure && hook === "$wake") this.#actor.waking = undefined; // it has nothing to stay awake for
-    if (failure && parting) {
+    if (failure && !before) {
       this.#farewell = undefined;
     } else if (failure) {
-      // One call fails, and the next tries the hook again. A repeat may have given a call more time, but not a Ring.
-      const call = failure.code === "timeout" && !calls.queued.first?.ring ? undefined : calls.queued.shift();
+      // The call that the hook ran for fails, and the next tries the hook again. A repeat may have given a call more time, but not a Ring.
+      // If that call has left the queue, no other fails in its place: it may have a receipt.
+      const blamed = calls.queued.first === before && (failure.code !== "timeout" || before?.ring);
+      const call = blamed ? calls.queued.shift() : undefined;
       if (call) this.#blame(call, hook, failure);
     } else if (hook === "$restore") {
       storage.settleLoss();

@@ -1,0 +1,24 @@
+import { deepEqual, equal } from "node:assert/strict";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { actor } from "../src/index.js";
+import { Order_Kind, OrderSchema } from "../src/wire/messages.js";
+import { Story } from "./story.js";
+
+for (const [takes, runs] of [
+  [4900, 1],
+  [5000, 0],
+] as const) {
+  test(`a destroy runs its hook ${runs} times if the hook for waking takes ${takes} ms of its 5000`, async () => {
+    let wake = () => {};
+    let ran = 0;
+    const onWake = () => new Promise<void>((resolve) => (wake = resolve));
+    const s = await Story.awake(actor({ name: "job", methods: { get: () => 0 }, onWake, onDestroy: () => void ran++ }));
+    const stop = { term: 1n, key: "default/job/k", id: "id", generation: 1n, kind: Order_Kind.STOP, destroying: true };
+    await s.hear(create(OrderSchema, stop));
+    const said = [...(await s.wait(takes)), ...(await s.lease())];
+    wake();
+    deepEqual([...said, ...(await s.said())], ["stopped"]);
+    equal(ran, runs);
+  });
+}
