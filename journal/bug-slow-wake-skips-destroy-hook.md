@@ -8,6 +8,7 @@
 So a home waits up to 30 s longer while the generation that it has asked for the hook is still on its host (`home/change.go: awaitsHook`). That covers a running handler, both hooks, and the hook for the destroy.
 
 **Tests.** `TestTheHookForWakingHasItsOwnLimitBeforeADestroy` in `internal/host` and `TestADestroyWaitsForASlowHookForWaking` in `internal/shard`, each with a mutant, and `slow-wake.test.ts`.
+On real processes the tester's case now runs the hook, and so does a wake of 9 s. An actor whose hook for waking hung with a limit of 10 s was gone 3 s after its one destroy had timed out.
 
 **Cost.** The destroy of an actor whose hook for waking hangs takes the kind's limit, and not 2 s. If the hooks outlast the request, that fails with `"maybe"`, and the actor is destroyed when they end, up to 37 s after it was told to stop.
 Its calls wait or time out meanwhile. A new leader forgets such a destroy, as it does any that has not been proposed.
