@@ -123,7 +123,9 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
+- [backup-undoes-overwrite](bug-backup-undoes-overwrite.md): An earlier backup brought back the state that an overwrite had discarded
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
 - [blocking-handler-never-overruns](bug-blocking-handler-never-overruns.md): A TypeScript handler that kept blocking never overran
@@ -157,6 +159,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
+- [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
@@ -180,12 +183,14 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
 - [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
+- [local-holds-another](bug-local-holds-another.md): A local that held another kept a failed call's changes
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
+- [new-subject-saves-twice](bug-new-subject-saves-twice.md): A client's own retry saved a call twice when its token changed subject
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
@@ -216,6 +221,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
 - [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
 - [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads made some fail
+- [replaced-founders-refound](bug-replaced-founders-refound.md): Once a shard's founders had been replaced, empty disks founded it again
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
@@ -229,9 +235,11 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
 - [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
 - [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
+- [salvage-ignores-move](bug-salvage-ignores-move.md): Salvage dated an actor too late if its home had missed the decision on its move
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
+- [second-loss-hides-backup](bug-second-loss-hides-backup.md): After two losses in a row, a restore took older state for newer than the backup
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
@@ -253,5 +261,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
+- [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
+- [write-just-after-return](bug-write-just-after-return.md): A write just after its handler had returned was saved, in part
