@@ -19,8 +19,17 @@ A search for similar mistakes found two more.
 - **A disk that names removed voters.** Beside an empty disk, it took the shard over without the third node, which had taken the place of one of them and had the only copy.
   Any missing node now counts as a voter in that case, so the shard waits for it or for an operator (`store/takeover.go: lacksVoter`).
 - **`--create` on disks that replace lost ones,** or copies from before the first start. The store cannot tell those from a new cluster's, and the first and last symptoms above followed.
-  A shard that is shown a loss before it is [founded](founders.md) has never served from these disks. It now forgets its beats, and rejoins as an empty one (`directory/rejoin.go: startRejoin`).
-  If its nodes restart between its first write and the first word from a peer, its disks still count as old ones.
+  A shard that is shown a loss before it is [founded](founders.md) has never served from these disks. It now forgets its beats, and rejoins as an empty one (`directory/founding.go: forgetBeatsIfEmpty`).
+
+**An attack on the fix.** A tester of recovery showed two holes in that last part, on real processes. Both need `--create` on replacement disks, which the runbook forbids.
+
+- **A restart before the first word from a peer.** The shard had taken a life by the time that it was shown the loss, and so counted as founded. Its actors were not held.
+  The rule now asks whether it has ever served (`hasServed`), and applies whenever the loss shows. Nor does such a shard serve on an operator's word, since it has no actors.
+- **It was a witness until it had been shown its loss.** Two of three datacenters were emptied, one with `--create`, and the third had missed a destroy and a create. The other empty one counted the first answer of the marked one.
+  A destroyed actor came back, and a key got a second ID. Now a peer that has never served is no witness if any datacenter has heard a beat that the peer has not told it (`onlyMarkedAsNew`).
+  A new cluster's shards still count for each other, or a restart during the first start would leave them waiting for ever (`TestANewClusterOutlivesRestartsBeforeItIsFounded`).
+
+The same tester found [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md) and [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md), which this fix did not cause.
 
 **Why the simulators missed it.** Both moved replicas, but neither added or removed a node, so every first voter was there to say that its disk was empty.
 The store's simulator now replaces one to three founders before three of its families of faults. Without the fix, 8 of the 12 seeds of `TestLossIsNeverHiddenAfterFoundersAreReplaced` fail.

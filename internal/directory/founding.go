@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"berth.dev/berth/internal/wire"
@@ -20,6 +21,31 @@ func founded(progress *wire.Progress, dc wire.DC) bool {
 }
 
 func (d *Directory) founded() bool { return founded(&d.t.Progress, d.t.DC()) }
+
+// hasServed reports whether a shard has been founded, or has finished a rejoin. Until then its disks hold no actor and no vote.
+func hasServed(progress *wire.Progress, dc wire.DC) bool {
+	return progress.Founded || lifeOf(progress.Seats[dc].Beat) > 0
+}
+
+// forgetBeatsIfEmpty is for disks that were only marked as new, as a witness of a loss has shown. With the beats that the shard has
+// counted since, they would pass for old ones: its actors would not be held for a restore, and it would count as a witness of bindings.
+func (d *Directory) forgetBeatsIfEmpty() {
+	if d.t.Progress.LossWitnessed && !hasServed(&d.t.Progress, d.t.DC()) {
+		d.own().Beat = 0
+	}
+}
+
+// onlyMarkedAsNew reports whether a surveyed peer has such disks, though no witness may have reached it yet: they have never served,
+// and some datacenter has heard a beat that they have not told it. If the peer has told it since it answered, its next answer will say so.
+func (d *Directory) onlyMarkedAsNew(p *peer) bool {
+	theirs := p.survey.first.Progress
+	if hasServed(theirs, p.dc) {
+		return false
+	}
+	return p.seat.Beat > theirs.Seats[d.t.DC()].Told || slices.ContainsFunc(d.peers, func(other *peer) bool {
+		return other != p && other.answered() && other.survey.first.Progress.Seats[p.dc].Beat > theirs.Seats[other.dc].Told
+	})
+}
 
 // exchangesBeats reports whether a message is of the two kinds that a shard needs in order to be founded.
 func exchangesBeats(m wire.Message) bool {

@@ -11,7 +11,7 @@ import (
 
 // answeredServing reports whether a peer has been surveyed, and had no doubt of its own data then.
 func (p *peer) answeredServing() bool {
-	return p.witness() && trustsItsData(p.survey.first.Progress, p.dc)
+	return p.answered() && trustsItsData(p.survey.first.Progress, p.dc)
 }
 
 func trustsItsData(progress *wire.Progress, dc wire.DC) bool {

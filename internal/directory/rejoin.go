@@ -37,11 +37,7 @@ func (d *Directory) startRejoin() {
 	if d.t.Suspect {
 		progress.Vouched, progress.ServesAsHome = false, false
 	}
-	if !d.founded() && progress.LossWitnessed {
-		// Its disks were empty, and only marked as new. With the beats that it has counted since they would pass for old ones:
-		// its actors would not be held for a restore, and it would count as a witness of bindings.
-		d.own().Beat = 0
-	}
+	d.forgetBeatsIfEmpty()
 	for _, p := range d.peers {
 		if !p.unsurveyed() {
 			p.seat.Unsurveyed = &wire.Unsurveyed{Head: progress.Head, LogHead: progress.LogHead, CompleteUntil: progress.CompleteUntil}
@@ -65,7 +61,7 @@ func (d *Directory) repeatSurveys() {
 	d.t.Timers.Set(&d.rejoining, d.t.Now+rejoinEvery)
 	stuck := errors.Is(d.obstacle(), errNoWitnesses)
 	for _, p := range d.peers {
-		if stuck && !p.witness() {
+		if stuck && !d.isWitness(p) {
 			d.t.Note("surveyed an empty datacenter again")
 			p.survey = nil // it may have rejoined since
 		}
@@ -129,8 +125,10 @@ var errNoWitnesses = errors.New("too many other datacenters are empty to say wha
 // answered reports whether a peer has answered the whole of this rejoin's survey.
 func (p *peer) answered() bool { return p.survey != nil && p.survey.done }
 
-// witness reports whether a peer has been surveyed, and was not empty.
-func (p *peer) witness() bool { return p.answered() && p.survey.first.Progress.Seats[p.dc].Beat > 0 }
+// isWitness reports whether a peer has been surveyed, and was not empty.
+func (d *Directory) isWitness(p *peer) bool {
+	return p.answered() && p.survey.first.Progress.Seats[p.dc].Beat > 0 && !d.onlyMarkedAsNew(p)
+}
 
 // unanswered names the datacenters that have yet to answer this rejoin's survey.
 func (d *Directory) unanswered() (names []string) {
@@ -145,7 +143,7 @@ func (d *Directory) unanswered() (names []string) {
 func (d *Directory) obstacle() error {
 	witnesses := int(min(1, d.own().Beat))
 	for _, p := range d.peers {
-		if !d.lost(p) && p.witness() {
+		if !d.lost(p) && d.isWitness(p) {
 			witnesses++
 		}
 	}

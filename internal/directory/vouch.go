@@ -34,7 +34,9 @@ func (d *Directory) Vouch() {
 	d.t.Timers.Set(&d.finishing, d.t.Now)
 }
 
-func (d *Directory) vouchHolds() bool { return d.t.Progress.Vouched && !d.lostData() }
+func (d *Directory) vouchHolds() bool {
+	return d.t.Progress.Vouched && !d.lostData() && hasServed(&d.t.Progress, d.t.DC())
+}
 
 // serveIfVouched begins to serve as a home. The leases of the last life must have lapsed.
 func (d *Directory) serveIfVouched() {

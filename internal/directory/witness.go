@@ -73,6 +73,9 @@ func (d *Directory) witnessGap(g gap) {
 	}
 	progress.LossWitnessed = true
 	progress.MissingSince, progress.MissingEarliestLife, progress.MissingLatestLife = g.since, g.earliest, g.latest
+	if !d.Serving() { // or else it is about to be opened again
+		d.forgetBeatsIfEmpty()
+	}
 	d.t.SaveProgress()
 }
 
