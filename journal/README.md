@@ -101,6 +101,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
+- [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
 - [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk could leave its call in doubt
 - [handshake-flood-shuts-out-newcomers](bug-handshake-flood-shuts-out-newcomers.md): A flood of handshakes shuts out newcomers that have its address
@@ -109,6 +110,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
+- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy keeps actors from being held for a restore
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting

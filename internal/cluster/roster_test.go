@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -59,5 +60,16 @@ func TestNoTwoDatacentersMayAddOneName(t *testing.T) {
 				t.Errorf("adding %s to %s: %v", name, c.Datacenters[dc].Name, err)
 			}
 		}
+	}
+}
+
+// The first removal was made in a cut, and only a node that was off remembers it. Nodes whose rosters do not merge refuse to link.
+func TestRostersMergeThoughARemovalWasForgotten(t *testing.T) {
+	knownbug.Expect(t, "forgotten-removal-splits-rosters")
+	four, _ := withDatacenters(3).Add(0, &wire.Enlisted{Name: "a4", Address: "a4:1"})
+	forgotten, _ := four.Demote(wire.NodeAddr(0, 0), Leaving)
+	later, _ := four.Demote(wire.NodeAddr(0, 1), Leaving)
+	if _, err := later.Merge(forgotten.Roster()); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -1,0 +1,17 @@
+# A removal that was forgotten shuts out the node that remembers it
+
+**Open.** A tester of the operator's tools suspected it, and a tester of recovery reproduced it on real processes. No data was lost by it.
+
+**How it shows.** A datacenter of four nodes is cut off, and the operator removes node 1. Before that ends, nodes 1 to 3 lose their disks, and node 4 goes off.
+The datacenter recovers without node 4, and knows nothing of the removal. The operator removes node 2. When node 4 returns, it links to no node of any datacenter, and is never ready.
+`berth status` says only that it does not answer. The other three serve, and node 2 waits to leave. Node 4 joins once it is started on an empty disk.
+
+**Cause.** Shard 0 puts a datacenter's changes of its nodes in one order, but only on that datacenter's disks. Together the two rosters leave two active nodes, which `Cluster.Merge` refuses, and a node links only to one whose roster it can merge.
+By reading, two nodes that are added in the same way get the same number, and their rosters do not merge either. Nor would the others link to the datacenter, if they heard from node 4 before they heard of the second removal.
+
+**Not fixed.** These were considered, and neither was built.
+
+- `Merge` could accept too few active nodes, since a leaving node waits for three others anyway. But if the forgotten removal had ended, the merged roster would stop a node that holds replicas again, and tell the operator to delete its folder.
+- A change could wait until other datacenters have saved it. A datacenter that is cut off could then not remove a node.
+
+**Test.** `TestRostersMergeThoughARemovalWasForgotten` in `internal/cluster`.
