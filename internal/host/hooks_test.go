@@ -74,7 +74,8 @@ func TestAGenerationThatNeverLoadedRunsNoHook(t *testing.T) {
 	s.want("load g5", "stopped g5")
 }
 
-func TestALocalIsDroppedWhenACallThatUsedItFails(t *testing.T) {
+// One local may hold another, so a call that used one may have changed any.
+func TestAllLocalsAreDroppedWhenACallThatUsedOneFails(t *testing.T) {
 	s := awakeStory(t)
 	s.call("a")
 	for _, name := range []string{"x", "y"} {
@@ -83,14 +84,22 @@ func TestALocalIsDroppedWhenACallThatUsedItFails(t *testing.T) {
 	s.finish("ok")
 	s.call("b")
 	s.skip()
-	s.shard.Local(s.running, "x")
 	s.failHandler()
-	s.want("dropped x", "#2 actor_error")
+	s.want("#2 actor_error")
 	if _, ok := s.shard.Local(s.running, "y"); ok {
 		t.Error("a handler whose turn is over reached a local")
 	}
+	s.call("c")
+	s.skip()
+	s.shard.Local(s.running, "x")
+	s.failHandler()
+	s.want("dropped x", "dropped y", "#3 actor_error")
+	s.call("d")
+	s.shard.Keep(s.running, "z", "z", func() { s.note("dropped z") })
+	s.finish("ok")
+	s.skip()
 	s.order(wire.Order_EVICT)
-	s.want("dropped y")
+	s.want("dropped z")
 }
 
 // A home ignores a Save that is too large, so its generation would never stop.
@@ -108,4 +117,35 @@ func TestAFarewellWaitsForABacklogAsACallDoes(t *testing.T) {
 	s.want()
 	s.ack()
 	s.want("#1 ok", "destroy", "save 2 in term 1: big=\x00\x00\x00 slot1")
+}
+
+// The hook runs for one call, which has no receipt. If that call leaves the queue, the next may have one.
+func TestARepeatGetsItsReplyThoughTheHookForWakingFails(t *testing.T) {
+	s := awakeStory(t)
+	s.edit(s.request("a"), "first", "k=v")
+	s.kind.Wakes = true
+	s.restart()
+	s.call("b")
+	hurried := s.request("c")
+	hurried.TimeoutMs = 2000
+	s.hear(nodeA, hurried)
+	s.call("a")
+	s.pass(TickEvery)
+	s.failHandler()
+	s.want("wake", "#2 actor_error", "wake")
+	s.pass(1700 * time.Millisecond)
+	s.failHandler()
+	s.renew()
+	s.want("#3 actor_error", "#4 first")
+}
+
+func TestTheHookForWakingHasItsOwnLimitBeforeADestroy(t *testing.T) {
+	s := hookedStory(t)
+	s.wake()
+	s.doom()
+	s.pass(s.kind.CallTimeout - TickEvery)
+	s.finish("")
+	s.want("wake", "destroy")
+	s.pass(destroyLimit)
+	s.want("stopped g5, ready to destroy")
 }
