@@ -26,12 +26,15 @@ const hostsPerDC = 3
 
 var dcs = []string{"us-east", "us-west", "eu-west", "eu-central", "ap-northeast"}
 
-func nodeName(dc string, i int) string { return fmt.Sprintf("%s-node-%d", dc, i) }
+func nodeName(dc string, i int) string { return fmt.Sprintf("%s-node-%d", dc, i+removed[dc]) }
 func hostName(dc string, i int) string { return fmt.Sprintf("%s-audit-%d", dc, i) }
 func hostsOf(dc string) []string       { return []string{hostName(dc, 1), hostName(dc, 2), hostName(dc, 3)} }
 
 // These differ only in the scenarios that say so.
-var nodesPerDC, rebuildAfter = 3, "15s"
+var (
+	nodesPerDC, rebuildAfter = 3, "15s"
+	removed                  = map[string]int{} // how many of a datacenter's first nodes were replaced before the load
+)
 
 func nodesOf(dc string) (all []string) {
 	for i := range nodesPerDC {
@@ -125,6 +128,9 @@ func (r *run) start(port int) {
 		"--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter)
 	if !within(90*sec, func() bool { b, _ := os.ReadFile(r.dir + "/dev.log"); return bytes.Contains(b, []byte("is serving")) }) {
 		must(fmt.Errorf("berth dev did not start: see %s/dev.log", r.dir))
+	}
+	if r.rec.Scenario == "founders" {
+		r.replaceFounders()
 	}
 	m := r.manifest()
 	r.control, r.token, r.rec.RTT, r.nodes = m.Control, m.Token, m.RTT, map[string]*node{}

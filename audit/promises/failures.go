@@ -230,6 +230,40 @@ func oldHosts(r *run, _ T) {
 	})
 }
 
+// destroyHooks destroys actors while their home's nodes are paused for longer than a host's lease. The hosts live, so every hook must run.
+func destroyHooks(r *run, _ T) {
+	r.probes()
+	dc, all := r.shuffled()[0], upTo(300)
+	for round := range 5 {
+		of := func(kind string, i int) Attempt {
+			return Attempt{Kind: kind, Class: "hooks", Key: fmt.Sprint("h/paused-", round, "-", i), DC: dc}
+		}
+		each(all, func(i int) { r.insist("R8", patience, of("add", i)) })
+		r.phase(Phase{Name: "destroys in a pause"}, sec, nil)
+		var destroys sync.WaitGroup
+		for _, i := range all {
+			destroys.Go(func() {
+				time.Sleep(T(i) * 2 * ms)
+				a := of("destroy", i)
+				a.Keyed, a.Op, a.Pin = true, r.ops.Add(1), r.idOf(a.Key) // a repeat with no pin may be not_found
+				r.insist("R8", 2*patience, a)
+			})
+		}
+		time.Sleep(300 * ms)
+		r.do("pause", nodesOf(dc)...)
+		time.Sleep(3600 * ms)
+		r.do("resume", nodesOf(dc)...)
+		destroys.Wait()
+		hooks := groupBy(r.execs(), func(e *Exec) (string, bool) { return e.Key, e.What == "destroy" })
+		for _, i := range all {
+			if key := of("", i).Key; hooks[key] == nil {
+				r.saw("H2", "%s was destroyed without its hook, though hosts were alive", key)
+			}
+		}
+	}
+	r.heal("pauses", "R8", nil)
+}
+
 // poisonStream opens a stream that kills its host after a part, again and again. A supervisor starts each host again.
 func poisonStream(r *run, _ T) {
 	dc, dead := r.begin(1)[0], 0

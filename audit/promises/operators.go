@@ -122,6 +122,19 @@ func refused(r *run, d T) {
 	r.heal("the nodes are back", "L4", func() { r.do("start", down...) })
 }
 
+// replaceFounders replaces the nodes of the datacenter that the scenario will upset, one at a time. It comes before the hosts and the load.
+func (r *run) replaceFounders() {
+	r.order0 = r.shuffled()
+	dc := r.order0[0]
+	for _, founder := range nodesOf(dc) {
+		for _, args := range [][]string{{"fault", "add", dc}, {"fault", "remove", founder}} {
+			_, err := r.cli(args...)
+			must(err)
+		}
+	}
+	removed[dc] = nodesPerDC
+}
+
 // unheld loses a datacenter's state when no operator has set a hold. Callers go on, and so does the schedule of backups. Only then comes the restore.
 func unheld(r *run, d T) {
 	how := r.variant("all disks emptied", "lost and declared lost", "all disks emptied, under a hold")
@@ -187,6 +200,64 @@ func unheld(r *run, d T) {
 	r.letGo(o[1], dc)
 	r.heal("restored", "R8", func() {
 		if into != dc {
+			r.replace(o[:1])
+			within(40*sec, func() bool { return r.allReady(dc) })
+		}
+	})
+}
+
+// movedBackup has actors that only their old home's file holds, when their new home loses its disks. The old home's next backup must leave that file.
+// It has only the probes of the load, since other actors that had moved could keep the file too.
+func movedBackup(r *run, _ T) {
+	const round = 4 * sec
+	down := r.variant("the new home starts on empty disks", "the new home is down") == "the new home is down"
+	r.probes()
+	o := r.shuffled()
+	dc, from, into, all := o[0], o[1], o[0], upTo(20)
+	file := func(of string) string { return r.dir + "/" + of + ".backup" }
+	take := func(of string) []string {
+		return []string{"backup", "take", file(of), "--dc", of, "--round", round.String()}
+	}
+	moved := func(kind string, i int) Attempt {
+		return Attempt{Kind: kind, Class: "moved", Key: fmt.Sprint("a/moved-", i), DC: from, To: dc}
+	}
+	r.phase(Phase{Name: "backups, and moves between them"}, 0, nil)
+	each(all, func(i int) { r.insist("R8", patience, moved("add", i)) })
+	r.command("B2", take(dc)...)
+	each(all, func(i int) { r.insist("R8", patience, moved("move", i)) })
+	r.command("B2", take(from)...)
+	r.phase(Phase{Name: dc + " loses its disks"}, 0, nil)
+	if down {
+		r.destroyAll(o[:1])
+	} else {
+		r.lost(dc)
+		r.power("kill", dc)
+		r.do("wipe", nodesOf(dc)...)
+		r.power("start", dc)
+		r.expectHeld(dc, from)
+	}
+	time.Sleep(2 * round)
+	good, err := os.ReadFile(file(from))
+	must(err)
+	out, _ := r.cli(take(from)...)
+	if after, _ := os.ReadFile(file(from)); !bytes.Equal(after, good) {
+		r.saw("B8", "the only file with actors that had moved to %s was replaced: %s", dc, out)
+	}
+	if down {
+		r.declare(o[:1], o[1:])
+		r.expectHeld(dc, from)
+		into = from
+	}
+	r.phase(Phase{Name: "restoring"}, 0, nil)
+	r.command("B3", "restore", "from", file(dc), file(from), "--dc", into)
+	r.letGo(from, dc)
+	each(all, func(i int) {
+		if a := r.insist("R8", patience, moved("get", i)); a.ok() && a.Reply.N != 2 {
+			r.saw("B2", "an actor should have the write that was backed up, and then one of its hook: %v", a)
+		}
+	})
+	r.heal("restored", "R8", func() {
+		if down {
 			r.replace(o[:1])
 			within(40*sec, func() bool { return r.allReady(dc) })
 		}

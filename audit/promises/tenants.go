@@ -3,7 +3,9 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -177,6 +179,36 @@ func revoked(r *run, d T) {
 	for _, e := range r.execs() {
 		if e.Name == "revoked" {
 			r.saw("S5", "a handler ran for a revoked subject: %v", e)
+		}
+	}
+}
+
+// subjects gives a busy client a token that scopes its idempotency keys otherwise than the last. No call may be saved twice.
+func subjects(r *run, _ T) {
+	r.probes()
+	o := r.shuffled()
+	nodes := r.addresses(o[0])
+	if r.rec.TypeScript {
+		nodes = r.nodes[nodeName(o[0], 1)].URL
+	}
+	token := func(flags string) string {
+		out, err := r.cli(strings.Fields("token client -n default " + flags)...)
+		must(err)
+		return strings.TrimSpace(out)
+	}
+	r.phase(Phase{Name: "tokens change", Owed: "R8"}, 0, nil)
+	for i, flags := range [][2]string{{"--subject ann", "--subject ann"}, {"--subject ann", "--subject bob"}, {"--subject ann --actor a", "--subject ann"}} {
+		key, log := fmt.Sprint("apart-subjects-", i), fmt.Sprint("subjects-", i, ".log")
+		r.callApart(o[1], "a/"+key, "get", Order{}) // its home is far, so that calls are always in flight
+		must(r.spawn(log, nil, r.host, "subjects", nodes, key, token(flags[0]+" --ttl 7s"), token(flags[1])).Wait())
+		var served, doubted, asked int64
+		out, _ := os.ReadFile(r.dir + "/" + log)
+		last := out[bytes.LastIndexByte(bytes.TrimSpace(out), '\n')+1:] // the client may have logged before it
+		if _, _ = fmt.Sscan(string(last), &served, &doubted, &asked); served == 0 || asked < 2 {
+			must(fmt.Errorf("a client made no calls across a change of token: %s", out))
+		}
+		if n := r.writes(o[1], "a/"+key); n < served || n > served+doubted {
+			r.saw("E11", "with the tokens %q, %d calls succeeded and %d failed in doubt, but %d were saved", flags, served, doubted, n)
 		}
 	}
 }

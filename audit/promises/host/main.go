@@ -402,6 +402,10 @@ func main() {
 	if os.Args[1] == "hostile" {
 		hostile(strings.Split(os.Getenv("BERTH_NODES"), ","), os.Getenv("BERTH_TOKEN"))
 	}
+	if os.Args[1] == "subjects" {
+		subjects(strings.Split(os.Args[2], ","), os.Args[3], os.Args[4:])
+		return
+	}
 	if limit, err := time.ParseDuration(os.Getenv("AUDIT_LIMIT_MS") + "ms"); err == nil {
 		callTimeout = limit
 	}
