@@ -28,16 +28,17 @@ const stateKey = ""
 
 // Context is a handler's view of its actor for one call. It is safe for concurrent use.
 //
-// As a [context.Context], it is done when the handler returns, its deadline passes, its
-// generation ends, or the caller of its stream goes away.
+// As a [context.Context], it is done when the handler has returned and its reply and state have been copied, its deadline
+// passes, its generation ends, or the caller of its stream goes away.
 // If the caller traces, it holds the handler's span, which is made by OpenTelemetry's global provider.
 //
 // A pause of the host does not count against the handler, so it may be done later than Deadline has said.
 //
-// Nothing that is written or sent through it after that takes effect, though reads through it still see those writes.
+// Nothing that is written or sent through it once it is done, or the handler has returned, takes effect,
+// though reads through it still see those writes. That includes what the state's own MarshalJSON writes.
 // If the handler had returned, the host logs an error, and closes each socket that so lost a message. To act later, set an alarm.
 // Do not keep the pointer to the typed state either: a late change there is lost too. It is logged if it comes before the actor's
-// next handler, unless it only replaces a value in a map.
+// next handler, unless it only replaces a value in a map. One that comes while the state is being encoded is a data race, and may be saved.
 //
 // A handler that runs on for 5 s after it was given up on loses its keys, alarms and connections, if its generation has ended
 // and its host is short of memory. A read of them then panics in a handler's goroutine, and never returns in any other.

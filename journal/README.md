@@ -107,6 +107,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
 - [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep memory
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
+- [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
@@ -141,6 +142,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down

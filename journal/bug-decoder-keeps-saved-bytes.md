@@ -20,3 +20,5 @@ Every decoding of the state is now from a copy, whatever its type (`actor/state.
 It costs a copy of the encoded state for each decoding, which is usually two in a read and three in a write. That was within the noise of `BenchmarkServe`; a large state was not measured.
 
 The tester also overwrote a call's body, a message's data, attachments, values and alarms' payloads after handing them over or reading them. None of that changed what was saved or sent.
+
+A second tester ran a decoder that overwrites its input through methods, streams, sockets, alarms and hooks, on a cluster and under the race detector. Nothing was lost.

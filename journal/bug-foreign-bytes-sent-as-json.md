@@ -9,3 +9,5 @@
 **Test.** "bytes from another realm travel as bytes", in `sdk/typescript/test/storable.test.ts`.
 
 **Cost.** None.
+
+**Reviewed by a tester,** who found no other `instanceof` check of bytes in the SDK, and did not try it on a cluster.

@@ -15,3 +15,6 @@
 But a host that stops in good order ends its own session, and that began no wait. When a kind's only TypeScript host got SIGTERM and was started again 0.3 s after its exit, 60 to 84 of 150 destroys skipped their hook, in each of three rounds.
 The wait now begins however a session ends (`home/session.go: endSession`), and none of 450 did. `TestADestroyRunsItsHookAcrossARestartOfItsOnlyHost` failed before.
 So a destroy also waits for up to 3 s after the last host of a kind with the hook has left for good.
+
+A second tester stopped or killed the only host during 100 destroys, in both SDKs, and started it again 0.3 s or 2 s after its exit. No hook was skipped, whether the actors were awake or asleep.
+Some were when the host was away for just over 3 s, as is to be expected. If it never returned, every destroy ended within 3.3 s.

@@ -10,3 +10,5 @@
 **Tests.** The tests of `undefined` and of -0 in `sdk/typescript/test/storable.test.ts`. Go has no initial value that differs from no value, and its JSON keeps the sign of a float.
 
 **Cost.** Each value that is saved is walked once more. A Go host cannot decode a `-0` into an unsigned field, as it cannot any other negative number, and fails the call.
+
+**Attacked by a tester,** on a cluster. Calls that set the state to `undefined` failed and saved nothing, and a -0 in `c.kv` kept its sign through sleep. Nothing was found.

@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/actor"
 	"berth.dev/berth/actor/actortest"
 	"berth.dev/berth/client"
+	"berth.dev/berth/internal/knownbug"
 )
 
 // encodingHook acts while the state is being encoded: after its handler has returned, and before its call ends.
@@ -30,13 +31,14 @@ type hookedState struct {
 
 func TestAWriteIsLateWhileTheStateIsEncoded(t *testing.T) {
 	logged := captureLog(t)
+	var done <-chan struct{}
 	local := actor.NewLocal(func(*actor.Context) (int, error) { return 0, nil })
 	h := actortest.NewHost(actor.Spec[hookedState]{Name: "payer", Methods: actor.Methods[hookedState]{
 		"pay": func(ctx *actor.Context, s *hookedState, _ []byte) ([]byte, error) {
 			s.Calls++
 			ctx.Put("early", nil)
 			ctx.SetAlarm("early", ctx.Now().AddDate(1, 0, 0), nil)
-			done := ctx.Done()
+			done = ctx.Done()
 			s.Hook.Once = func() {
 				if _, ok := ctx.Get("early"); !ok || len(ctx.Alarms()) != 1 {
 					t.Error("the handler's own writes have gone from its view")
@@ -52,11 +54,6 @@ func TestAWriteIsLateWhileTheStateIsEncoded(t *testing.T) {
 				_, callErr := ctx.Call("payer", "other", "get", nil)
 				if emitErr := ctx.Emit(nil); localErr == nil || callErr == nil || emitErr == nil {
 					t.Errorf("a late local, call and part failed with %v, %v and %v", localErr, callErr, emitErr)
-				}
-				select {
-				case <-done:
-				default:
-					t.Error("the context is not done")
 				}
 			}
 			return nil, nil
@@ -76,6 +73,11 @@ func TestAWriteIsLateWhileTheStateIsEncoded(t *testing.T) {
 	a := h.Actor("payer", "k")
 	if _, err := a.Call("pay", nil); err != nil {
 		t.Errorf("a late write failed its call: %v", err)
+	}
+	select {
+	case <-done:
+	default:
+		t.Error("the context is not done")
 	}
 	a.Sleep()
 	if found, err := a.Call("get", nil); string(found) != "1 early early" {
@@ -109,5 +111,70 @@ func TestASendThatIsLateWhileTheStateIsEncodedClosesItsSocket(t *testing.T) {
 				t.Errorf("the socket got %v, and the close code %d", got, code)
 			}
 		})
+	}
+}
+
+// A handler cannot free its reply's buffer with defer, so it may leave that to context.AfterFunc.
+func TestWhatIsFreedWhenTheContextIsDoneHasBeenCopied(t *testing.T) {
+	type state struct {
+		Hook encodingHook
+		Blob []byte
+	}
+	for _, when := range []string{"in the handler", "only afterwards"} {
+		t.Run("the context is used "+when, func(t *testing.T) {
+			h := actortest.NewHost(actor.Spec[state]{Name: "store", Methods: actor.Methods[state]{
+				"put": func(ctx *actor.Context, s *state, body []byte) ([]byte, error) {
+					if when == "in the handler" {
+						ctx.Done()
+					}
+					s.Blob = append([]byte(nil), body...)
+					s.Hook.Once = func() {
+						if ctx.Err() != nil {
+							clear(s.Blob)
+						}
+					}
+					return s.Blob, nil
+				},
+				"get": func(_ *actor.Context, s *state, _ []byte) ([]byte, error) { return s.Blob, nil },
+			}})
+			t.Cleanup(h.Close)
+			for _, method := range []string{"put", "get"} {
+				if reply, err := h.Actor("store", "k").Call(method, []byte("kept")); string(reply) != "kept" {
+					t.Errorf("%s answered %q, %v", method, reply, err)
+				}
+			}
+		})
+	}
+}
+
+// The hook stands for a goroutine that its handler did not wait for. It would do to save both changes, or neither.
+func TestALateChangeWhileTheStateIsEncodedIsNotSavedInPart(t *testing.T) {
+	knownbug.Expect(t, "late-change-is-saved")
+	captureLog(t)
+	type state struct {
+		Hook encodingHook
+		Paid map[string]bool
+	}
+	h := actortest.NewHost(actor.Spec[state]{Name: "payer", Methods: actor.Methods[state]{
+		"pay": func(ctx *actor.Context, s *state, _ []byte) ([]byte, error) {
+			s.Paid = map[string]bool{"bill": false}
+			s.Hook.Once = func() {
+				s.Paid["bill"] = true
+				ctx.Put("payment", nil)
+			}
+			return nil, nil
+		},
+		"check": func(ctx *actor.Context, s *state, _ []byte) ([]byte, error) {
+			if _, ok := ctx.Get("payment"); ok != s.Paid["bill"] {
+				t.Errorf("whether the state was changed is %t, and whether the key was put is %t", s.Paid["bill"], ok)
+			}
+			return nil, nil
+		},
+	}})
+	t.Cleanup(h.Close)
+	a := h.Actor("payer", "k")
+	_, _ = a.Call("pay", nil)
+	if _, err := a.Call("check", nil); err != nil {
+		t.Fatal(err)
 	}
 }

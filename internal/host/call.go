@@ -190,17 +190,10 @@ func present(value []byte) []byte {
 // SleepAfter replaces the kind's idle time for the rest of this generation, if the call succeeds.
 func (c *Call) SleepAfter(idle time.Duration) { c.sleepAfter = max(idle, 1) }
 
-// OnEnd has f called once the handler has returned or been given up on, which may be at once.
+// OnEnd has f called once the handler has finished or been given up on, which may be at once.
+// Return is too early: f may free or change memory that the reply and the typed state have yet to be copied from.
 func (c *Call) OnEnd(f func()) {
-	c.onEnd = f
-	if !c.active() {
-		c.tellOfEnd()
-	}
-}
-
-func (c *Call) tellOfEnd() {
-	if f := c.onEnd; f != nil {
-		c.onEnd = nil
+	if c.onEnd = f; !c.running() {
 		f()
 	}
 }

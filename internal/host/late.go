@@ -20,10 +20,7 @@ func (c *Call) Running() bool { return c.running() }
 
 // Return hears that the handler has returned, ahead of Finish. Its typed state is encoded in between, which may take long.
 // That can still be Put, but what comes through the View is late: it would be saved without the change to the state that goes with it.
-func (c *Call) Return() {
-	c.returned = true
-	c.tellOfEnd()
-}
+func (c *Call) Return() { c.returned = true }
 
 // Returned reports whether the call's handler has returned. One that was given up on may be neither running nor returned.
 func (c *Call) Returned() bool { return c.returned || !c.running() && !c.runaway }

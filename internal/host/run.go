@@ -229,7 +229,9 @@ func (s *Shard) halt(c *Call) {
 	if c.stream != nil {
 		c.stream.wakeWaiters()
 	}
-	c.tellOfEnd()
+	if c.onEnd != nil {
+		c.onEnd()
+	}
 }
 
 // hold keeps a call's result until every write so far is saved.
