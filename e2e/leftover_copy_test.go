@@ -13,6 +13,8 @@ func TestActorsAreHeldThoughAFormerReplicaHasACopy(t *testing.T) {
 	knownBug(t, "leftover-copy-prevents-hold")
 	w := startWith(t, dev.Options{Shards: 1, HostsPerDC: 1, RebuildAfter: 2 * time.Second})
 	former := w.processes("node", usEast)[0]
+	w.add(usEast, "earlier", 1) // or the copy could be from before the shard had served, and count as empty
+	w.ready(former)
 	w.each(w.Kill, former)
 	w.must(w.AddNode(w.ctx, usEast))
 	nodes := w.processes("node", usEast)

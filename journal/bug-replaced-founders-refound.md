@@ -26,9 +26,11 @@ A search for similar mistakes found two more.
 - **A restart before the first word from a peer.** The shard had taken a life by the time that it was shown the loss, and so counted as founded. Its actors were not held.
   The rule now asks whether it has ever served (`hasServed`), and applies whenever the loss shows. Nor does such a shard serve on an operator's word, since it has no actors.
 - **It was a witness until it had been shown its loss.** Two of three datacenters were emptied, one with `--create`, and the third had missed a destroy and a create. The other empty one counted the first answer of the marked one.
-  A destroyed actor came back, and a key got a second ID. Now a peer that has never served is no witness if any datacenter has heard a beat that the peer has not told it (`onlyMarkedAsNew`).
+  A destroyed actor came back, and a key got a second ID. Now a peer that has never served is no witness if a datacenter to which it has told no beat has heard one (`onlyMarkedAsNew`).
   A new cluster's shards still count for each other, or a restart during the first start would leave them waiting for ever (`TestANewClusterOutlivesRestartsBeforeItIsFounded`).
+  A first version compared the beats, which go on rising, and a new cluster with one unmarked datacenter never started (`TestANewClusterStartsThoughOneDatacenterIsNotMarkedAsNew`).
 
+Nothing else showed in first starts with late, paused, restarted or unmarked nodes, in datacenters of one to five, or in a power cut after the removal of a dead founder.
 The same tester found [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md) and [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md), which this fix did not cause.
 
 **Why the simulators missed it.** Both moved replicas, but neither added or removed a node, so every first voter was there to say that its disk was empty.

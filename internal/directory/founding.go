@@ -36,14 +36,19 @@ func (d *Directory) forgetBeatsIfEmpty() {
 }
 
 // onlyMarkedAsNew reports whether a surveyed peer has such disks, though no witness may have reached it yet: they have never served,
-// and some datacenter has heard a beat that they have not told it. If the peer has told it since it answered, its next answer will say so.
+// and a datacenter to which they have told no beat has heard one. If the peer has told it one since, its next answer will say so.
+//
+// It does not compare the beats. Those go on rising, so of two new peers the one that answered first would always seem to have lost some.
 func (d *Directory) onlyMarkedAsNew(p *peer) bool {
 	theirs := p.survey.first.Progress
 	if hasServed(theirs, p.dc) {
 		return false
 	}
-	return p.seat.Beat > theirs.Seats[d.t.DC()].Told || slices.ContainsFunc(d.peers, func(other *peer) bool {
-		return other != p && other.answered() && other.survey.first.Progress.Seats[p.dc].Beat > theirs.Seats[other.dc].Told
+	heardUntold := func(by wire.DC, progress *wire.Progress) bool {
+		return progress.Seats[p.dc].Beat > 0 && theirs.Seats[by].Told == 0
+	}
+	return heardUntold(d.t.DC(), &d.t.Progress) || slices.ContainsFunc(d.peers, func(other *peer) bool {
+		return other != p && other.answered() && heardUntold(other.dc, other.survey.first.Progress)
 	})
 }
 

@@ -96,3 +96,20 @@ func TestANewClusterOutlivesRestartsBeforeItIsFounded(t *testing.T) {
 		})
 	}
 }
+
+// Nobody ran --create in a. b and c cannot be founded without it, and go on telling each other higher beats while it surveys them.
+func TestANewClusterStartsThoughOneDatacenterIsNotMarkedAsNew(t *testing.T) {
+	s := newStage(t, 3)
+	s.leadOn(t, dcB, memory{}, false)
+	s.leadOn(t, dcC, memory{}, false)
+	s.lead(t, dcA, true)
+	s.drops = func(f wire.Frame) bool { return f.From.DC() == dcC && f.To.DC() == dcA } // so that c answers later than b
+	s.run(prologue)
+	s.drops = nil
+	s.run(2 * prologue)
+	for dc, l := range s.leaders {
+		if err := l.Waiting(); err != nil {
+			t.Fatalf("%c %v", names[dc], err)
+		}
+	}
+}
