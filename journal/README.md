@@ -111,7 +111,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy keeps actors from being held for a restore
+- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy kept actors from being held for a restore
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting

@@ -15,7 +15,11 @@ import (
 // A loss is named by its datacenter and a life: the first that is not lost, or the one that began with nothing. Lives only rise,
 // so a release of the lives so far covers no later loss.
 //
-// An operator may also set a hold by hand, which covers the actors that a loss has left with older state.
+// A shard that has lost all of its disks does not come back with nothing if a node that it has moved from still has a copy. That node
+// need not know of the move, so its copy looks like a voter's beside two empty disks. Such a loss holds its actors in the same way,
+// even those that have older state.
+//
+// An operator may also set a hold by hand, which covers the actors that any loss has left with older state.
 const holdKey = "/hold"
 
 // Holds says which actors wait for a restore, as of one moment. It may be used aside.
@@ -23,14 +27,22 @@ type Holds struct {
 	// Decided is the last decision on holds and releases, or nil.
 	Decided *wire.Binding
 
-	here      wire.DC
-	firstLife []uint32
-	emptiedIn uint32
+	here       wire.DC
+	firstLife  []uint32
+	emptiedIn  uint32 // the last life that began after the loss of all of the shard's disks
+	leftoverIn uint32 // the last of those that began from a copy
 }
 
 // Holds returns those that are in force.
 func (d *Directory) Holds() Holds {
-	return Holds{Decided: d.hold, here: d.t.DC(), firstLife: slices.Clone(d.firstLife), emptiedIn: d.t.Progress.EmptyUntilLife}
+	return Holds{
+		Decided: d.hold, here: d.t.DC(), firstLife: slices.Clone(d.firstLife),
+		emptiedIn: d.emptiedIn(), leftoverIn: d.t.Progress.LeftoverUntilLife,
+	}
+}
+
+func (d *Directory) emptiedIn() uint32 {
+	return max(d.t.Progress.EmptyUntilLife, d.t.Progress.LeftoverUntilLife)
 }
 
 // Orphan reports whether an actor's home has been declared lost.
@@ -58,9 +70,17 @@ func (h Holds) Unreleased(b *wire.Binding) bool { return !h.Decided.Releases(h.L
 // Cover reports whether an actor that has lost its state must not start afresh.
 func (h Holds) Cover(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Unreleased(b) }
 
+// Leftover reports whether an actor may have been left with a former replica's state, by a loss that is not released.
+func (h Holds) Leftover(b *wire.Binding) bool {
+	return (b.Leftover || b.Home == h.here && b.HomeLife < h.leftoverIn) && h.Unreleased(b)
+}
+
+// CoverOlder reports whether an actor must not go on with the older state that a loss has left it.
+func (h Holds) CoverOlder(b *wire.Binding) bool { return h.Decided.GetHolds() || h.Leftover(b) }
+
 // Holding reports whether there is a hold that an operator has yet to release.
 func (d *Directory) Holding() bool {
-	emptiedIn := d.t.Progress.EmptyUntilLife
+	emptiedIn := d.emptiedIn()
 	return d.hold.GetHolds() || !d.hold.Releases(d.firstLife) || emptiedIn > 0 && !d.hold.Releases(wire.WithLife(nil, d.t.DC(), emptiedIn))
 }
 

@@ -265,7 +265,7 @@ func (r *bundleReader) add(b *wire.Binding) {
 	read.readPart(0)
 	state := read.state
 	switch {
-	case state.Entries != nil && r.holds.Decided.GetHolds() && (loss != nil || untoldOfLoss(state, &read.note)):
+	case state.Entries != nil && r.holds.CoverOlder(b) && (loss != nil || untoldOfLoss(state, &read.note)):
 		read.cursor.Close()
 		r.omitIf(true, b)
 	case state.More && r.count() > 0:

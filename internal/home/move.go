@@ -158,7 +158,7 @@ func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
 	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
 	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
 	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Losses(c.Binding)
-	moved.SecondCopies = out.secondCopies
+	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
 	moved.NoteDeparture(h.t.DC(), h.t.Wall())
 	h.propose(c, moved)
 }

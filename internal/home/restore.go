@@ -296,7 +296,7 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 		return false
 	}
 	holds := h.dir.Holds()
-	return holds.Cover(b) && h.blank(b) || holds.Decided.GetHolds() && h.leftByLoss(b)
+	return holds.Cover(b) && h.blank(b) || holds.CoverOlder(b) && h.leftByLoss(b)
 }
 
 func (h *Home) errHeld(b *wire.Binding) *wire.Error {

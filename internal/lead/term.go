@@ -69,6 +69,8 @@ type Config struct {
 	LostEpochEnd uint64
 	// Incomplete says that the store went on from disks that may lack commits, though none need be an old copy.
 	Incomplete bool
+	// MayHaveMoved says that the datacenter has had more nodes than a shard has replicas, so that a disk may be a former replica's.
+	MayHaveMoved bool
 	// Epoch changes whenever the store starts the shard again from disks that nobody can vouch for.
 	Epoch uint64
 	// Reader must show nothing that a later term wrote: see kv.TermReader.

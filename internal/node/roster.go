@@ -33,6 +33,9 @@ type roster struct {
 // nodes returns the cluster with the nodes that it has now.
 func (n *node) nodes() *cluster.Cluster { return n.roster.current.Load() }
 
+// shardsMayHaveMoved counts removed nodes too, since an operator may remove those that were lost before their shards go on.
+func (n *node) shardsMayHaveMoved() bool { return len(n.Neighbours()) > 3 }
+
 func (n *node) name(node wire.Addr) string {
 	if c := n.nodes(); c.Has(node) {
 		return c.Node(node).Name

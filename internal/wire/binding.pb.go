@@ -61,6 +61,8 @@ type Binding struct {
 	// By datacenter: the life at which the actor lost all of its state in that earlier home, or 0.
 	// Until those losses are released, it may not start afresh. See internal/directory/hold.go.
 	LostLives []uint32 `protobuf:"varint,113,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
+	// One of those losses may have left it a former replica's state, with which it may not go on either.
+	Leftover bool `protobuf:"varint,116,opt,name=leftover,proto3" json:"leftover,omitempty"`
 	// Only under a namespace's key, which no actor can have.
 	Namespace *Namespace `protobuf:"bytes,70,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The highest of any host that the actor was placed on in its earlier homes.
@@ -215,6 +217,13 @@ func (x *Binding) GetLostLives() []uint32 {
 		return x.LostLives
 	}
 	return nil
+}
+
+func (x *Binding) GetLeftover() bool {
+	if x != nil {
+		return x.Leftover
+	}
+	return false
 }
 
 func (x *Binding) GetNamespace() *Namespace {
@@ -412,7 +421,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\x86\x05\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xa2\x05\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -434,7 +443,8 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\fafresh_lives\x18r \x03(\rR\vafreshLives\x12\x1b\n" +
 	"\tafresh_in\x18s \x01(\rR\bafreshIn\x12\x1d\n" +
 	"\n" +
-	"lost_lives\x18q \x03(\rR\tlostLives\x121\n" +
+	"lost_lives\x18q \x03(\rR\tlostLives\x12\x1a\n" +
+	"\bleftover\x18t \x01(\bR\bleftover\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +

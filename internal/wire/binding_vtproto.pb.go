@@ -36,6 +36,7 @@ func (m *Binding) CloneVT() *Binding {
 	r.HomeLife = m.HomeLife
 	r.Holds = m.Holds
 	r.AfreshIn = m.AfreshIn
+	r.Leftover = m.Leftover
 	r.Namespace = m.Namespace.CloneVT()
 	r.HostVersion = m.HostVersion
 	if rhs := m.Moves; rhs != nil {
@@ -200,6 +201,18 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
+	}
+	if m.Leftover {
+		i--
+		if m.Leftover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.AfreshIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfreshIn))
@@ -616,6 +629,9 @@ func (m *Binding) SizeVT() (n int) {
 	}
 	if m.AfreshIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfreshIn))
+	}
+	if m.Leftover {
+		n += 3
 	}
 	if len(m.Destroys) > 0 {
 		for _, e := range m.Destroys {
@@ -1388,6 +1404,26 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leftover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leftover = bool(v != 0)
 		case 147:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Destroys", wireType)

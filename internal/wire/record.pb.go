@@ -882,6 +882,8 @@ type Progress struct {
 	Founded bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
 	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
+	// The last life that began with a loss, from what may have been only a former replica's copy. 0 if none has.
+	LeftoverUntilLife uint32 `protobuf:"varint,124,opt,name=leftover_until_life,json=leftoverUntilLife,proto3" json:"leftover_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
 	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1089,6 +1091,13 @@ func (x *Progress) GetFounded() bool {
 func (x *Progress) GetEmptyUntilLife() uint32 {
 	if x != nil {
 		return x.EmptyUntilLife
+	}
+	return 0
+}
+
+func (x *Progress) GetLeftoverUntilLife() uint32 {
+	if x != nil {
+		return x.LeftoverUntilLife
 	}
 	return 0
 }
@@ -1574,7 +1583,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\x87\a\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xb7\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1601,7 +1610,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x13missing_latest_life\x18/ \x01(\rR\x11missingLatestLife\x12*\n" +
 	"\arejoins\x180 \x03(\v2\x10.berth.v1.RejoinR\arejoins\x12\x18\n" +
 	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
-	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12!\n" +
+	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12.\n" +
+	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
 	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +

@@ -257,6 +257,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.MissingLatestLife = m.MissingLatestLife
 	r.Founded = m.Founded
 	r.EmptyUntilLife = m.EmptyUntilLife
+	r.LeftoverUntilLife = m.LeftoverUntilLife
 	r.LongHorizon = m.LongHorizon
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
@@ -1137,6 +1138,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeftoverUntilLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftoverUntilLife))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.EmptyUntilLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyUntilLife))
@@ -2064,6 +2072,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.EmptyUntilLife != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyUntilLife))
+	}
+	if m.LeftoverUntilLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftoverUntilLife))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4582,6 +4593,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EmptyUntilLife |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftoverUntilLife", wireType)
+			}
+			m.LeftoverUntilLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftoverUntilLife |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
