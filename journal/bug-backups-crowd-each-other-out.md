@@ -25,3 +25,5 @@ The cost is that abandoned readings keep their places until they expire, so afte
 A tester ran backups of two actors of 12 MB against real nodes. Twelve at 4 MB/s all finished and verified, four of them after waiting. Of nine at 0.3 MB/s, eight finished, and the ninth failed after 30 s as `overloaded` and left no file.
 The change to `backUpSideBySide` was checked independently. It catches a leader that drops a reading under way, keeps finished ones, or never drops abandoned ones.
 But since a backup may now wait, it passed a leader with room for only four. `TestManyBackupsOfOneLargeActorAllFinish` now also requires that at most two of its ten wait.
+
+No test saw whether a reading that is in use outlasts the limit on idle ones. `TestASlowBackupKeepsItsPlaceInALargeActor` now does. A tester of backups checked that the bound on waiting backups only adds to what its test required.

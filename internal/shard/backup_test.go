@@ -279,6 +279,22 @@ func TestAbandonedReadingsDoNotCrowdBackupsOut(t *testing.T) {
 	backUpSideBySide(s, 3)
 }
 
+// A leader drops a reading that nobody has asked for in a while, and this one is asked for again and again.
+func TestASlowBackupKeepsItsPlaceInALargeActor(t *testing.T) {
+	s := newBackupStage(t)
+	reading := s.ask(0, new(wire.Backup)).(*wire.BackedUp).Reading
+	for began := s.now; s.now-began < 3*wire.MaxTimeout; {
+		s.run(wire.MaxTimeout / 2)
+		if got := s.ask(0, &wire.Backup{Reading: reading, Part: 1}).(*wire.BackedUp).Reading; got == 0 || got != reading {
+			t.Fatalf("lost its place: a reading that was in use was dropped after %v", s.now-began)
+		}
+	}
+	s.run(2*wire.MaxTimeout + time.Second)
+	if s.ask(0, &wire.Backup{Reading: reading, Part: 1}).(*wire.BackedUp).Reading == reading {
+		t.Fatal("a reading that was abandoned is still open")
+	}
+}
+
 // backUpSideBySide returns how many of the backups had to wait for a place.
 func backUpSideBySide(s *backupStage, backups int) int {
 	var takers []*backup.Taker
