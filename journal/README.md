@@ -227,6 +227,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [resent-read-writes-later](bug-resent-read-writes-later.md): A browser's second copy of a call was answered, and its first could then write
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
+- [restore-frees-newer-file](bug-restore-frees-newer-file.md): After a restore from an older file, a scheduled backup replaced the newer one
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
 - [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time

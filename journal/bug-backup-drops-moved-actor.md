@@ -20,3 +20,6 @@ Dropping the older rule, that a backup is not whole if it lacks a held actor whi
 While a datacenter does not answer, the backups of those whose files have its actors fail, and each leaves one more file. `Backup` and `Location` have new fields. The file's format is the same.
 
 **Limits.** The command cannot see other datacenters' files. An actor that is intact in its new home leaves the old home's file after a round, whether or not the new home has been backed up.
+
+**Attacked.** A tester of backups ran scheduled backups on separate processes through some 50 losses: old disks, empty disks, and datacenters that were declared lost and replaced, with moves and releases in between. No backup failed after a release.
+Nor did any of 114 under constant moves, destroys and power cuts. One hole was found, and is fixed: [restore-frees-newer-file](bug-restore-frees-newer-file.md).

@@ -14,3 +14,5 @@ A plain restore of the file with the bad write did the same with no loss at all.
 **Cost.** To undo an overwrite takes another.
 
 **Limits.** That time is the node's, and a backup's is the operator's. A backup that precedes the overwrite by less than the operator's clock is ahead passes for newer.
+
+**Attacked.** A tester of backups followed an overwrite with a move, empty disks, a salvage, and disks that went back to before it and to after it, on separate processes. The discarded state never came back, in either order of the files.

@@ -14,3 +14,6 @@ It also holds if the actor has yet to be marked for a late loss of an earlier ho
 **Cost.** None.
 
 **Limits.** A shard lists 16 losses, and then merges the oldest two. An actor that has slept through more is dated by the later of those. The restore names it as `newer:`, and `--overwrite` restores it.
+
+**Attacked.** A tester of backups had actors sleep, read, write and move between two losses, on separate processes, and restored files from before, between and after them. Each actor ended with its newest state.
+A sleeper still counts as `newer:` if the first loss was [not witnessed](bug-unwitnessed-rollback.md), or was found only after a false vouch. Both need [`--overwrite`](../docs/operations.md#writes-that-were-set-aside).

@@ -58,7 +58,7 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 			return false
 		}
 		note := h.restoration(b)
-		return !unchanged(note) || holds.Decided.Releases(note.LostLives)
+		return !unchanged(note) || holds.Decided.Releases(livesToAccept(note))
 	}
 	lives := wire.MergeLives(holds.Losses(b), livesOfLosses(h.losses, b))
 	lives = wire.MergeLives(lives, livesOfStays(b))

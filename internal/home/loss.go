@@ -202,12 +202,20 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: livesOfLosses(h.losses, b)}
 	if was := h.restoration(b); unchanged(was) { // it is as old as it was
 		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(mark, was.AsOf), was.Afresh
-		note.LostLives = wire.MergeLives(note.LostLives, was.LostLives)
+		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
 	}
 	h.t.Put(lead.States, restorationKey(b), note)
 	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
 	h.t.Erase(lead.States, prefix+string(wire.ConnectionPrefix), prefix+string(wire.ConnectionPrefix+1))
 	h.outboxes.Erase(b)
+}
+
+// livesToAccept names the losses whose release accepts an actor's state. Restored state needs none.
+func livesToAccept(note *wire.Restoration) []uint32 {
+	if note.Token != 0 {
+		return nil
+	}
+	return note.LostLives
 }
 
 // livesOfLosses names the losses that affect an actor, as a release does.

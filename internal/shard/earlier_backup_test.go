@@ -84,6 +84,39 @@ func TestAFileIsKeptForAnActorThatHasMovedAndLostItsState(t *testing.T) {
 	}
 }
 
+// The actor is no longer where the loss was, and is not empty either.
+func TestAFileIsKeptForAnActorThatWasRestoredFromAnOlderOne(t *testing.T) {
+	t.Parallel()
+	for name, movesFirst := range map[string]bool{"it is restored and moves": false, "it moves and is restored": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.run(time.Second)
+			older := s.homeBackUp()
+			s.write(s.call(dcA), 2, 1)
+			file := s.fileOfA()
+			if s.loseMoveToB(); movesFirst {
+				s.moveTo(dcC)
+			}
+			if got := s.homeRestore(older, 1, 4*savedPages); got != wire.Verdict_RESTORED {
+				t.Fatal(got)
+			}
+			if !movesFirst {
+				s.moveTo(dcC)
+			}
+			if !s.keeps(file, 0) || !s.keeps(file, time.Hour) {
+				t.Fatal("lost state: a backup may replace the only file that has it")
+			}
+			if s.keeps(s.fileOfA(), 0) {
+				t.Fatal("a file from after the loss is kept")
+			}
+			if s.hold(false); s.keeps(file, 0) || s.keeps(file, time.Hour) {
+				t.Fatal("a file is kept after the release")
+			}
+		})
+	}
+}
+
 func TestAFileIsKeptWhileTheHomeOfOneOfItsActorsDoesNotAnswer(t *testing.T) {
 	s := newBackupStage(t)
 	s.moveTo(dcB)

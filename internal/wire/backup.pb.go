@@ -1209,6 +1209,7 @@ type Restoration struct {
 	// The actor was left with nothing, and has started afresh.
 	Afresh bool `protobuf:"varint,44,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	// By datacenter: the life in which the losses were found that left the state. Their release accepts it.
+	// Of restored state: the losses that came before. Until their release, other backups of the actor are kept.
 	LostLives []uint32 `protobuf:"varint,45,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
 	// A host has been told that an operator accepts the state.
 	Accepted      bool `protobuf:"varint,46,opt,name=accepted,proto3" json:"accepted,omitempty"`
