@@ -101,14 +101,17 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
+- [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
 - [full-disk-leaves-doubt](bug-full-disk-leaves-doubt.md): A refusal for a full disk could leave its call in doubt
 - [handshake-flood-shuts-out-newcomers](bug-handshake-flood-shuts-out-newcomers.md): A flood of handshakes shuts out newcomers that have its address
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
 - [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep memory
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
+- [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
+- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy keeps actors from being held for a restore
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -141,6 +144,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
@@ -159,6 +163,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
+- [fence-sends-create-away](bug-fence-sends-create-away.md): A client with nodes in two datacenters could not pass either's fence
 - [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
@@ -217,6 +222,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
+- [repeat-refused-before-receipt](bug-repeat-refused-before-receipt.md): A repeat of a saved call was refused before its receipt was looked for
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
 - [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
 - [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads made some fail
@@ -224,8 +230,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
+- [reschedule-told-no](bug-reschedule-told-no.md): A reschedule that had stopped its actor was told "no"
 - [resent-read-writes-later](bug-resent-read-writes-later.md): A browser's second copy of a call was answered, and its first could then write
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
+- [resent-stream-loses-parts](bug-resent-stream-loses-parts.md): A stream that a browser sent twice failed for good
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
 - [restore-frees-newer-file](bug-restore-frees-newer-file.md): After a restore from an older file, a scheduled backup replaced the newer one
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
@@ -242,8 +250,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
+- [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
+- [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
