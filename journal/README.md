@@ -111,7 +111,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy kept actors from being held for a restore
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -187,6 +186,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-loss-skips-close-hook](bug-late-loss-skips-close-hook.md): A late loss left a connection that was never closed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
+- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy kept actors from being held for a restore
 - [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
 - [local-holds-another](bug-local-holds-another.md): A local that held another kept a failed call's changes
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
