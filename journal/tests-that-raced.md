@@ -84,6 +84,14 @@ These were checked independently, against the tests as they were.
 
 The later changes were checked independently too, by reading, and no assertion, limit or seed was lost: the waits in `readiness_test.go` and `full_linux_test.go` each pass over one documented answer, and fail if it lasts; the replaced machine's test and the control of `TestOneNamespaceCannotHoldUpAnothersLateAlarms` are stricter; `wantSetAside` now checks the other shards' copies that it had skipped; `TestARunningHostGetsItsMethodsListedOnceThereIsRoom` demands one exact error, as before; and `hostOfAll` and `linkNew` repeat only a preparation, so they no longer notice a host that is dropped, or a new process that is turned down, two or three times.
 
+## Two processes of one node
+
+`TestANameThatLeadsToTwoMachinesLinksOnlyOne` failed once or twice in a hundred runs on a busy machine, with "the old process keeps its link". The test was wrong.
+News of the old process had displaced the new one just after its link was made, and before the other neighbour had heard of it. Only one of the two was then linked, which is what is required, but the test took it for granted that the old one loses.
+`linkNew` now starts the new machine again in that case too, at most three times as before. The test still fails if news of another process is ignored, or only closes a link.
+
+The same runs showed a second cause, three times in 600: another process was given a port between its reservation and the node's start. `reservePort` now holds it. With both changes, 927 of 927 runs passed.
+
 ## What was left
 
 - `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.

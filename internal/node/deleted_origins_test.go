@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -22,9 +21,9 @@ func diskWithOrigins(t *testing.T) *cluster.Config {
 			t.Fatal(err)
 		}
 	}
-	frames, err := net.Listen("tcp", "127.0.0.1:0")
+	frames, err := reservePort(t)
 	must(err)
-	web, err := net.Listen("tcp", "127.0.0.1:0")
+	web, err := reservePort(t)
 	must(err)
 	only := provision.PlannedNode{Address: frames.Addr().String(), HTTP: web.Addr().String()}
 	plan := provision.Plan{Shards: 1, Datacenters: []provision.PlannedDatacenter{

@@ -68,7 +68,7 @@ func startNodes(f *testing.F) func(wire.Hello_Role) (*transport.Conn, error) {
 	plan, dir := provision.Plan{Shards: 1}, filepath.Join(f.TempDir(), "cluster")
 	var reserved []net.Listener
 	reserve := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := reservePort(f)
 		must(err)
 		reserved = append(reserved, l)
 		return l.Addr().String()

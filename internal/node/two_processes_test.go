@@ -105,8 +105,9 @@ func (n *thirdNode) linksMade(ends linkEnds) *atomic.Int64 {
 	return count.(*atomic.Int64)
 }
 
-// linkNew is link for the new machine. The neighbour's news of the old process may arrive just after it has found the new
-// one, which is then displaced before it has a link. So the new machine starts again if it is turned down, as a real one does.
+// linkNew is link for the new machine, and returns once that has cost the old process its link, if it ever does.
+// The neighbour's news of the old process may arrive just after it has found the new one, which is then displaced before anyone
+// has heard of it. The old one rightly keeps its link then. So the new machine starts again if it is turned down, as a real one does.
 func (n *thirdNode) linkNew(neighbour int) linkEnds {
 	n.t.Helper()
 	const lateNews = 3 // one for the old process's link, and one for each connection between the neighbours
@@ -116,14 +117,16 @@ func (n *thirdNode) linkNew(neighbour int) linkEnds {
 			conn.(*transport.Conn).Close()
 		}
 		dials, made := n.dialled[neighbour].Load(), n.linksMade(ends)
-		if !soon(func() bool { return made.Load() > 0 || n.dialled[neighbour].Load() >= dials+2 }) {
+		won := func() bool { return made.Load() > 0 && (!n.linked(0, oldProcess) || n.opened[0].Load() > 1) }
+		turnedDown := func() bool { return n.dialled[neighbour].Load() >= dials+2 && !n.linked(neighbour, process) }
+		if !soon(func() bool { return won() || turnedDown() }) {
 			break
 		}
-		if made.Load() > 0 {
+		if won() {
 			return ends
 		}
 	}
-	n.t.Fatalf("neighbour %d makes no link with the new machine", neighbour)
+	n.t.Fatalf("neighbour %d makes no link with the new machine, or the old process keeps its link", neighbour)
 	return linkEnds{}
 }
 
@@ -183,6 +186,23 @@ func TestADisplacedProcessStartsAgain(t *testing.T) {
 	}
 }
 
+// reservePort listens at a free port. A connection to it stays open until the test ends, so once the listener is closed a node
+// can listen there, but the system gives the port to no other process meanwhile.
+func reservePort(t testing.TB) (net.Listener, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	for _, open := range []func() (net.Conn, error){func() (net.Conn, error) { return net.Dial("tcp", l.Addr().String()) }, l.Accept} {
+		conn, err := open()
+		if err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	return l, nil
+}
+
 // startTwoOfThree runs two nodes of a datacenter. It returns the third's configuration, and a listener at its address.
 func startTwoOfThree(t *testing.T) (*cluster.Config, net.Listener) {
 	must := func(err error) {
@@ -192,7 +212,7 @@ func startTwoOfThree(t *testing.T) (*cluster.Config, net.Listener) {
 	}
 	var reserved []net.Listener
 	reserve := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := reservePort(t)
 		must(err)
 		context.AfterFunc(t.Context(), func() { _ = l.Close() })
 		reserved = append(reserved, l)
