@@ -144,6 +144,11 @@ func (s *socket) awaitAnswer() (own *wire.Post, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
+		if s.unhandled == 0 && !s.closed {
+			// The client is no longer pinged. Nothing else would end a socket whose close
+			// is never finished, or whose host has skipped a message and posts no close.
+			s.hangUp.Reset(patience)
+		}
 		switch {
 		case s.disconnected:
 			return nil, net.ErrClosed

@@ -27,6 +27,28 @@ func (a *slowActor) Connect(req *wire.Request, query string, client sockets.Clie
 	return a.doorman.Connect(req, query, client)
 }
 
+// hear opens a socket, and sends frames on it. Its result is all that the node sends, once that has hung up.
+func (a *slowActor) hear(t *testing.T, frames ...[]byte) <-chan []byte {
+	way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: SocketHandler(a), hijacked: make(chan struct{})}
+	conn, _, err := websocket.Dial(t.Context(), "ws://localhost"+actors+"k/connect", &websocket.DialOptions{ //nolint:bodyclose // there is none
+		HTTPClient: &http.Client{Transport: way},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.CloseNow() })
+	answer := make(chan []byte, 1)
+	go func() {
+		all, _ := io.ReadAll(way.client)
+		answer <- all
+	}()
+	if _, err := way.client.Write(bytes.Join(frames, nil)); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Wait()
+	return answer
+}
+
 // clientFrame has a payload that looks like close frames.
 func clientFrame(opcode byte, size int) []byte {
 	frame := []byte{finalBit | opcode}
@@ -59,24 +81,7 @@ func TestACloseIsEchoedOnlyOnceItsMessagesAreHandled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				a := &slowActor{doorman: make(doorman, 4)}
-				way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: SocketHandler(a), hijacked: make(chan struct{})}
-				conn, _, err := websocket.Dial(t.Context(), "ws://localhost"+actors+"k/connect", &websocket.DialOptions{ //nolint:bodyclose // there is none
-					HTTPClient: &http.Client{Transport: way},
-				})
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer func() { _ = conn.CloseNow() }()
-				answer := make(chan []byte, 1)
-				go func() {
-					all, _ := io.ReadAll(way.client)
-					answer <- all
-				}()
-				message := clientFrame(2, 1)
-				if _, err := way.client.Write(bytes.Join([][]byte{message, message, closeFrame(&wire.Post{Code: 1000})}, nil)); err != nil {
-					t.Fatal(err)
-				}
-				synctest.Wait()
+				answer := a.hear(t, clientFrame(2, 1), clientFrame(2, 1), closeFrame(&wire.Post{Code: 1000}))
 				a.client.Handled(1)
 				if time.Sleep(2 * (pingEvery + patience)); len(answer) > 0 {
 					t.Fatalf("the close was answered with %x while a message was waiting", <-answer)
@@ -84,6 +89,36 @@ func TestACloseIsEchoedOnlyOnceItsMessagesAreHandled(t *testing.T) {
 				c.then(a.client)
 				if got := <-answer; len(got) < 4 || got[0] != finalBit|opcodeClose || binary.BigEndian.Uint16(got[2:]) != c.want {
 					t.Fatalf("the answer is %x; want a close with %d", got, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver(t *testing.T) {
+	whole := closeFrame(&wire.Post{Code: 1000})
+	for name, c := range map[string]struct {
+		close   []byte
+		skipped bool
+	}{
+		"the rest of it never comes":                {close: whole[:1]},
+		"a host skips a message and posts no close": {close: whole, skipped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := &slowActor{doorman: make(doorman, 4)}
+				answer := a.hear(t, clientFrame(2, 1), c.close)
+				if c.skipped {
+					a.client.Skipped()
+				}
+				a.client.Handled(1)
+				select {
+				case got := <-answer:
+					if len(got) > 0 {
+						t.Fatalf("the close was answered with %x", got)
+					}
+				case <-time.After(2 * (pingEvery + patience)):
+					t.Fatal("the socket is still open")
 				}
 			})
 		})
