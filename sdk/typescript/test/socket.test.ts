@@ -10,7 +10,7 @@ function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}
     host: string;
     onopen?: () => void;
     onmessage?: (event: { data: string }) => void;
-    onclose?: (close: { code: number; reason: string }) => void;
+    onclose?: (close: { code: number; reason: string; wasClean?: boolean }) => void;
   }[] = [];
   const messages: unknown[] = [];
   const own = Object.getOwnPropertyDescriptor(globalThis, "WebSocket") ?? { value: undefined };
@@ -89,6 +89,16 @@ test("a socket with no heartbeat waits for as long as its connection does", asyn
   attempts[0]?.onopen?.();
   attempts[0]?.onmessage?.({ data: "\0" });
   deepEqual([await pass(20_000), messages], [1, ["\0"]]);
+});
+
+test("a connection that breaks during a close is not taken for its answer, though its code is 1005", async (t) => {
+  const { attempts, pass, socket } = connecting(t, false);
+  await pass(0);
+  attempts[0]?.onopen?.();
+  socket.send("edit");
+  socket.close();
+  attempts[0]?.onclose?.({ code: 1005, reason: "", wasClean: false });
+  equal((await socket.closed).code, 1006);
 });
 
 for (const code of [1000, 1012]) {

@@ -72,7 +72,7 @@ interface Raw {
   readonly bufferedAmount: number;
   onopen: (() => void) | null;
   onmessage: ((event: { data: string | ArrayBuffer }) => void) | null;
-  onclose: ((event: SocketClose) => void) | null;
+  onclose: ((event: SocketClose & { readonly wasClean: boolean }) => void) | null;
   onerror: (() => void) | null;
   send(message: Message): void;
   close(code?: number, reason?: string): void;
@@ -255,6 +255,8 @@ export class Socket {
         };
         raw.onmessage = wait; // a node that still sends heartbeats is waiting for an actor that is behind
         raw.onclose = (event) => {
+          // Node.js 22.0 reports a connection that breaks after a close as if an empty answer had come.
+          if (event.code === 1005 && !event.wasClean) return finish({ code: 1006, reason: "" });
           this.#unconfirmed = ![1000, 1005, signal.reason.code].includes(event.code);
           finish(this.#unconfirmed ? event : signal.reason);
         };
