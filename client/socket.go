@@ -140,7 +140,8 @@ func (s *Socket) read(ctx context.Context) (Message, error) {
 	if err == nil {
 		return Message{Data: data, Text: kind == websocket.MessageText}, nil
 	}
-	s.ended()
+	// The library may leave the connection open when ctx ends, even within a message, whose rest would then be read as frames.
+	s.hangUp()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end = cmp.Or(s.end, err)

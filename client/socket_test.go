@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -78,5 +79,33 @@ func TestCloseWaitsForTheNodesAnswerAndReportsIt(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAReceiveWhoseContextEndsClosesItsSocket(t *testing.T) {
+	d := newDatacenter(t, 1, exists)
+	d.door = func(k knock) {
+		conn, err := websocket.Accept(k.w, k.Request, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.CloseNow() }()
+		_ = conn.Write(t.Context(), websocket.MessageText, []byte("one"))
+		_, _, _ = conn.Read(t.Context())
+	}
+	ref := counter(d.dial(t))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 64 { // where the library notices the context is a matter of chance
+		socket, err := ref.Connect(t.Context(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := socket.Receive(ended); err != nil {
+			if m, err := socket.Receive(t.Context()); err == nil {
+				t.Fatalf("the socket is still open, and gave %q", m.Data)
+			}
+		}
+		_ = socket.Close() // it has closed already, unless the message was quick
 	}
 }

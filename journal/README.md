@@ -249,6 +249,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
+- [receive-leaves-socket-open](bug-receive-leaves-socket-open.md): A Go socket read a message's bytes as frames after a `Receive` timed out
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
