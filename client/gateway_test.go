@@ -74,7 +74,7 @@ func newDatacenter(t testing.TB, nodes int, serve func(arrival)) *datacenter {
 					return
 				}
 				_ = conn.Run(func(f wire.Frame) {
-					if _, refreshes := f.Body.(*wire.Refresh); refreshes {
+					if _, refreshes := f.Body.(*wire.Refresh); refreshes && d.config.Token != nil {
 						return
 					}
 					a := arrival{f.Body.(*wire.Request), i, f.Shard, conn, &l.frozen}

@@ -14,4 +14,8 @@ Leaving the SDK's own keys unscoped lost. The SDKs also retry under keys that th
 
 **Tests.** `TestARequestInDoubtIsNotRepeatedUnderAnotherSubjectsKeys`, `TestAClientKnowsWhichTokensShareKeys` and `token-scope.test.ts`. The mutant is `client_repeats_under_another_subject`.
 
+**Attacked** by another tester of the clients, who found nothing. In the first case, in both SDKs, the count now exceeds the successes by the 20 calls that failed in doubt.
+With tokens that went round three scopes behind a proxy that cut answers, none of 12,000 TypeScript calls was saved twice, framed or over HTTP. A browser was not tried.
+The Go tests' fake gateway had come to ignore every `Refresh`. It now does so only in a test that gives its client tokens.
+
 **Cost.** The calls and changes that are in flight at such a change of token now fail in doubt. A token that keeps its subject, and stays narrowed or not, costs nothing.

@@ -15,11 +15,20 @@ Both hosts now reply to a skipped message with an `Error`, as they did to one th
 Go's `Close` writes the close itself, reads until the answer, and returns nil only for 1000. It gives up, with 1006, after two minutes or when the node has been silent for six seconds.
 The TypeScript client waits while it hears from the node, and reports 1006 after 10 s of silence. The package `ws` ends the wait after 30 s, and a browser shows no messages after a close.
 
-If the actor itself closes the socket with 1000, a client that is closing cannot tell that from the echo. The actor has then chosen to take no more.
+If the actor itself closes the socket with 1000, or with the code that the client gave, a client that is closing cannot tell that from the echo. The actor has then chosen to take no more.
 
 **Tests.** `TestACloseIsEchoedOnlyOnceItsMessagesAreHandled`, `TestACloseIsFoundHoweverItsConnectionIsRead`, `TestAMessageThatTookNoEffectDoesNotPassForHandled`, `TestTheReplyToASkippedMessageIsNotEmpty`
 and `TestCloseWaitsForTheNodesAnswerAndReportsIt`. In TypeScript, "a close waits while its node sends heartbeats" and "the reply to a skipped message is not empty".
 The simulator now fails if a message that took no effect passes for handled.
+
+**Attacked** by another tester of the clients, on real processes with both hosts. About 3,700 closes in Go raced `Send` and `Receive` under the race detector, most while nodes were restarted, killed and paused, and none returned nil falsely.
+Frames sent a byte at a time, fragments, bad closes, resets, a destroy, a move and a reschedule gave no false echo, nor did Chromium, and a node still restarted in under a second. Three things broke, and are fixed:
+
+- A client that sent only the first byte of a close was never pinged again, and its socket was still open after 140 s. So would one be whose host skips a message and posts no close.
+  Once nothing is unhandled, a close now has 30 s to end (`TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver`).
+- Node.js 22.0 reports 1005 for a connection that breaks after a close, which the TypeScript client took for the echo: it reported 1000 with none of five messages handled.
+  It now needs `wasClean` as well ("a connection that breaks during a close is not taken for its answer").
+- [A `Receive` whose context ended could leave its socket open](bug-receive-leaves-socket-open.md), which is older than this fix.
 
 **Cost.** A close takes as long as the actor needs for what was sent, and holds its connection for that time. A client that stops waiting sees 1006, though its messages may all be handled.
 A token cannot be refreshed after the close has been sent, so one that expires during the wait ends it with 4401. The host protocol has one more reply.
