@@ -217,6 +217,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [read-blocks-restore](bug-read-blocks-restore.md): One read made an actor's backup unrestorable
 - [read-erases-fields](bug-read-erases-fields.md): In Go, a read erased the fields that its program did not know
 - [ready-before-catching-up](bug-ready-before-catching-up.md): A node that had been full said that it was ready before it had caught up
+- [receive-leaves-socket-open](bug-receive-leaves-socket-open.md): A Go socket read a message's bytes as frames after a `Receive` timed out
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
@@ -253,7 +254,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
-- [receive-leaves-socket-open](bug-receive-leaves-socket-open.md): A Go socket read a message's bytes as frames after a `Receive` timed out
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
