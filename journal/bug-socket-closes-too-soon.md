@@ -25,7 +25,7 @@ The simulator now fails if a message that took no effect passes for handled.
 Frames sent a byte at a time, fragments, bad closes, resets, a destroy, a move and a reschedule gave no false echo, nor did Chromium, and a node still restarted in under a second. Three things broke, and are fixed:
 
 - A client that sent only the first byte of a close was never pinged again, and its socket was still open after 140 s. So would one be whose host skips a message and posts no close.
-  Once nothing is unhandled, a close now has 30 s to end (`TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver`).
+  Once nothing is unhandled, a close now has 30 s to end, as a rerun showed (`TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver`).
 - Node.js 22.0 reports 1005 for a connection that breaks after a close, which the TypeScript client took for the echo: it reported 1000 with none of five messages handled.
   It now needs `wasClean` as well ("a connection that breaks during a close is not taken for its answer").
 - [A `Receive` whose context ended could leave its socket open](bug-receive-leaves-socket-open.md), which is older than this fix.
