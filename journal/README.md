@@ -217,6 +217,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [read-blocks-restore](bug-read-blocks-restore.md): One read made an actor's backup unrestorable
 - [read-erases-fields](bug-read-erases-fields.md): In Go, a read erased the fields that its program did not know
 - [ready-before-catching-up](bug-ready-before-catching-up.md): A node that had been full said that it was ready before it had caught up
+- [receive-leaves-socket-open](bug-receive-leaves-socket-open.md): A Go socket read a message's bytes as frames after a `Receive` timed out
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
