@@ -168,6 +168,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
+- [held-requests-fill-node](bug-held-requests-fill-node.md): Requests that had expired behind a slow destroy filled a node's memory
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
 - [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
@@ -209,6 +210,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [overwrites-run-out](bug-overwrites-run-out.md): A shard let only 1,000 intact actors be overwritten
 - [partial-declaration](bug-partial-declaration.md): A declaration of loss could be refused after some shards had saved it
 - [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
+- [pause-cuts-wake-before-destroy](bug-pause-cuts-wake-before-destroy.md): A pause of a Go host during a slow wake skipped the hook for a destroy
 - [pause-skips-destroy-hook](bug-pause-skips-destroy-hook.md): After a leader's pause, destroys skipped their hook
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted

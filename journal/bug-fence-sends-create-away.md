@@ -10,3 +10,5 @@ All of its 40 get-or-creates then failed as `unavailable`, with `"no"`. With no 
 **Tests.** `TestACreatePassesAFenceWhereItMetIt` in `client`, with a mutant, and its twin in `framed.test.ts`. In the first case, all 40 now succeed.
 
 **Cost.** None.
+
+**Reviewed.** A tester read the fix in both SDKs, and found nothing. With its default addresses `twoNodes` behaves as it did, so its other tests are as strict.

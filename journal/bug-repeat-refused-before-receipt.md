@@ -16,3 +16,6 @@ An actor with an entry that does not parse has no receipts that can be trusted.
 **Tests.** `TestARepeatGetsItsReplyThoughADeployHasDroppedItsMethod`, which has a mutant, and `TestARepeatGetsItsReplyThoughTheHookForWakingFails` in `internal/host`, and `receipt-first.test.ts`.
 
 **Cost.** A call to an unknown method waits for its actor to load, for a lease, and for the calls ahead of it.
+
+**Attacked.** After a real deploy that dropped the method, both SDKs' hosts gave a repeat its reply, a repeated stream `parts_lost`, and another body `idempotency_key_reused`. New calls, streams and sockets got `unknown_method`, and no caller reached a hook by its name.
+Nothing was found but one more cost: behind a handler that takes over a second, `unknown_method` comes with `"maybe"`, since the gateway has repeated the call by then.

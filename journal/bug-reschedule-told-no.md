@@ -10,3 +10,5 @@ or its handler outlasted the home's 7 s, and it stopped after the refusal.
 **Test.** `TestAFailedRescheduleSaysWhetherItMayHaveStoppedItsActor` in `internal/shard`, which has a mutant.
 
 **Cost.** None.
+
+**Attacked.** On real processes, with both SDKs' hosts, a reschedule said `"maybe"` behind a handler of 9 s, and when its only host left as the actor stopped. One of a sleeping actor with no host said `"no"`. Nothing was found.

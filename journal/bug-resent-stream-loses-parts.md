@@ -12,3 +12,5 @@ A page's own repeat has a new ticket, and still gets `parts_lost`. The client co
 `browser 1` now passes, and so does the case in Chromium.
 
 **Cost.** With a ticket, `parts_lost` takes one more round trip inside the datacenter.
+
+**Reviewed.** A tester read the fix, and found nothing. If the ticket cannot be checked, a page's own repeat gets a retryable error with `"maybe"`, and its next gets `parts_lost`. The older test of a resent stream keeps every assertion, and has one more.

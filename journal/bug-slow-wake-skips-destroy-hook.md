@@ -12,3 +12,7 @@ On real processes the tester's case now runs the hook, and so does a wake of 9 s
 
 **Cost.** The destroy of an actor whose hook for waking hangs takes the kind's limit, and not 2 s. If the hooks outlast the request, that fails with `"maybe"`, and the actor is destroyed when they end, up to 37 s after it was told to stop.
 Its calls wait or time out meanwhile. A new leader forgets such a destroy, as it does any that has not been proposed.
+
+**Attacked.** A tester kept destroys waiting for 8 to 20 s, on Go and TypeScript hosts. Calls, moves, reschedules and destroys behind one timed out, and none that was told `"no"` took effect. A repeat spared the key's next actor.
+The hook ran through a drain and a cut. Restarts of the home's nodes rolled the destroy back, and the next ran the hook again. An actor whose hook for waking killed its host after 3 or 8 s was gone by the third destroy.
+Two holes showed, and are fixed: [a pause of a Go host](bug-pause-cuts-wake-before-destroy.md), and [requests that had expired](bug-held-requests-fill-node.md). Restores behind such a destroy, and the hook for lost state, were only read.

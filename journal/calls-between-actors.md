@@ -33,6 +33,8 @@ That is so, and we left it. Such a request is byte for byte what a caller sends 
 - So would a caller's own unpinned repeat. Adding the ID only for keys that callers chose has both faults too.
 
 As it is, each body has taken effect once for each key, which is what is promised. `TestInnerKeysAreTheSameOnTheKeysNextActor` and its mutant now guard that.
+A third tester saw the same on both SDKs' hosts, and agreed. The inner call has taken effect once, with its body (H1, H6), and the next actor starts empty (K5).
+The outer call does write on two actors, but only for a caller that repeats it without the pin that a safe repeat needs.
 
 ## Hooks
 

@@ -46,6 +46,8 @@ type Change struct {
 	Failed func(*wire.Error)
 	Done   func(generation uint64)
 	Retry  func()
+	// Expires is when Retry is no longer worth calling, if the request waits behind another change.
+	Expires time.Duration
 }
 
 type change struct {
@@ -53,7 +55,7 @@ type change struct {
 	stage  stage
 	giveUp time.Duration
 	resend timer.Timer
-	held   []func()
+	held   []heldRequest
 	ranOn  *session // that ran the actor when it was told to stop
 	lifted bool     // it has ended the actor's quarantine
 	copy   outgoing
@@ -65,19 +67,25 @@ type change struct {
 	ready       bool   // the actor has had its chance to run its hook for a destroy
 }
 
-// Hold reports whether an actor is being stopped for a change. If so, retry is called when that is over.
-func (h *Home) Hold(key string, retry func()) bool {
+// heldRequest waits for the end of a change.
+type heldRequest struct {
+	retry   func()
+	expires time.Duration
+}
+
+// Hold reports whether an actor is being stopped for a change. If so, retry is called when that is over, unless it has expired.
+func (h *Home) Hold(key string, retry func(), expires time.Duration) bool {
 	c := h.changes[key]
 	if c == nil || c.stage == marking {
 		return false
 	}
-	c.hold(retry)
+	c.hold(retry, expires)
 	return true
 }
 
-func (c *change) hold(retry func()) {
+func (c *change) hold(retry func(), expires time.Duration) {
 	if len(c.held) < maxHeld { // else its gateway will ask again
-		c.held = append(c.held, retry)
+		c.held = append(c.held, heldRequest{retry, expires})
 	}
 }
 
@@ -95,7 +103,7 @@ func (h *Home) Change(request Change) {
 		if c.Token == request.Token {
 			c.Change = request // answer the newest attempt
 		} else {
-			c.hold(request.Retry)
+			c.hold(request.Retry, request.Expires)
 		}
 		return
 	}
@@ -197,6 +205,8 @@ func (h *Home) nudge(c *change) {
 		return
 	}
 	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)
+	// No gateway counts these any more, so callers with short timeouts could fill the node for as long as the change lasts.
+	c.held = slices.DeleteFunc(c.held, func(r heldRequest) bool { return h.t.Now > r.expires })
 	switch c.stage {
 	case marking, committing, filling:
 	case stopping:
@@ -335,8 +345,8 @@ func (h *Home) finish(c *change, answer func()) {
 		answer = c.Retry
 	}
 	answer()
-	for _, retry := range c.held {
+	for _, r := range c.held {
 		h.t.FlushIfFull() // each is a request of its own, and may write
-		retry()
+		r.retry()
 	}
 }

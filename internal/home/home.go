@@ -179,11 +179,14 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 	}
 }
 
-// Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness.
+// Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
 func (h *Home) Pending() int {
 	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings) + h.outboxes.Pending()
 	for _, s := range h.sessions {
 		n += len(s.witness.waiting)
+	}
+	for _, c := range h.changes {
+		n += len(c.held)
 	}
 	return n
 }

@@ -149,3 +149,18 @@ func TestTheHookForWakingHasItsOwnLimitBeforeADestroy(t *testing.T) {
 	s.pass(destroyLimit)
 	s.want("stopped g5, ready to destroy")
 }
+
+// Its overrun would skip the hook for the destroy.
+func TestAPauseDoesNotCountAgainstTheHookForWakingBeforeADestroy(t *testing.T) {
+	s := hookedStory(t)
+	s.kind.CallTimeout = wire.MaxTimeout
+	s.wake()
+	s.doom()
+	for range 9 {
+		s.pass(time.Second)
+		s.now += 800 * time.Millisecond // no tick, and no frame
+		s.renew()
+	}
+	s.finish("")
+	s.want("wake", "destroy")
+}

@@ -104,7 +104,7 @@ func (a *ask) route(r directory.Result) {
 	switch {
 	case !a.ours(r):
 		a.tell(r)
-	case !a.l.home.Hold(a.Key, a.resolve):
+	case !a.l.home.Hold(a.Key, a.resolve, a.expires):
 		if a.UnansweredBy != 0 {
 			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
 			a.l.home.NoteOverdue(r.Binding, a.UnansweredBy, wire.HostPatience)
@@ -142,7 +142,7 @@ func (a *ask) change(r directory.Result) {
 			Done: func(generation uint64) {
 				a.l.t.Send(a.from, &wire.Answer{Seq: a.Seq, Binding: r.Binding, Generation: generation, Done: true})
 			},
-			Retry: a.resolve,
+			Retry: a.resolve, Expires: a.expires,
 		})
 	}
 }

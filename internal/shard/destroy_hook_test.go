@@ -289,3 +289,31 @@ func TestADestroyWaitsForASlowHookForWaking(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowDestroyKeepsOnlyTheRequestsThatStillWait(t *testing.T) {
+	s := newHomeStage(t, &hosting.Kind{SleepAfter: time.Hour, Wakes: true, Destroys: true})
+	s.takes = map[string]time.Duration{hosting.HookWake: 9 * time.Second}
+	s.handle = func(*hosting.Call) []byte { return nil }
+	b := s.route("k").Binding
+	ask := func(op wire.Op, token uint64) {
+		s.send(wire.Frame{
+			From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0),
+			Body: &wire.Ask{Seq: 1, Op: op, Key: b.Key, Id: b.Id, Version: b.Version, Token: token},
+		})
+	}
+	ask(wire.Op_DESTROY, 7)
+	s.run(3 * time.Second)
+	before := s.leaders[0].home.Pending()
+	for range 50 {
+		ask(wire.Op_CALL, 0)
+		ask(wire.Op_RESCHEDULE, 8)
+	}
+	s.run(askLife - 100*time.Millisecond)
+	if held := s.leaders[0].home.Pending() - before; held != 100 {
+		t.Errorf("the home holds %d of 100 requests that have not expired", held)
+	}
+	s.run(time.Second)
+	if held := s.leaders[0].home.Pending() - before; held != 0 {
+		t.Errorf("the home holds %d requests that have expired", held)
+	}
+}
