@@ -52,3 +52,19 @@ From a fresh clone of `37d57c0`, with empty caches, it installed its tools, and 
 In all but one the cluster never began to serve: built with the race detector, its 25 processes starve each other on two cores, and no datacenter hears another in time. The rest of the machine was busy.
 Built without it, the same cluster starts there in seconds. So under 8 cores `e2e` now runs without the detector, with the same assertions and limits; `.ci/run` insists on it.
 On `a8ac31c` every test of `e2e` then passed, shared out over sixteen pairs of cores, each confined to its pair. So did the simulator and the mutants, on two cores each. `make test` has not been run again from end to end on two.
+
+## The guides, the examples and two runbooks, followed again
+
+On `cbd8aa3`, a tester who had not written them typed the README's quick start, both tutorials and the pages of the Yjs and agent examples, from a new clone with warm caches.
+Each page had a cluster of its own on the default ports. Every command printed what its page says. The README's `bench` and `make test` were not run.
+
+Twice, three whiteboards in Chromium, Yjs editors and agents then worked through killed hosts, killed nodes, moves, a deploy, its rollback and the death of all the home's nodes at once.
+All 5,311 marks and 3,144 words were saved once, as were all 875 answers that an agent finished, and an alarm's countdown skipped and repeated no step.
+
+The runbooks for [certificates](../docs/operations/certificates.md) and [tokens](../docs/operations/tokens.md) were followed on nine nodes, under calls and sockets from both SDKs. No acknowledged call was lost or doubled. Three steps were wrong:
+
+- **Replacing the authority shut out the clients under Node.js,** and only at their next connection, nearly a minute later here. They read the roots once, and the steps did not say to restart them.
+- **The steps for a leaked key left out signing with the new one,** so the operator's own commands were refused, and `berth token` printed tokens that no node took.
+- **"An SDK takes up to a minute to read a new token" was not true of the TypeScript client,** which takes up to an hour. Withdrawing the key sooner closes its sockets. It then asks for a token and reconnects.
+
+With the corrected steps, only the revoked subject and the holder of a withdrawn token had a call fail.
