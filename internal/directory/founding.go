@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"berth.dev/berth/internal/wire"
@@ -20,6 +21,36 @@ func founded(progress *wire.Progress, dc wire.DC) bool {
 }
 
 func (d *Directory) founded() bool { return founded(&d.t.Progress, d.t.DC()) }
+
+// hasServed reports whether a shard has been founded, or has finished a rejoin. Until then its disks hold no actor and no vote.
+func hasServed(progress *wire.Progress, dc wire.DC) bool {
+	return progress.Founded || lifeOf(progress.Seats[dc].Beat) > 0
+}
+
+// forgetBeatsIfEmpty is for disks that were only marked as new, as a witness of a loss has shown. With the beats that the shard has
+// counted since, they would pass for old ones: its actors would not be held for a restore, and it would count as a witness of bindings.
+func (d *Directory) forgetBeatsIfEmpty() {
+	if d.t.Progress.LossWitnessed && !hasServed(&d.t.Progress, d.t.DC()) {
+		d.own().Beat = 0
+	}
+}
+
+// onlyMarkedAsNew reports whether a surveyed peer has such disks, though no witness may have reached it yet: they have never served,
+// and a datacenter to which they have told no beat has heard one. If the peer has told it one since, its next answer will say so.
+//
+// It does not compare the beats. Those go on rising, so of two new peers the one that answered first would always seem to have lost some.
+func (d *Directory) onlyMarkedAsNew(p *peer) bool {
+	theirs := p.survey.first.Progress
+	if hasServed(theirs, p.dc) {
+		return false
+	}
+	heardUntold := func(by wire.DC, progress *wire.Progress) bool {
+		return progress.Seats[p.dc].Beat > 0 && theirs.Seats[by].Told == 0
+	}
+	return heardUntold(d.t.DC(), &d.t.Progress) || slices.ContainsFunc(d.peers, func(other *peer) bool {
+		return other != p && other.answered() && heardUntold(other.dc, other.survey.first.Progress)
+	})
+}
 
 // exchangesBeats reports whether a message is of the two kinds that a shard needs in order to be founded.
 func exchangesBeats(m wire.Message) bool {
