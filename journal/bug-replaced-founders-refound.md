@@ -33,6 +33,9 @@ A search for similar mistakes found two more.
 Nothing else showed in first starts with late, paused, restarted or unmarked nodes, in datacenters of one to five, or in a power cut after the removal of a dead founder.
 The same tester found [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md) and [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md), which this fix did not cause.
 
+**A review of those two changes.** A developer who had not written them found no new cluster that waits for ever, and no wrong answer.
+That was by reading, in 600 new seeds of the cluster's simulator, and on real processes: nine more first starts with late, paused, restarted or unmarked nodes, and the case of the marked witness, which waited.
+
 **Why the simulators missed it.** Both moved replicas, but neither added or removed a node, so every first voter was there to say that its disk was empty.
 The store's simulator now replaces one to three founders before three of its families of faults. Without the fix, 8 of the 12 seeds of `TestLossIsNeverHiddenAfterFoundersAreReplaced` fail.
 The cluster's simulator still has a fixed list of nodes.
