@@ -108,9 +108,9 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [home-destroyed](bug-home-destroyed.md): State is gone with its datacenter
 - [hung-handlers-keep-memory](bug-hung-handlers-keep-memory.md): Handlers that never return keep memory
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
+- [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy keeps actors from being held for a restore
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -143,6 +143,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
@@ -166,6 +167,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
+- [held-requests-fill-node](bug-held-requests-fill-node.md): Requests that had expired behind a slow destroy filled a node's memory
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
 - [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
@@ -185,6 +187,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-loss-skips-close-hook](bug-late-loss-skips-close-hook.md): A late loss left a connection that was never closed
 - [late-reply-names-no-actor](bug-late-reply-names-no-actor.md): A call that was answered late named no actor
 - [learner-lapses-lease](bug-learner-lapses-lease.md): A cut-off datacenter stopped after one reboot if another node was catching up
+- [leftover-copy-prevents-hold](bug-leftover-copy-prevents-hold.md): A former replica's copy kept actors from being held for a restore
 - [limits-shared-by-tenants](bug-limits-shared-by-tenants.md): One tenant could use up a shard's limits
 - [local-holds-another](bug-local-holds-another.md): A local that held another kept a failed call's changes
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
@@ -207,6 +210,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [overwrites-run-out](bug-overwrites-run-out.md): A shard let only 1,000 intact actors be overwritten
 - [partial-declaration](bug-partial-declaration.md): A declaration of loss could be refused after some shards had saved it
 - [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
+- [pause-cuts-wake-before-destroy](bug-pause-cuts-wake-before-destroy.md): A pause of a Go host during a slow wake skipped the hook for a destroy
 - [pause-skips-destroy-hook](bug-pause-skips-destroy-hook.md): After a leader's pause, destroys skipped their hook
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted
@@ -215,6 +219,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [read-blocks-restore](bug-read-blocks-restore.md): One read made an actor's backup unrestorable
 - [read-erases-fields](bug-read-erases-fields.md): In Go, a read erased the fields that its program did not know
 - [ready-before-catching-up](bug-ready-before-catching-up.md): A node that had been full said that it was ready before it had caught up
+- [receive-leaves-socket-open](bug-receive-leaves-socket-open.md): A Go socket read a message's bytes as frames after a `Receive` timed out
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
@@ -233,6 +238,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
 - [resent-stream-loses-parts](bug-resent-stream-loses-parts.md): A stream that a browser sent twice failed for good
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
+- [restore-frees-newer-file](bug-restore-frees-newer-file.md): After a restore from an older file, a scheduled backup replaced the newer one
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
 - [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time

@@ -217,6 +217,8 @@ func (h *Home) fill(c *change) {
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.writtenUntil, AsOf: in.asOf, Accepted: true}
 		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
 			note.WrittenUntil = max(note.WrittenUntil, wire.Millis(h.t.Wall()))
+		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
+			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
 		}
 	}
 	h.t.Put(lead.States, restorationKey(b), note)
@@ -296,7 +298,7 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 		return false
 	}
 	holds := h.dir.Holds()
-	return holds.Cover(b) && h.blank(b) || holds.Decided.GetHolds() && h.leftByLoss(b)
+	return holds.Cover(b) && h.blank(b) || holds.CoverOlder(b) && h.leftByLoss(b)
 }
 
 func (h *Home) errHeld(b *wire.Binding) *wire.Error {
