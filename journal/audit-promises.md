@@ -240,6 +240,43 @@ A destroy needs a majority, so no vouch explains that. It now fails the run, and
 **One effect of a false vouch outlasts the heal.** An actor that had moved away ran in its old home with the generation 112,700,252. Its true copy was told of the loss, and went on with 5, 6 and 8.
 A store that takes generations as fencing tokens would refuse the true copy from then on. The audit notes that under X4.
 
+## At `c43f3b73`: the whole plan, and four more scenarios
+
+Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=216914`, four or five clusters at once. It took 35 minutes.
+112 of the 118 runs passed, with 3,555,203 requests, 2,548,502 runs of handlers and 2,365 faults. There are [each run, with its seed](results/promises-c43f3b73.txt), and [the verdict for each promise](results/promises-c43f3b73-verdicts.txt).
+Other work shared the 32 cores: each run met a load average of 45 to 220, and 110 on average. No check was changed.
+
+| Verdict | Promises |
+|---|---|
+| Held, 78 | K2 to K7, K9, A2, A4, X1, X2, X5, X6, D1 to D3, D5, D7 to D9, D11, D12, E1, E2, E4 to E9, E11 to E13, C3 to C6, R1, R5 to R10, L1, L3, L4, B1 to B9, T1 to T4, W1 to W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 8 | K1, K8, A1, A3, X3, X4, X7, X8 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 10 | X9, D6, C1, C2, R2 to R4, L2, H1, H4 |
+| Broken, 6 | The next table has them. D4 is also given up in part. |
+
+| Broken | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md), as before |
+| H5 | `hostkills`, with Go | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for two calls. One of them ran on two hosts that were killed 1.1 s apart. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 44 of 168 reads were refused. |
+| E3, E10 | `mayhem`, with TypeScript | Starved bridges, by their own logs, at a load average of 147. Their event loops stood still for up to 1.8 s, and requests waited up to 3.6 s before the client was given them. Counted from then, no handler started later than 10.33 s. The longest call took 11.56 s, and none passed 10 s by more than 11 ms beyond the longest lag of a bridge at that time. It was not run again. |
+
+K6, W6, E4 and H4 broke at `e1d440e6`, in `lostfences 1`, `browser 1` and `poisonstream`. Those lines now pass.
+
+Four scenarios were added, and run beside the plan. They are not in the figures above. Each line ran with one seed at both commits.
+
+| Line | Bug | At `e1d440e6` | At `c43f3b73` |
+|---|---|---|---|
+| `founders 0` | [`replaced-founders-refound`](bug-replaced-founders-refound.md) | No verdict: it was stopped after 300 s. | passes |
+| `founders 1` | the same | R8 6: the replacement never served | passes |
+| `movedbackup 0` | [`backup-drops-moved-actor`](bug-backup-drops-moved-actor.md) | B8 1, B2 20 | passes |
+| `movedbackup 1` | the same | not run | passes |
+| `destroyhooks` | [`pause-skips-destroy-hook`](bug-pause-skips-destroy-hook.md) | H2 188 | passes |
+| `subjects`, in each SDK | [`new-subject-saves-twice`](bug-new-subject-saves-twice.md) | E11 2: 20 calls were saved twice at each change of scope | passes |
+
+A draft of `destroyhooks` failed R8 at both commits. It required success of a repeated destroy with no pin, which the guarantees allow to be `not_found`. It now pins its destroys. A draft of `subjects` could not read the Go client's counts after a line of its log.
+
+**At `1d468fcb`,** with later fixes, [eleven lines](results/promises-1d468fcb.txt) were run with `SEED=218700`, at a load average of up to 97. All passed. The whole plan was not run there.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
