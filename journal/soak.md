@@ -76,3 +76,7 @@ Each execution now records the count that it made. A call that was answered as a
 
 **Both replacements were checked independently.** The guarantees limit the absence only in a datacenter of three nodes, so the old scenario was wrong, and the new one demands more. Its seed passed again on real processes, with service 0.4 s after the node's return.
 The simulator's seed fails under the old rule. The new rule is narrow, but no record tested two of its conditions: that the call overlaps the loss, and that its write comes before it. The test now has one for each, which fails without that condition.
+
+## Fresh seeds after the testers' finds
+
+At 97de0bd7, `TestMixedFeatures` passed 8,000 fresh seeds and `TestRealStore` 200, both from number 500,000.
