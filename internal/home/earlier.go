@@ -1,6 +1,7 @@
 package home
 
 import (
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/lead"
@@ -40,17 +41,25 @@ func (r *bundleReader) check(b *wire.Binding, copied *wire.Location) {
 		return
 	}
 	lives := wire.MergeLives(wire.MergeLives(note.LostLives, r.holds.Losses(b)), livesOfLosses(r.losses, b))
-	if blank || note.Afresh && (unchanged(note) || note.ChangedAt > earlier.Taken) {
+	// The note of a loss replaces the one before, which may have named an earlier home's.
+	lostAgain := note.Token == 0 && slices.ContainsFunc(sinceCopy(note.LostLives, copied), func(life uint32) bool { return life > 0 })
+	if blank || lostAgain || note.Afresh && (unchanged(note) || note.ChangedAt > earlier.Taken) {
 		lives = wire.MergeLives(lives, livesOfStays(b))
 	}
-	for _, stay := range copied.Stays { // a copy from after a loss has nothing that was lost
+	if note.Replacing || !r.holds.Decided.Releases(sinceCopy(lives, copied)) {
+		r.bundle.Omitted = append(r.bundle.Omitted, &wire.Omission{Key: b.Key, Reason: "it has moved, and has lost state in a loss that has not been released"})
+	}
+}
+
+// sinceCopy leaves out the losses that came before a copy, which has nothing that they took.
+func sinceCopy(lives []uint32, copied *wire.Location) []uint32 {
+	lives = slices.Clone(lives)
+	for _, stay := range copied.Stays {
 		if int(stay.Datacenter) < len(lives) && lives[stay.Datacenter] <= stay.MarkedUntil {
 			lives[stay.Datacenter] = 0
 		}
 	}
-	if note.Replacing || !r.holds.Decided.Releases(lives) {
-		r.bundle.Omitted = append(r.bundle.Omitted, &wire.Omission{Key: b.Key, Reason: "it has moved, and has lost state in a loss that has not been released"})
-	}
+	return lives
 }
 
 // storedNote returns an actor's note, which is empty if it has none, and whether it has no state.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/backup"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -114,6 +115,62 @@ func TestAFileIsKeptForAnActorThatWasRestoredFromAnOlderOne(t *testing.T) {
 				t.Fatal("a file is kept after the release")
 			}
 		})
+	}
+}
+
+// loseWriteAtB leaves the actor in c with older state, and returns the only file that has its last write.
+func (s *backupStage) loseWriteAtB(restored bool) []byte {
+	s.onRing = func(*host, *wire.Ring) {}
+	s.run(time.Second)
+	older, old := s.homeBackUp(), s.copyDisk(dcB)
+	if s.moveTo(dcB); !restored {
+		s.run(2 * time.Second)
+		old = s.copyDisk(dcB)
+	}
+	s.write(s.call(dcB), 2, 1)
+	file := s.fileOfA() // the round follows it to b
+	s.putBack(old)
+	if !restored {
+		s.write(s.call(dcB), 3, 1)
+	} else if got := s.homeRestore(older, 1, 4*savedPages); got != wire.Verdict_RESTORED {
+		s.Fatal(got)
+	}
+	s.moveTo(dcC)
+	return file
+}
+
+func TestTheReleaseOfASecondLossFreesNoFileThatTheFirstNeeds(t *testing.T) {
+	t.Parallel()
+	for name, restored := range map[string]bool{"it was restored": true, "it went on from older state": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			file := s.loseWriteAtB(restored)
+			old := s.copyDisk(dcC)
+			s.write(s.call(dcC), 4, 1)
+			s.putBack(old)
+			s.call(dcC) // which marks its state anew
+			if s.releaseOf(dcC, false); !s.keeps(file, 0) || !s.keeps(file, time.Hour) {
+				t.Fatal("lost state: a backup may replace the only file that has it")
+			}
+			if s.releaseOf(dcB, false); s.keeps(file, 0) || s.keeps(file, time.Hour) {
+				t.Fatal("a file is kept after both releases")
+			}
+		})
+	}
+}
+
+func TestTheReleaseOfALostDatacenterFreesNoFileThatAnEarlierLossNeeds(t *testing.T) {
+	knownbug.Expect(t, "lost-home-frees-file")
+	s := newBackupStage(t)
+	file := s.loseWriteAtB(true)
+	s.cut[dcC] = true
+	s.run(prologue)
+	s.declareLost(dcA, dcC)
+	s.cut[dcC] = false
+	s.lead(s.T, dcC, true)
+	s.run(2 * prologue)
+	if s.releaseOf(dcC, false); !s.keeps(file, 0) {
+		t.Fatal("lost state: a backup may replace the only file that has it")
 	}
 }
 
