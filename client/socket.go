@@ -104,7 +104,11 @@ func (s *Socket) Send(ctx context.Context, m Message) error {
 		}
 		kind = websocket.MessageText
 	}
-	return closeError(ctx, s.write(ctx, kind, m.Data))
+	err := s.write(ctx, kind, m.Data)
+	if err != nil && ctx.Err() != nil && !errors.Is(err, errClosing) {
+		s.hangUp() // the library does not if the message had yet to be begun, and the next would then follow a gap
+	}
+	return closeError(ctx, err)
 }
 
 var errClosing = errors.New("the socket has been closed")

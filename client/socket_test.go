@@ -109,3 +109,30 @@ func TestAReceiveWhoseContextEndsClosesItsSocket(t *testing.T) {
 		_ = socket.Close() // it has closed already, unless the message was quick
 	}
 }
+
+func TestASendWhoseContextEndsClosesItsSocket(t *testing.T) {
+	d := newDatacenter(t, 1, exists)
+	d.door = func(k knock) {
+		conn, err := websocket.Accept(k.w, k.Request, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.CloseNow() }()
+		for err == nil {
+			_, _, err = conn.Read(t.Context())
+		}
+	}
+	ref := counter(d.dial(t))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 64 { // where the library notices the context is a matter of chance
+		socket, err := ref.Connect(t.Context(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if socket.Send(ended, client.Message{Data: []byte("one")}) != nil && socket.Send(t.Context(), client.Message{Data: []byte("two")}) == nil {
+			t.Fatal("the socket is still open, and sent a message after one that it dropped")
+		}
+		_ = socket.Close() // it has closed already, unless the message was quick
+	}
+}

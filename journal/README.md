@@ -259,6 +259,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
+- [send-leaves-socket-open](bug-send-leaves-socket-open.md): A Go socket sent on after a `Send` had timed out
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down

@@ -11,3 +11,6 @@ With 2,000 numbers in the state, 174 of 320 replies were wrong, and so were 151 
 `TestAWriteIsLateWhileTheStateIsEncoded` demanded that the context be done during the encoding, which was the bug. It now demands that once the call has ended.
 
 **Cost.** None.
+
+**Attacked.** Another tester repeated the case on separate processes, with no wrong reply or write in 640 of each. By reading, a context that is done at its deadline belongs to a call that fails, since no pause is given back after that. Nothing was found.
+The changed test was wrong and is as strict: it keeps every check of a late write, and still catches its mutant.

@@ -11,3 +11,5 @@ A node may have a budget of 512 MiB, and no share of it counted this (S8).
 **Test.** `TestASlowDestroyKeepsOnlyTheRequestsThatStillWait` in `internal/shard`, with a mutant.
 
 **Cost.** None.
+
+**Attacked.** Another tester sent 578,000 such calls to one node, whose heap stayed under 60 MB. Calls and a reschedule that waited 5 s behind a change, longer than one request is kept, were all answered as it ended, and each call ran once. Nothing was found.

@@ -19,3 +19,5 @@ With tokens that went round three scopes behind a proxy that cut answers, none o
 The Go tests' fake gateway had come to ignore every `Refresh`. It now does so only in a test that gives its client tokens.
 
 **Cost.** The calls and changes that are in flight at such a change of token now fail in doubt. A token that keeps its subject, and stays narrowed or not, costs nothing.
+
+The fake gateway's refusal of a Refresh from a client with no tokens was checked independently. It only adds a way for a test to fail.

@@ -10,3 +10,5 @@ At least 43 stayed open, though `Receive` says that the socket closes. On 21 of 
 **Test.** `TestAReceiveWhoseContextEndsClosesItsSocket`. The mutant is `client_reads_on_after_a_failed_receive`.
 
 **Cost.** None.
+
+**Attacked.** A second tester repeated the case, and raced some 250 closes with sends and cancelled receives. No socket read on, and no close was falsely clean. [`Send` had the same hole](bug-send-leaves-socket-open.md).

@@ -32,3 +32,6 @@ Frames sent a byte at a time, fragments, bad closes, resets, a destroy, a move a
 
 **Cost.** A close takes as long as the actor needs for what was sent, and holds its connection for that time. A client that stops waiting sees 1006, though its messages may all be handled.
 A token cannot be refreshed after the close has been sent, so one that expires during the wait ends it with 4401. The host protocol has one more reply.
+
+**Attacked again.** A second tester tried those fixes on separate processes, and found nothing. An unfinished close was hung up 30 s after its last message was handled, also behind 40 s of work. One that took 20 s to arrive, or waited for 50 s of work, was echoed.
+On Node.js 22.0 and with `ws`, a connection that was ended or reset during a close gave 1006. The helper of `TestACloseIsEchoedOnlyOnceItsMessagesAreHandled` sends the same bytes as before, and the test keeps every assertion.

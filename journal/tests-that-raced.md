@@ -92,6 +92,9 @@ News of the old process had displaced the new one just after its link was made, 
 
 The same runs showed a second cause, three times in 600: another process was given a port between its reservation and the node's start. `reservePort` now holds it. With both changes, 927 of 927 runs passed.
 
+Both were checked independently. The outcome that is now accepted is safe, by reading: a process joins only with an answer from every member, and news of its link goes ahead of any question that is passed on for it.
+So a process of which the other neighbour has not heard has not joined, and has acknowledged nothing. The tests also fail if news is ignored, only closes a link, or is not sent when a link is made. `reservePort` changes no assertion.
+
 ## What was left
 
 - `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.
