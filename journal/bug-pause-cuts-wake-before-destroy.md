@@ -5,8 +5,11 @@ Its Go host was paused three times for 0.8 s during a destroy. The actor was des
 
 **Cause.** A host gives a handler back a pause only as far as its request's deadline. A hook before a destroy has no request, and was given 10 s for one, which left nothing to give back.
 
-**Fix.** It is given 10 s more than the kind's limit, as an alarm is (`host/hooks.go: bidFarewell`).
+**Fix.** It is given no deadline but the kind's limit, so every pause is given back (`host/hooks.go: bidFarewell`).
 
 **Test.** `TestAPauseDoesNotCountAgainstTheHookForWakingBeforeADestroy` in `internal/host`, with a mutant. On real processes the hook now runs.
 
 **Cost.** None. If pauses take the hooks past the 37 s that a home waits, the destroy is rolled back.
+
+**Attacked.** The first fix gave back 10 s. Another tester paused the host 14 times for 0.9 s, on separate processes, and the actor was again destroyed without its hook. That bound is gone (`TestNoNumberOfPausesSkipsTheHookForADestroy`).
+A TypeScript host still skips the hook in that case. It cannot tell a pause from code that blocks it, so it gives back at most 10 s of short ones, as the guarantees say.

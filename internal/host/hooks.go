@@ -105,7 +105,7 @@ func (s *Shard) bidFarewell(a *actor) {
 		if w.parting = true; hook == "" {
 			hook = HookDestroy
 		}
-		// No request waits for it, so there is time to give back a pause even if the kind has the longest limit.
-		s.runHook(a, hook, s.now+a.kind.CallTimeout+wire.MaxTimeout, nil)
+		// No request waits for it, so every pause is given back. A home that tires of waiting rolls the destroy back.
+		s.runHook(a, hook, never, nil)
 	}
 }

@@ -164,3 +164,17 @@ func TestAPauseDoesNotCountAgainstTheHookForWakingBeforeADestroy(t *testing.T) {
 	s.finish("")
 	s.want("wake", "destroy")
 }
+
+func TestNoNumberOfPausesSkipsTheHookForADestroy(t *testing.T) {
+	s := hookedStory(t)
+	s.kind.CallTimeout = wire.MaxTimeout
+	s.wake()
+	s.doom()
+	for range 18 {
+		s.pass(500 * time.Millisecond)
+		s.now += 800 * time.Millisecond // no tick, and no frame
+		s.renew()
+	}
+	s.finish("")
+	s.want("wake", "destroy")
+}
