@@ -9,22 +9,31 @@ A former replica that is down keeps its copy for as long as it stays down.
 
 **Cause.** A takeover begins from the newest log on any node, as it must: that may be the only copy of some commits. The directory then saw old disks, and held actors by itself only after empty ones.
 
-**Fix.** A rejoin also holds the shard's actors if all of these are true (`directory/rejoin.go: beginLife`).
+**Fix.** A rejoin also holds the shard's actors if both of these are true (`directory/rejoin.go: beginLife`).
 
 - A witness has shown a loss.
-- The store's epoch is incomplete: most voters that the newest log names are empty, missing or not yet refilled.
 - The datacenter has ever had more than three nodes. Removed nodes count, since an operator may remove the lost ones first.
 
-The shard's disks cannot say more. A former replica that was down during the move still names itself as a voter, so its copy looks like a voter's beside two empty disks.
+The shard's disks cannot say more. A former replica that was down during the move still names itself as a voter, so its copy looks like a voter's.
 
 The hold is the one that follows empty disks, with the same release and the same warning. It also covers older state, as a hold by hand does (`directory/hold.go: CoverOlder`), and follows an actor that moves.
 Erasing the copy sooner would only narrow the window, and treating the shard as empty would discard state that may be in no backup.
 
 **Not covered.** If no witness shows the loss during the rejoin, nothing is held. That is [unwitnessed-rollback](bug-unwitnessed-rollback.md).
-If one shows it later, the actors have been running meanwhile, and are only told.
+If one shows it later, the actors have been running meanwhile. The rejoin that follows holds them, but those that have written are not restored.
+
+**The attempt to break it.** The first fix also required an incomplete epoch, and a tester of the fix got past that on real processes.
+In a datacenter of five nodes, two voters were named with `--off`, and the shard went on at the other three. Those three disks were lost, and the two came back.
+Their copies named each other and made a quorum, so the epoch was complete. The actors were told but not held, and one write shut their backup out. With one of the two emptied, they were held.
+That condition is gone. Two cases of `TestOtherOlderStateIsNotHeld` asked for it. "Old disks" now has three nodes, and "after a release" restarts with no loss.
+`TestTheCopiesOfTwoFormerReplicasAreHeld` has both of their old stories, and requires the hold.
+
+The same tester found nothing with these: a former replica that had never heard of the fourth node, with and without the other datacenters; `--off` for all three lost nodes; a power cut during the hold;
+moves before and after a restore or a release; a release that came before the report, or named another datacenter; alarms; backups; three losses in a row; and empty disks that lost no write.
+The lost nodes could not be removed before the shard served, since it was the one that records the nodes.
 
 **Tests.** `TestActorsAreHeldThoughAFormerReplicaHasACopy` in `e2e`, and `internal/shard/leftover_copy_test.go`.
 The cluster's simulator has at most three nodes in a datacenter, so it does not reach this hold.
 
-**Cost.** In a datacenter that has ever had more than three nodes, a loss of writes with two of a shard's three disks now waits for a restore or a release. Its actors used to be told, and go on.
-Two empty disks that lose no write hold nothing, and nor do old disks that account for their commits. `Progress` and `Binding` each have a new optional field.
+**Cost.** In a datacenter that has ever had more than three nodes, every loss of writes that a shard reports, even from old disks, now waits for a restore or a release. Its actors used to be told, and go on.
+Empty or old disks that lose no commit hold nothing. `Progress` and `Binding` each have a new optional field.

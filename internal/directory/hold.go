@@ -16,8 +16,8 @@ import (
 // so a release of the lives so far covers no later loss.
 //
 // A shard that has lost all of its disks does not come back with nothing if a node that it has moved from still has a copy. That node
-// need not know of the move, so its copy looks like a voter's beside two empty disks. Such a loss holds its actors in the same way,
-// even those that have older state.
+// need not know of the move, so its copy looks like a voter's, and two such copies look like a whole quorum. So wherever a shard may
+// have moved, any loss that a rejoin finds holds its actors in the same way, even those that have older state.
 //
 // An operator may also set a hold by hand, which covers the actors that any loss has left with older state.
 const holdKey = "/hold"

@@ -248,7 +248,7 @@ func (d *Directory) beginLife(lostData bool) {
 	if d.own().Beat == 0 { // an empty disk needs no witness
 		progress.MissingEarliestLife, progress.MissingLatestLife = thisRejoin, thisRejoin
 		progress.EmptyUntilLife = d.own().Life
-	} else if lostData && d.t.Incomplete && d.t.MayHaveMoved { // all of its disks may be lost: see hold.go
+	} else if lostData && d.t.MayHaveMoved { // all of its disks may be lost: see hold.go
 		progress.LeftoverUntilLife = d.own().Life
 	}
 	progress.MissingEarliestLife = min(progress.MissingEarliestLife, d.own().Life)

@@ -68,10 +68,26 @@ func TestARestoreEndsTheHoldOnAFormerReplicasCopy(t *testing.T) {
 	}
 }
 
+// Two voters that were off while the shard moved still name each other, and account for every commit that they know of.
+func TestTheCopiesOfTwoFormerReplicasAreHeld(t *testing.T) {
+	s, leftover := newLeftoverStage(t)
+	for loss := range 2 { // the release of the first does not cover the second
+		s.goOnFrom(leftover, false, true)
+		if s.call(dcA) != nil || !s.leaders[dcA].Holding() {
+			t.Fatalf("not held after loss %d", loss+1)
+		}
+		s.hold(false)
+		if s.call(dcA) == nil {
+			t.Fatalf("still held after the release of loss %d", loss+1)
+		}
+		leftover = s.copyDisk(dcA)
+	}
+}
+
 func TestOtherOlderStateIsNotHeld(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]func(*backupStage, disk){
-		"old disks":   func(s *backupStage, d disk) { s.goOnFrom(d, false, true) },
+		"old disks":   func(s *backupStage, d disk) { s.goOnFrom(d, false, false) },
 		"three nodes": func(s *backupStage, d disk) { s.goOnFrom(d, true, false) },
 		"no loss": func(s *backupStage, _ disk) {
 			s.goOnFrom(disk{dc: dcA, data: s.leaders[dcA].t.Reader.(memory)}, true, true)
@@ -79,7 +95,7 @@ func TestOtherOlderStateIsNotHeld(t *testing.T) {
 		"after a release": func(s *backupStage, d disk) {
 			s.goOnFrom(d, true, true)
 			s.hold(false)
-			s.goOnFrom(s.copyDisk(dcA), false, true)
+			s.goOnFrom(disk{dc: dcA, data: s.leaders[dcA].t.Reader.(memory)}, false, true)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
