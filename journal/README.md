@@ -252,6 +252,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
 - [second-loss-frees-file](bug-second-loss-frees-file.md): The release of a second loss freed a file that the first needed
 - [second-loss-hides-backup](bug-second-loss-hides-backup.md): After two losses in a row, a restore took older state for newer than the backup
+- [send-leaves-socket-open](bug-send-leaves-socket-open.md): A Go socket sent on after a `Send` had timed out
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
@@ -259,7 +260,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
-- [send-leaves-socket-open](bug-send-leaves-socket-open.md): A Go socket sent on after a `Send` had timed out
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down

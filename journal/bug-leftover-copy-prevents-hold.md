@@ -37,3 +37,5 @@ The cluster's simulator has at most three nodes in a datacenter, so it does not 
 
 **Cost.** In a datacenter that has ever had more than three nodes, every loss of writes that a shard reports, even from old disks, now waits for a restore or a release. Its actors used to be told, and go on.
 Empty or old disks that lose no commit hold nothing. `Progress` and `Binding` each have a new optional field.
+
+The two changed cases of `TestOtherOlderStateIsNotHeld` were checked independently, by reading. Each of their old stories now requires the hold, and ends it with a release.
