@@ -212,6 +212,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [partial-declaration](bug-partial-declaration.md): A declaration of loss could be refused after some shards had saved it
 - [pause-counts-as-overrun](bug-pause-counts-as-overrun.md): A pause of a host counts as its handlers' overrun
 - [pause-cuts-wake-before-destroy](bug-pause-cuts-wake-before-destroy.md): A pause of a Go host during a slow wake skipped the hook for a destroy
+- [pause-fails-wake-before-destroy](bug-pause-fails-wake-before-destroy.md): A wake that failed because of a pause skipped the hook for a destroy
 - [pause-skips-destroy-hook](bug-pause-skips-destroy-hook.md): After a leader's pause, destroys skipped their hook
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted

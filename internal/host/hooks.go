@@ -57,6 +57,8 @@ func (s *Shard) settleHook(c *Call, err *wire.Error) {
 		s.settleLoss(a)
 	case err == nil && hook == HookWake:
 		a.woken = true
+	case err != nil && w.parting && hook != HookDestroy && c.extended > 0 && err.Code != wire.CodeActorTimeout:
+		// It runs again. What it waited for was not given the pause back, and its failure would skip the hook for the destroy.
 	case w.farewell == destroyOwed && w.parting:
 		w.farewell = readyToDestroy
 	case err == nil || w.queued.head == nil:

@@ -178,3 +178,16 @@ func TestNoNumberOfPausesSkipsTheHookForADestroy(t *testing.T) {
 	s.finish("")
 	s.want("wake", "destroy")
 }
+
+// Its calls to other actors are given its first deadline.
+func TestAWakeThatAPauseMadeFailIsRunAgainBeforeADestroy(t *testing.T) {
+	s := hookedStory(t)
+	s.wake()
+	s.doom()
+	s.now += 800 * time.Millisecond // no tick, and no frame
+	s.renew()
+	s.failHandler()
+	s.want("wake", "wake")
+	s.failHandler() // with no pause to blame
+	s.want("stopped g5, ready to destroy")
+}

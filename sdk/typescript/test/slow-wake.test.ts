@@ -22,3 +22,24 @@ for (const [takes, runs] of [
     equal(ran, runs);
   });
 }
+
+for (const [pause, failures, wakes, runs] of [
+  [800, 1, 2, 1],
+  [800, 2, 2, 0],
+  [0, 1, 1, 0],
+] as const) {
+  test(`a destroy runs its hook ${runs} times after ${failures} failed wakes with pauses of ${pause} ms`, async () => {
+    let woke = 0;
+    let ran = 0;
+    function onWake() {
+      if (++woke > failures) return;
+      s.time += pause;
+      throw new Error("no answer came in time");
+    }
+    const s = await Story.awake(actor({ name: "job", methods: { get: () => 0 }, onWake, onDestroy: () => void ran++ }));
+    const stop = { term: 1n, key: "default/job/k", id: "id", generation: 1n, kind: Order_Kind.STOP, destroying: true };
+    await s.hear(create(OrderSchema, stop));
+    await s.lease();
+    deepEqual([woke, ran], [wakes, runs]);
+  });
+}

@@ -40,6 +40,8 @@ export class Runner {
   #awake = false;
   /** The hook that it owes before it has stopped. */
   #farewell: "$sleep" | "$destroy" | undefined;
+  /** A hook before that one has been run again after a pause. Only one is, since its own code may look like a pause. */
+  #reran = false;
 
   constructor(actor: Actor) {
     this.#actor = actor;
@@ -262,7 +264,7 @@ export class Runner {
     }
     turn.draft = draft; // a handler that runs on goes on from its own writes
     if (call) calls.hold(call, outcome);
-    else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, task.before);
+    else if (task.job.type === "hook") this.#afterHook(task.job.name, failure, turn);
   }
 
   #judge({ wrote, call }: Turn, returned: Outcome): Failure | undefined {
@@ -275,11 +277,13 @@ export class Runner {
     return tooLarge("the bytes of a reply", returned.length, MAX_BODY);
   }
 
-  #afterHook(hook: Hook, failure: Failure | undefined, before: Call | undefined): void {
+  #afterHook(hook: Hook, failure: Failure | undefined, { task: { before }, extended }: Turn): void {
     const { storage, calls } = this.#actor;
     if (failure && hook === "$wake") this.#actor.waking = undefined; // it has nothing to stay awake for
     if (failure && !before) {
-      this.#farewell = undefined;
+      // What it waited for was not given a pause back, and its failure would skip the hook for the destroy.
+      if (extended > 0 && failure.code !== "actor_timeout" && !this.#reran) this.#reran = true;
+      else this.#farewell = undefined;
     } else if (failure) {
       // The call that the hook ran for fails, and the next tries the hook again. A repeat may have given a call more time, but not a Ring.
       // If that call has left the queue, no other fails in its place: it may have a receipt.
