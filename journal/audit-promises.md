@@ -275,6 +275,8 @@ Four scenarios were added, and run beside the plan. They are not in the figures 
 
 A draft of `destroyhooks` failed R8 at both commits. It required success of a repeated destroy with no pin, which the guarantees allow to be `not_found`. It now pins its destroys. A draft of `subjects` could not read the Go client's counts after a line of its log.
 
+Someone else read the four for checks that could never fail, and found none. But `founders 0` and `movedbackup 1` have not been seen to fail. `movedbackup` also passes B8 if its backup fails for another reason, and counts as a test of B6, though it sets no hold.
+
 **At `1d468fcb`,** with later fixes, [eleven lines](results/promises-1d468fcb.txt) were run with `SEED=218700`, at a load average of up to 97. All passed. The whole plan was not run there.
 
 ## What the fixes gave up

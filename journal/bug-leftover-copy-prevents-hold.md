@@ -39,3 +39,6 @@ The cluster's simulator has at most three nodes in a datacenter, so it does not 
 Empty or old disks that lose no commit hold nothing. `Progress` and `Binding` each have a new optional field.
 
 The two changed cases of `TestOtherOlderStateIsNotHeld` were checked independently, by reading. Each of their old stories now requires the hold, and ends it with a release.
+
+**Attacked again.** A second tester looked for holds with no loss, in a datacenter of four nodes with no load. Nothing was held or told after a power cut: alone, with one disk empty, with one old, or with one node named with `--off`, nor when that node returned.
+With two nodes named with `--off`, one of two shards reported a loss and held its actors, as the runbook allows. Two documents still said only that such actors are told, and now name the hold.

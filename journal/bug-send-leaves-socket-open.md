@@ -10,3 +10,5 @@ A `Send` whose context had ended, or ended while it waited behind another, faile
 **Test.** `TestASendWhoseContextEndsClosesItsSocket`. The mutant is `client_sends_on_after_a_failed_send`.
 
 **Cost.** A program that relied on the socket's staying open must connect again.
+
+**Attacked.** Another tester opened 300 sockets on separate processes, and gave one `Send` of each under 150 µs. Six failed. None of those sent on, closed cleanly or left its actor a gap. Nothing was found.
