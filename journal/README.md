@@ -257,6 +257,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
+- [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
 - [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control

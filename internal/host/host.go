@@ -56,7 +56,7 @@ const (
 	// Calls that were admitted and are not yet answered.
 	maxActorCalls, maxActorBytes = 8 << 10, 32 << 20
 	maxShardCalls, maxShardBytes = 32 << 10, 128 << 20
-	maxAttempts                  = 16 // of one call
+	maxAttempts                  = 32 // of one call; a slow one from another actor has up to 22 with no fault
 
 	// A write fails while its host's receipts, with its own actor's counted twice, reach this.
 	// One actor can so take only half of what the others leave: 30 s of 280,000 writes a second.

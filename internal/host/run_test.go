@@ -286,3 +286,14 @@ func TestARingThatTellsOfALossRunsOnlyThatHook(t *testing.T) {
 	tell()
 	s.want()
 }
+
+// Its caller sends a copy whenever its patience ends, and a gateway repeats each copy until the deadline.
+func TestEveryAttemptAtASlowCallFromAnActorMayWait(t *testing.T) {
+	s := awakeStory(t)
+	for copied := time.Duration(0); copied < wire.MaxTimeout; copied += outcallPatience {
+		for at := copied; at < wire.MaxTimeout; at += wire.HostPatience {
+			s.call("a")
+		}
+	}
+	s.want("run a")
+}

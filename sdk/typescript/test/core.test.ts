@@ -219,10 +219,16 @@ test("a stream that nobody answers runs no handler, and leaves none counted as r
 test("a slow call to another actor is not repeated so often that its host refuses it", async () => {
   const s = await begin();
   deepEqual(await s.call("relay"), ["request"]);
-  // The gateway repeats each copy every second, and a host lets 16 attempts wait.
+  // The gateway repeats each copy every second, and a host lets 32 attempts wait.
   deepEqual(await s.wait(2900), []);
   await s.lease();
   deepEqual(await s.wait(100), ["request"]);
+});
+
+test("every attempt at a slow call from another actor may wait", async () => {
+  const s = await Story.awake(actor({ name: "job", methods: { work: () => new Promise<void>(() => {}) } }));
+  // Copies leave at 0, 3, 6 and 9 s, and the gateway repeats each every second.
+  for (let i = 0; i < 10 + 7 + 4 + 1; i++) deepEqual(await s.call("work", { idempotencyKey: "slow" }), []);
 });
 
 test("reading a state that another language saved does not write it", async () => {

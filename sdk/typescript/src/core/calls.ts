@@ -10,7 +10,7 @@ import { Queue } from "./queue.js";
 import { type SavedSlot, slotKey, withoutFingerprint } from "./slots.js";
 import { SOCKET_METHOD } from "./sockets.js";
 
-const MAX_ATTEMPTS = 16;
+const MAX_ATTEMPTS = 32; // a slow call from another actor has up to 22 with no fault
 const MAX_CHAIN = 16;
 /** No call starts while this much of an actor's replies is waiting for a Save or a lease. */
 const MAX_HELD_BYTES = 8 << 20;
