@@ -161,6 +161,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [examples-lose-edits](bug-examples-lose-edits.md): The examples lost edits
 - [exception-text-leaks](bug-exception-text-leaks.md): The text of an unexpected exception reached the caller
 - [existing-actor-refused](bug-existing-actor-refused.md): An actor that exists was refused as a create
+- [expired-token-looks-unreachable](bug-expired-token-looks-unreachable.md): A TypeScript call whose token expired said that no node could be reached
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
 - [fence-sends-create-away](bug-fence-sends-create-away.md): A client with nodes in two datacenters could not pass either's fence

@@ -355,7 +355,17 @@ test("a host, a client and a socket outlast their tokens", async (t) => {
     await sleep(50);
   }
   equal(end, 4401);
-  await rejects(stale.call.add(), { code: "unauthenticated" });
+  // Each node looks for expired tokens once a second, so another may serve a connection for that much longer.
+  const lastAllowed = Date.now() + 1000;
+  await rejects(
+    async () => {
+      for (let began = Date.now(); ; began = Date.now()) {
+        await stale.call.add();
+        ok(began < lastAllowed, "an expired token was served");
+      }
+    },
+    { code: "unauthenticated" },
+  );
   await rejects(fresh.actor<typeof room>("room", "bob.1").call.add(), { code: "forbidden" });
   kept.send("still here");
   await once(said, "message");

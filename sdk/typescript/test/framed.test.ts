@@ -38,6 +38,7 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * If they are also talking, they answer each with a status, and so are never taken for frozen.
  * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
  * Each datacenter adds its own number to that.
+ * If the token expires, they hang up at the first request, and refuse every connection after that.
  */
 async function twoNodes(
   t: TestContext,
@@ -50,6 +51,7 @@ async function twoNodes(
     behind = false,
     talking = false,
     fence = 0n,
+    expires = false,
   },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
@@ -62,7 +64,8 @@ async function twoNodes(
       if (seen.asked <= refusals) response.writeHead(429).end("{}");
       else response.end(JSON.stringify({ urls: seen.urls }));
     });
-    const sockets = new WebSocketServer({ server }).on("connection", (client, { socket }) => {
+    const verifyClient = () => !expires || seen.requests === 0; // or else it answers 401
+    const sockets = new WebSocketServer({ server, verifyClient }).on("connection", (client, { socket }) => {
       const decoder = new Decoder();
       let written = Promise.resolve();
       const send = (message: Message, pieces = 1) => {
@@ -77,6 +80,9 @@ async function twoNodes(
           } else if (message.$typeName === "berth.v1.Ping") {
             if (!behind || seen.requests === 0) send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
             else if (talking) send(create(StatusSchema, { leads: [1n] }));
+          } else if (message.$typeName === "berth.v1.Request" && expires) {
+            seen.requests++;
+            client.terminate();
           } else if (message.$typeName === "berth.v1.Request" && full) {
             lost ??= addr;
             if (lost === addr) client.terminate();
@@ -197,4 +203,10 @@ test("a get-or-create passes a fence in the datacenter where it met it", async (
     const outcome = await multiplexer.send({ op: "getOrCreate", namespace: "n", name: "a", key: "k", timeout: 5000 });
     equal(outcome?.id, "id");
   }
+});
+
+test("a call that is under way when its token expires says so, and not that no node can be reached", async (t) => {
+  const nodes = await twoNodes(t, { addrs: [1n], expires: true });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  await rejects(multiplexer.send({ ...call, timeout: 4000 }), { code: "unauthenticated", executed: "maybe" });
 });

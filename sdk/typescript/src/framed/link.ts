@@ -48,6 +48,8 @@ export class Link {
   #heard = now();
   #flushDue = false;
   #refused = false;
+  /** The node would not take its token. */
+  unauthenticated = false;
 
   constructor(url: string, token: string | undefined, listener: LinkListener) {
     this.url = url;
@@ -68,6 +70,7 @@ export class Link {
     this.#socket.on("error", () => {}); // a close follows
     this.#socket.on("unexpected-response", (_, { statusCode = 0 }) => {
       this.#refused = statusCode < 502 || statusCode > 504; // those are a proxy's words for a node that is down
+      this.unauthenticated = statusCode === 401;
       this.close();
     });
     this.#socket.on("upgrade", ({ socket }) => {

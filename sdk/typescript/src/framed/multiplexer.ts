@@ -280,7 +280,10 @@ export class Multiplexer implements Transport {
     const cause = error.code === "aborted" ? pending.signal?.reason : undefined;
     const executed = error.maybe ? "maybe" : "no";
     const actorId = id || pending.intent.pin || undefined;
-    pending.reject(new BerthError(error.code, error.detail, { executed, actorId, cutOff: error.cutOff, cause }));
+    // A request in doubt cannot go over HTTP, which would have said why there was no node to ask.
+    const refused = (error.code === "unavailable" || error.code === "timeout") && this.#pool.unauthenticated;
+    const { code, detail } = refused ? failure("unauthenticated", "the nodes refuse the token") : error;
+    pending.reject(new BerthError(code, detail, { executed, actorId, cutOff: error.cutOff, cause }));
   }
 
   #release(pending: Pending): void {

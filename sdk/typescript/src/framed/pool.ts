@@ -32,6 +32,8 @@ interface Dialer {
   /** Its first dial is over, one way or the other. */
   tried: boolean;
   refused: boolean;
+  /** That refusal was of the token. */
+  unauthenticated?: boolean;
 }
 
 export class Pool {
@@ -77,6 +79,11 @@ export class Pool {
   get refused(): boolean {
     if (this.#links.length > 0) return false;
     return (this.shards === 0 && !this.opening) || [...this.#dialers].some(({ refused }) => refused);
+  }
+
+  /** Whether there is no connection, and a node has refused the token. */
+  get unauthenticated(): boolean {
+    return this.#links.length === 0 && [...this.#dialers].some((dialer) => dialer.refused && dialer.unauthenticated);
   }
 
   anyUsable(time: number): boolean {
@@ -176,6 +183,7 @@ export class Pool {
       });
       dialer.link = link;
       dialer.refused = await link.ended;
+      dialer.unauthenticated = link.unauthenticated;
       stopRefreshing();
       this.#setLinks(this.#links.filter((other) => other !== link));
     } catch {
