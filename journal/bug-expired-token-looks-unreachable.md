@@ -11,5 +11,6 @@ It waited for a connection until its deadline. The Go client already names the r
 
 The test in `cluster.test.ts` was also wrong in one respect. It took it that once one node has ended a socket for its token, every node has ended its connections, but [each does so within a second](tokens.md).
 It now allows calls that begin within that second to succeed, and requires `unauthenticated` of the first that fails.
+That was checked independently. It keeps all that the old test could rightly require. Neither measures from the token's expiry itself, so neither holds a node to exactly one second.
 
 **Cost.** None.
