@@ -38,7 +38,7 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * If they are also talking, they answer each with a status, and so are never taken for frozen.
  * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
  * Each datacenter adds its own number to that.
- * If the token expires, they hang up at the first request, and refuse every connection after that.
+ * If the token expires, they hang up at the first request, and refuse every connection after that, as they do while they are not reachable.
  */
 async function twoNodes(
   t: TestContext,
@@ -52,6 +52,8 @@ async function twoNodes(
     talking = false,
     fence = 0n,
     expires = false,
+    reachable = (): boolean => true,
+    refusal = 401,
   },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
@@ -64,7 +66,8 @@ async function twoNodes(
       if (seen.asked <= refusals) response.writeHead(429).end("{}");
       else response.end(JSON.stringify({ urls: seen.urls }));
     });
-    const verifyClient = () => !expires || seen.requests === 0; // or else it answers 401
+    const verifyClient = (_: unknown, answer: (accepted: boolean, status: number) => void) =>
+      answer(reachable() && (!expires || seen.requests === 0), refusal);
     const sockets = new WebSocketServer({ server, verifyClient }).on("connection", (client, { socket }) => {
       const decoder = new Decoder();
       let written = Promise.resolve();
@@ -209,4 +212,34 @@ test("a call that is under way when its token expires says so, and not that no n
   const nodes = await twoNodes(t, { addrs: [1n], expires: true });
   const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
   await rejects(multiplexer.send({ ...call, timeout: 4000 }), { code: "unauthenticated", executed: "maybe" });
+});
+
+test("a refusal of the token is forgotten once another node has taken one", async (t) => {
+  // This node refuses the first dial, and answers no other. The second node is reached only after that, and is then lost.
+  let dials = 0;
+  const refusing = createServer().on("upgrade", (_, socket) => {
+    socket.on("error", () => {});
+    t.after(() => socket.destroy());
+    if (++dials === 1) socket.end("HTTP/1.1 401 Unauthorized\r\n\r\n");
+  });
+  await once(refusing.listen(0, "127.0.0.1"), "listening");
+  t.after(() => refusing.close());
+  const nodes = await twoNodes(t, {
+    addrs: [2n],
+    refusals: Number.POSITIVE_INFINITY,
+    expires: true,
+    reachable: () => dials > 1,
+    refusal: 503,
+  });
+  const urls = [`http://127.0.0.1:${(refusing.address() as AddressInfo).port}`, ...nodes.urls];
+  const multiplexer = new Multiplexer(new NodeList(urls), undefined, () => {});
+  let code: string | undefined;
+  while (nodes.requests === 0) {
+    await sleep(20);
+    code = await multiplexer.send({ ...call, timeout: 1000 }).then(
+      () => undefined,
+      (error) => error.code,
+    );
+  }
+  ok(code === "unavailable" || code === "timeout", code);
 });

@@ -176,6 +176,7 @@ export class Pool {
             const refresh = (token: string) => link.send(0, create(RefreshSchema, { token }));
             if (tokens) stopRefreshing = tokens.follow(token ?? "", refresh, { keepAlive: false });
             [dialer.refused, this.shards] = [false, welcome.shards];
+            for (const other of this.#dialers) other.unauthenticated = false; // they may not dial again for a long time
             this.#setLinks([...this.#links, link]);
           }
           void this.#learn(link.url, welcome);
