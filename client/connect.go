@@ -164,7 +164,7 @@ func (k *connect) attempt(ctx context.Context) (*Socket, *wire.Reply) {
 	if token != "" {
 		header.Set("Authorization", "Bearer "+token)
 	}
-	shake := &handshake{conn: way.Stream()}
+	shake := &handshake{conn: wire.SocketConn{Conn: way.Stream()}}
 	//nolint:bodyclose // it is in memory
 	conn, response, err := websocket.Dial(ctx, k.address(), &websocket.DialOptions{HTTPClient: &http.Client{Transport: shake}, HTTPHeader: header})
 	if err == nil {

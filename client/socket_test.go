@@ -19,10 +19,15 @@ import (
 type tapped struct {
 	http.ResponseWriter
 	conn net.Conn
+	// in must be read in its place, since net/http may have taken the client's first byte before it gave up the connection.
+	in *bufio.Reader
 }
 
 func (w *tapped) Hijack() (conn net.Conn, buffers *bufio.ReadWriter, err error) {
 	w.conn, buffers, err = http.NewResponseController(w.ResponseWriter).Hijack()
+	if err == nil {
+		w.in = buffers.Reader
+	}
 	return w.conn, buffers, err
 }
 
@@ -47,7 +52,7 @@ func TestCloseWaitsForTheNodesAnswerAndReportsIt(t *testing.T) {
 					}
 					defer func() { _ = conn.CloseNow() }()
 					const messageAndClose = 7 + 8
-					_, _ = io.ReadFull(w.conn, make([]byte, messageAndClose))
+					_, _ = io.ReadFull(w.in, make([]byte, messageAndClose))
 					_ = conn.Write(t.Context(), websocket.MessageText, []byte("still here"))
 					if time.Sleep(c.after); c.code != client.CloseBroken {
 						_ = conn.Close(c.code, "")
@@ -134,5 +139,33 @@ func TestASendWhoseContextEndsClosesItsSocket(t *testing.T) {
 			t.Fatal("the socket is still open, and sent a message after one that it dropped")
 		}
 		_ = socket.Close() // it has closed already, unless the message was quick
+	}
+}
+
+func TestAMessageThatIsCutShortIsNotReceived(t *testing.T) {
+	const headerOf5000 = "\x82\x7e\x13\x88"
+	for name, sent := range map[string]string{
+		"between fragments":   "\x02\x02ab",
+		"after a header":      headerOf5000,
+		"where a buffer ends": headerOf5000 + string(make([]byte, 512)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDatacenter(t, 1, exists)
+			d.script(func(k knock) {
+				w := &tapped{ResponseWriter: k.w}
+				if conn, err := websocket.Accept(w, k.Request, nil); err == nil {
+					_, _ = io.WriteString(w.conn, sent)
+					_ = conn.CloseNow()
+				}
+			})
+			socket, err := counter(d.dial(t)).Connect(t.Context(), nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			m, err := socket.Receive(t.Context())
+			if closed, _ := errors.AsType[*client.CloseError](err); closed == nil || closed.Code != client.CloseBroken {
+				t.Errorf("Receive returns %d bytes and %v", len(m.Data), err)
+			}
+		})
 	}
 }

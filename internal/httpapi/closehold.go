@@ -36,7 +36,7 @@ func (w holdingWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	early := make([]byte, buffers.Reader.Buffered()) // a close may be among these
 	_, _ = io.ReadFull(buffers, early)               // they are in memory
-	return &closeHolder{Conn: conn, socket: w.socket, from: io.MultiReader(bytes.NewReader(early), conn)}, buffers, nil
+	return &closeHolder{Conn: conn, socket: w.socket, from: io.MultiReader(bytes.NewReader(early), wire.SocketConn{Conn: conn})}, buffers, nil
 }
 
 // closeHolder is a client's connection, on which a close frame cannot be read until the socket knows how to answer it.

@@ -148,3 +148,58 @@ func TestACloseIsFoundHoweverItsConnectionIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageThatIsCutShortIsNotPassedOn(t *testing.T) {
+	whole, fragment := clientFrame(2, 5000), clientFrame(2, 10)
+	fragment[0] &^= finalBit
+	const header = 4 + maskBytes
+	for name, sent := range map[string][]byte{
+		"between fragments":   fragment,
+		"after a header":      whole[:header],
+		"where a buffer ends": whole[:header+512],
+		"anywhere else":       whole[:header+513],
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := make(doorman, 4)
+				way := dialPipe(t, SocketHandler(d), actors+"k/connect")
+				<-d
+				_, _ = way.client.Write(sent) // the node reads it all
+				_ = way.client.Close()
+				if got := <-d; got != "1006" {
+					t.Errorf("the actor is told of %s", got)
+				}
+			})
+		})
+	}
+}
+
+// dialPipe opens a WebSocket, and leaves it to the test to write its frames.
+func dialPipe(t *testing.T, handler http.Handler, path string) *pipe {
+	way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: handler, hijacked: make(chan struct{})}
+	conn, _, err := websocket.Dial(t.Context(), "ws://localhost"+path, &websocket.DialOptions{ //nolint:bodyclose // there is none
+		HTTPClient: &http.Client{Transport: way},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.CloseNow() })
+	return way
+}
+
+func TestATunnelThatBreaksPassesOnNoMaskedBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		got := make(chan []byte)
+		way := dialPipe(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			socket, _ := accept(w, r, protocolFrames) // the dial checks that
+			defer func() { _ = socket.CloseNow() }()
+			all, _ := io.ReadAll(tunnel{websocket.NetConn(t.Context(), socket, websocket.MessageBinary), meterOf(r)})
+			got <- all
+		}), "/")
+		_, _ = way.client.Write(clientFrame(2, 5000)[:1000]) // its payload is zeros, once it is unmasked
+		_ = way.client.Close()
+		if all := <-got; len(bytes.Trim(all, "\x00")) > 0 {
+			t.Errorf("the tunnel gives bytes that nobody sent: %x", bytes.Trim(all, "\x00"))
+		}
+	})
+}

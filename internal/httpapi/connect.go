@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -74,14 +73,13 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	} else if conn, err := accept(holdingWriter{w, client}, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
 	} else {
-		var lapsed atomic.Bool
-		client.mayWrite = func(ctx context.Context) bool { return h.gate.AwaitCurrent(ctx) && !lapsed.Load() }
+		client.awaitCurrent = h.gate.AwaitCurrent
 		watch := h.gate.Watch(t.pass, t.namespace, func(why *wire.Error) {
-			lapsed.Store(true)
 			code := uint32(wire.CloseUnauthenticated)
 			if wire.Blocked(why.Code) {
 				code = wire.CloseBlocked
 			}
+			client.lapse.Store(&wire.Post{Code: code, Reason: wire.CloseReason(why)})
 			actor.Close(code, wire.CloseReason(why))
 			client.Close(code, wire.CloseReason(why))
 		})

@@ -42,7 +42,14 @@ type tunnel struct {
 	meter *meter
 }
 
-func (t tunnel) Read(p []byte) (int, error) { return payload{t.Conn, t.meter}.Read(p) }
+// Read drops what comes with an error, since the WebSocket library has not unmasked that. It could be the end of a request's body.
+func (t tunnel) Read(p []byte) (int, error) {
+	n, err := payload{t.Conn, t.meter}.Read(p)
+	if err != nil {
+		return 0, err
+	}
+	return n, nil
+}
 
 // Close drops the socket, since the WebSocket's own close would wait for the peer.
 func (t tunnel) Close() error {

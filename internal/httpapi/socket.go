@@ -43,9 +43,11 @@ type socket struct {
 	meter   *meter // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
 	linger func() (release func())
-	// mayWrite, if it is set, is asked before each message, and may wait. It is false only once the socket is closing. A node that
+	// awaitCurrent, if it is set, is called before each message, and is false only if its context ends. A node that
 	// has been frozen finds messages from after a revocation that it has yet to hear of.
-	mayWrite func(context.Context) bool
+	awaitCurrent func(context.Context) bool
+	// lapse is the close for a client that may have no more messages, as when its token has expired.
+	lapse atomic.Pointer[wire.Post]
 
 	mu        sync.Mutex
 	writable  sync.Cond
@@ -332,11 +334,15 @@ func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
 			s.writeClose(conn, post.Post)
 			return
 		}
-		if s.mayWrite != nil && !s.mayWrite(ctx) {
-			if s.release(post); ctx.Err() != nil {
-				return // or a close that follows would say that nothing was lost
-			}
-			continue
+		// Once a message is withheld, no close from the queue may follow: the actor's would say that nothing was lost.
+		if s.awaitCurrent != nil && !s.awaitCurrent(ctx) {
+			s.release(post)
+			return
+		}
+		if lapse := s.lapse.Load(); lapse != nil {
+			s.release(post)
+			s.writeClose(conn, lapse)
+			return
 		}
 		if post.Text {
 			kind = websocket.MessageText

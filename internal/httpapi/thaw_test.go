@@ -25,6 +25,7 @@ type thawing struct {
 	namespaces *namespace.Set
 	header     http.Header
 	pass       func(text string)
+	socket     sockets.Client
 }
 
 func newThawing(t *testing.T) *thawing {
@@ -42,6 +43,7 @@ func newThawing(t *testing.T) *thawing {
 func (n *thawing) Gate() *auth.Gate { return n.gate }
 
 func (n *thawing) Connect(_ *wire.Request, _ string, client sockets.Client) Socket {
+	n.socket = client
 	n.pass = func(text string) { client.Deliver(&wire.Post{Data: []byte(text)}) }
 	client.Opened(new(wire.Reply))
 	return n.doorman
@@ -83,6 +85,32 @@ func TestAThawedNodeHoldsASocketsMessagesUntilItKnowsWhoIsRevoked(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestAnActorsCloseDoesNotFollowMessagesThatWereWithheld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newThawing(t)
+		way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: SocketHandler(n), hijacked: make(chan struct{})}
+		conn, _, err := websocket.Dial(t.Context(), "ws://localhost"+actors+"k/connect", //nolint:bodyclose // there is none
+			&websocket.DialOptions{HTTPClient: &http.Client{Transport: way}, HTTPHeader: n.header})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = conn.CloseNow() }()
+		n.pass("first")
+		n.pass("second")
+		n.socket.Close(1000, "all sent")
+		synctest.Wait() // the first is being written
+		n.namespaces.Learn(&wire.Namespace{Name: "default", Version: 1, RevokedSubjects: []string{"mallory"}})
+		n.gate.Sweep()
+		synctest.Wait()
+		if _, data, err := conn.Read(t.Context()); string(data) != "first" {
+			t.Fatalf("the client reads %q, %v", data, err)
+		}
+		if _, data, err := conn.Read(t.Context()); websocket.CloseStatus(err) != wire.CloseBlocked {
+			t.Errorf("after the first of two messages, the client reads %q, %v", data, err)
+		}
+	})
 }
 
 func TestAThawedNodeHoldsAStreamsPartsUntilItKnowsWhoIsRevoked(t *testing.T) {

@@ -1,6 +1,11 @@
 package wire
 
-import "strings"
+import (
+	"errors"
+	"io"
+	"net"
+	"strings"
+)
 
 // SocketMethod is the method by which gateways tell an actor of its sockets. It is not a valid name, so no caller can use it.
 const SocketMethod = "$socket"
@@ -51,4 +56,16 @@ func (m *Push) Cost() (cost uint64) {
 		cost += uint64(post.SizeVT())
 	}
 	return cost
+}
+
+// SocketConn is the connection beneath a WebSocket. It never returns io.EOF, which the WebSocket library would take for
+// the end of the message that it is reading, and so pass on a part of that as the whole. A socket that ends well has a close frame.
+type SocketConn struct{ net.Conn }
+
+func (c SocketConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
