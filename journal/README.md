@@ -132,9 +132,11 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
 - [blocking-handler-never-overruns](bug-blocking-handler-never-overruns.md): A TypeScript handler that kept blocking never overran
+- [broken-tunnel-damages-call](bug-broken-tunnel-damages-call.md): A connection that broke could run a call with a damaged body, and then run it again
 - [busy-replacement-unnoticed](bug-busy-replacement-unnoticed.md): A replaced machine opened its store if its replacement was slow to answer
 - [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
 - [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
+- [clean-close-hides-gap](bug-clean-close-hides-gap.md): An actor's clean close followed messages that had been withheld
 - [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
 - [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
 - [client-error-races](bug-client-error-races.md): The Go client changed an error while its caller read it
@@ -146,6 +148,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
+- [cut-message-passes-for-whole](bug-cut-message-passes-for-whole.md): A WebSocket message that was cut short passed for a whole one
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
 - [decoder-keeps-saved-bytes](bug-decoder-keeps-saved-bytes.md): In Go, a change to bytes that a decoder had kept was lost

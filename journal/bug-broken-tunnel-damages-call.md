@@ -1,0 +1,13 @@
+# A connection that broke could run a call with a damaged body, and then run it again
+
+**How it showed.** A tester of the clients found it on separate processes. A proxy ended the Node.js client's connections at random bytes, and changed none. In 12,969 such breaks, four calls were saved with garbage at the end of their bodies, and saved again by the client's retry.
+With a counter, 929,328 adds succeeded and the counts came to 929,333. Breaks between WebSocket messages did no harm.
+
+**Cause.** When a read fails within a WebSocket frame, the library returns the bytes that it has with the error, and has not unmasked them. `/v1/frames` decoded those.
+If a request ended among them and still parsed, it ran, with its idempotency key lost or changed.
+
+**Fix.** The tunnel drops whatever comes with an error (`httpapi/frames.go`). The same script then had 12,907 breaks in 273,120 calls, and none was damaged.
+
+**Test.** `TestATunnelThatBreaksPassesOnNoMaskedBytes` in `internal/httpapi`. The mutant is `httpapi_tunnels_masked_bytes`.
+
+**Cost.** None.
