@@ -126,6 +126,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [array-subclass-is-saved](bug-array-subclass-is-saved.md): TypeScript saved two things that JSON does not keep
 - [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
 - [backup-undoes-overwrite](bug-backup-undoes-overwrite.md): An earlier backup brought back the state that an overwrite had discarded
@@ -172,6 +173,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
+- [half-closed-stream-succeeds](bug-half-closed-stream-succeeds.md): A stream that never ran was answered with an empty success
 - [held-requests-fill-node](bug-held-requests-fill-node.md): Requests that had expired behind a slow destroy filled a node's memory
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late

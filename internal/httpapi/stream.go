@@ -96,13 +96,18 @@ func (h *handler) serveStream(w http.ResponseWriter, r *http.Request, req *wire.
 	defer h.gate.Watch(pass, namespace, func(why *wire.Error) { lapsed.Store(why); cancel() }).Stop()
 
 	events := eventWriter{w: w, control: http.NewResponseController(w), opening: reply}
-	for r.Context().Err() == nil && events.err == nil {
+	for events.err == nil {
 		part := parts.Take()
 		// A node that has been frozen finds parts from after a revocation that it has yet to hear of.
-		if part != nil && part.Error == nil && !h.gate.AwaitCurrent(ctx) && lapsed.Load() == nil {
-			return // the caller has left
+		if part != nil && part.Error == nil {
+			h.gate.AwaitCurrent(ctx) // if that fails, the token has lapsed or the caller has left
 		}
-		if why := lapsed.Load(); why != nil {
+		why := lapsed.Load()
+		if why == nil && r.Context().Err() != nil {
+			// It may have closed only its side for writing, and would take an empty answer for a success.
+			why = wire.Errorf(wire.CodeStreamBroken, "the caller has closed its connection")
+		}
+		if why != nil {
 			part = &wire.Part{Kind: wire.Part_END, Error: &wire.Error{Code: why.Code, Detail: why.Detail, Maybe: true}}
 		}
 		switch {

@@ -203,3 +203,15 @@ func TestAStreamsHeadersComeWithinTheCallersTimeout(t *testing.T) {
 		}
 	})
 }
+
+// A caller that has closed only its side for writing looks gone, and still reads.
+func TestACallerThatSeemsToHaveLeftIsToldThatItsStreamBroke(t *testing.T) {
+	ctx, leave := context.WithCancel(t.Context())
+	leave()
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+actors+"k/call/ask", nil)
+	r.Header.Set("Accept", eventStream)
+	Handler(&backend{reply: &wire.Reply{Id: id, Opened: true}}, nil).ServeHTTP(w, r)
+	if body := w.Body.String(); w.Code == http.StatusOK || !strings.Contains(body, wire.CodeStreamBroken) || !strings.Contains(body, `"maybe"`) {
+		t.Errorf("a stream that never ran ends with %d and %q", w.Code, body)
+	}
+}

@@ -134,3 +134,13 @@ test("bytes from another realm travel as bytes", async () => {
   const reply = await new TestCluster([meter]).actor(meter, "k").call.echo(runInNewContext("Uint8Array.of(1, 2)"));
   deepEqual(reply, Uint8Array.of(1, 2));
 });
+
+test("an instance of a class that extends Array is refused", () => {
+  class Queue extends Array<number> {}
+  throws(() => checkStorable({ jobs: Queue.from([1]) }, "state"), /state.jobs is an instance of Queue/);
+});
+
+test("a property whose key is a symbol is refused", () => {
+  for (const value of [{}, []]) throws(() => checkStorable(Object.assign(value, { [Symbol()]: 1 }), "state"), /symbol/);
+  checkStorable(Object.defineProperty({}, Symbol(), { value: 1 }), "state"); // as libraries mark objects
+});

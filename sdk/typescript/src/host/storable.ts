@@ -23,7 +23,9 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
 
   // It would come back with one, through which the key "__proto__" changes every object of the host.
   if (Object.getPrototypeOf(value) === null) return " has no prototype (use c.kv for keys that callers choose)";
-  if (Array.isArray(value)) {
+  if (hasSymbolKey(value)) return " has a property whose key is a symbol";
+  // Array.prototype is itself an array in every realm, and a subclass's prototype is not.
+  if (Array.isArray(value) && Array.isArray(Object.getPrototypeOf(value))) {
     if (Object.keys(value).length > value.length) return " is an array with named properties";
     for (let i = 0; i < value.length; i++) {
       const flaw = findFlaw(value[i], visit, depth + 1);
@@ -41,6 +43,9 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
   visit?.(value);
   return undefined;
 }
+
+const hasSymbolKey = (value: object) =>
+  Object.getOwnPropertySymbols(value).some((key) => Object.prototype.propertyIsEnumerable.call(value, key));
 
 /** It also knows the plain objects of another realm, in which some test runners put a program. */
 function isPlain(value: object): value is Record<string, unknown> {

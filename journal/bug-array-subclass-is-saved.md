@@ -1,0 +1,11 @@
+# TypeScript saved two things that JSON does not keep
+
+**How it showed.** A tester of the clients found it on separate processes, with no fault. An instance of a class that extends `Array` was saved, and read back as a plain array. A property whose key is a symbol was dropped. Both calls succeeded.
+
+**Cause.** The check of what is to be saved looked at neither an array's prototype nor any symbol.
+
+**Fix.** Both throw a `TypeError`, as any other instance does (`host/storable.ts`). A symbol that is not enumerable passes, since libraries mark objects so. The tester's script then had both calls refused.
+
+**Tests.** "an instance of a class that extends Array is refused" and "a property whose key is a symbol is refused", in `storable.test.ts`.
+
+**Cost.** One more look at each object that is saved, which was not measured. A program that saves such a value must first copy it into plain ones.
