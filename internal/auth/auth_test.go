@@ -362,3 +362,51 @@ func TestKeyFilesThatAreOpenToAllAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// The TypeScript SDK reads a token's subject and narrowing with JSON.parse, and must find what the node finds.
+func TestClaimsThatCanBeReadInTwoWaysAreRefused(t *testing.T) {
+	o := newOffice(t)
+	const wide = `"role":"client","namespace":"acme"`
+	for claims, good := range map[string]bool{
+		`"sub":"ann","Theirs":{"Sub":1},"theirs":1,"theirs":2,"berth":{` + wide + `}`: true,
+
+		`"Sub":"ann","berth":{` + wide + `}`:                         false,
+		`"\u017fub":"ann","berth":{` + wide + `}`:                    false,
+		`"sub":"ann","SUB":"bob","berth":{` + wide + `}`:             false,
+		`"sub":"ann","sub":null,"berth":{` + wide + `}`:              false,
+		`"sub":"ann","Berth":{` + wide + `,"actor":"doc"}`:           false,
+		`"sub":"ann","berth":{` + wide + `,"Actor":"doc"}`:           false,
+		`"sub":"ann","berth":{"actor":"doc"},"berth":{` + wide + `}`: false,
+	} {
+		signed := encode(`{"alg":"EdDSA","kid":"`+o.keys.Keys[1].ID+`"}`) + "." + encode(`{"aud":"ours","exp":1e10,`+claims+`}`)
+		_, err := o.Check(signed + "." + encode(string(ed25519.Sign(o.customer.private, []byte(signed)))))
+		if good && err != nil || !good && !strings.Contains(err.GetDetail(), "lower case") {
+			t.Errorf("misread: %s got %v", claims, err)
+		}
+	}
+}
+
+// A node that took the whole of the promised second would break the promise whenever its timer was late.
+func TestWhatIsOpenEndsWellWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, ended := newOffice(t), make(chan time.Time)
+		watch := func(token string) {
+			o.Watch(o.pass(token), "", func(*wire.Error) { ended <- time.Now() })
+		}
+		expiry := time.Now().Add(time.Minute)
+		watch(o.sign(o.operator, "alice", browser, time.Minute))
+		watch(o.sign(o.customer, "alice", browser, time.Hour))
+		time.Sleep(time.Second - time.Millisecond)
+		go o.Run(t.Context(), slog.New(slog.DiscardHandler))
+		if late := (<-ended).Sub(expiry); late != 0 {
+			t.Errorf("too late: it ended %v after its expiry", late)
+		}
+
+		withdrawn := time.Now()
+		o.must(o.keys.Withdraw(o.keys.Keys[1].ID))
+		o.must(o.keys.Write(o.file))
+		if late := (<-ended).Sub(withdrawn); late > time.Second/2 {
+			t.Errorf("too late: it ended %v after its key was withdrawn", late)
+		}
+	})
+}

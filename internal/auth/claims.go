@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -41,9 +43,52 @@ type claims struct {
 	Berth Scope `json:"berth"`
 }
 
+var errAmbiguous = errors.New("a name is in the wrong case, or repeated")
+
+// UnmarshalJSON refuses claims that another reader would take differently.
+func (c *claims) UnmarshalJSON(text []byte) error {
+	if err := needExactNames(text, "aud", "exp", "nbf", "sub", "berth"); err != nil {
+		return err
+	}
+	type plain claims
+	return json.Unmarshal(text, (*plain)(c))
+}
+
+// needExactNames refuses a JSON object that has one of the names twice, or in another case. Go would take "Sub" for "sub",
+// and merge two objects of one name, where JavaScript does neither. A client that mistook its token's subject would
+// repeat a request under another subject's idempotency keys, and that would take effect twice.
+func needExactNames(object []byte, names ...string) error {
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	if first, err := decoder.Token(); err != nil || first != json.Delim('{') {
+		return err // the caller's own decoding deals with what is not an object
+	}
+	seen := make([]bool, len(names))
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		name, _ := token.(string)
+		i := slices.IndexFunc(names, func(known string) bool { return strings.EqualFold(known, name) })
+		if i >= 0 {
+			if names[i] != name || seen[i] {
+				return errAmbiguous
+			}
+			seen[i] = true
+		}
+		if err := decoder.Decode(new(json.RawMessage)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // UnmarshalJSON refuses a field that is unknown or empty. A misspelling, or a variable
 // that was never set, would otherwise make a token that is wider than was meant.
 func (s *Scope) UnmarshalJSON(text []byte) error {
+	if err := needExactNames(text, "role", "namespace", "actor", "prefix", "key", "allow", "no_create"); err != nil {
+		return err
+	}
 	var fields map[string]any
 	if err := json.Unmarshal(text, &fields); err != nil {
 		return err

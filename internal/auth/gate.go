@@ -172,6 +172,8 @@ func explain(err error) *wire.Error {
 	switch {
 	case errors.Is(err, errUnknownKey):
 		return unauthenticated("names in its kid no key that this node trusts")
+	case errors.Is(err, errAmbiguous):
+		return unauthenticated("has a claim, or a field of \"berth\", that is repeated or not in lower case")
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid), errors.Is(err, jwt.ErrTokenUnverifiable):
 		return unauthenticated("is not signed with EdDSA by the key that it names")
 	case errors.Is(err, jwt.ErrTokenExpired):

@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 
-// sweepEvery is how late a connection may end, and a change to the keys be noticed.
-const sweepEvery = time.Second
+// sweepEvery is how late a change to the keys may be noticed. It is half of the second that is promised, since a timer
+// may be late, and a sweep takes time.
+const sweepEvery = time.Second / 2
 
 // A Watch ends something that stays open, a connection or a stream, when its token is no longer good, or an operator
 // has stopped its caller.
@@ -75,10 +75,12 @@ func (w *Watch) expel(why *wire.Error) {
 // A file that cannot be used changes nothing, or one slip would lock everybody out.
 func (g *Gate) Run(ctx context.Context, log *slog.Logger) {
 	for failing := false; ; {
+		// Tokens expire at whole seconds of the wall clock, so a sweep follows each expiry at once.
+		next := time.Now().Truncate(sweepEvery).Add(sweepEvery)
 		select {
 		case <-ctx.Done():
 			return
-		case <-wakeup.After(sweepEvery):
+		case <-time.After(time.Until(next)):
 		}
 		changed, err := g.reload()
 		if changed {

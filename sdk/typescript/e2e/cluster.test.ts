@@ -347,16 +347,20 @@ test("a host, a client and a socket outlast their tokens", async (t) => {
     onMessage: (message) => said.emit("message", heard.push(message)),
   });
   // It expires well after the first tokens of the others.
-  const stale = new Client({ ...options, token: mint(scope, SECONDS + 1) }).actor<typeof room>("room", "alice.2");
+  const token = mint(scope, SECONDS + 1);
+  const expiry = 1000 * JSON.parse(Buffer.from(token.split(".")[1] as string, "base64url").toString()).exp;
+  const lastAllowed = expiry + 1000; // as docs/security.md promises
+  const stale = new Client({ ...options, token }).actor<typeof room>("room", "alice.2");
   let end: number | undefined;
   stale.connect({ onClose: ({ code }) => (end = code) });
   for (let count = 1; end === undefined; count++) {
+    const began = Date.now();
     equal(await fresh.actor<typeof room>("room", "alice.1").call.add(), count);
     await sleep(50);
+    // It goes by when the call began, so that a pause of this process is not blamed on the node.
+    ok(end !== undefined || began < lastAllowed, "a socket outlived its token by a second");
   }
   equal(end, 4401);
-  // Each node looks for expired tokens once a second, so another may serve a connection for that much longer.
-  const lastAllowed = Date.now() + 1000;
   await rejects(
     async () => {
       for (let began = Date.now(); ; began = Date.now()) {
