@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/auth"
@@ -55,11 +56,35 @@ func (c *tokenCreateCmd) Run() error {
 		return fmt.Errorf("name a cluster's folder with --dir, or give both --signer and --cluster: %w", err)
 	}
 	manifest.Signer, manifest.ID = cmp.Or(c.Signer, manifest.Signer), cmp.Or(c.Cluster, manifest.ID)
+	if c.Cluster == "" { // or else the folder may be another cluster's
+		if err := needTrusted(manifest.Signer, filepath.Join(c.Dir, provision.KeysFile)); err != nil {
+			return err
+		}
+	}
 	token, err := manifest.Sign(c.Subject, scope, c.TTL)
 	if err == nil {
 		_, err = fmt.Println(token)
 	}
 	return err
+}
+
+// needTrusted refuses a private key whose tokens the nodes would refuse, if there is a file of public keys to tell by.
+func needTrusted(signerFile, keysFile string) error {
+	keys, err := auth.ReadKeys(keysFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	signer, err := auth.ReadSigner(signerFile)
+	if err != nil {
+		return err
+	}
+	id := signer.Key(auth.Everywhere).ID
+	if !slices.ContainsFunc(keys.Keys, func(key auth.Key) bool { return key.ID == id }) {
+		return fmt.Errorf("the key %s, in %s, has been withdrawn from %s or was never added: replace it, or name another with --signer", id, signerFile, keysFile)
+	}
+	return nil
 }
 
 type keysFlag struct {

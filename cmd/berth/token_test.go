@@ -1,0 +1,33 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/provision"
+)
+
+func TestNoTokenIsSignedWithAWithdrawnKey(t *testing.T) {
+	dir := t.TempDir()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(provision.WriteTokenKeys(dir))
+	must(provision.Manifest{ID: "ours", Signer: provision.SignerFile}.Write(dir))
+	create := tokenCreateCmd{Role: auth.RoleClient, Namespace: "acme", TTL: time.Hour, Dir: dir}
+	must(create.Run())
+
+	signer, err := auth.ReadSigner(filepath.Join(dir, provision.SignerFile))
+	must(err)
+	must((&keyWithdrawCmd{signer.Key(auth.Everywhere).ID, keysFlag{dir}}).Run())
+	if err := create.Run(); err == nil || !strings.Contains(err.Error(), "withdrawn") {
+		t.Errorf("it signs with a withdrawn key: %v", err)
+	}
+	create.Cluster = "theirs" // of whose keys the folder knows nothing
+	must(create.Run())
+}
