@@ -65,7 +65,7 @@ type Client struct {
 	roster     atomic.Pointer[[]*node] // see nodes
 	tls        *tls.Config
 	tokens     *bearer.Keeper
-	refusal    atomic.Pointer[transport.Refusal] // the last since a node was joined
+	refusal    atomic.Pointer[transport.Refusal] // the last since a node was joined, while its node goes on refusing
 	trace      Trace
 	keyPrefix  string // makes this client's idempotency keys unlike any other's
 
@@ -96,7 +96,8 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	tokens, roots := bearer.Keep(cfg.Token), pki.NoteRoots(cfg.CAFile)
 	first, err := dialAny(ctx, transport.RecallNodes(cfg.Nodes), cfg.TLS, tokens)
 	if refusal, ok := errors.AsType[*transport.Refusal](err); ok && refusal.Code != "" {
-		return nil, &Error{Code: refusal.Code, Detail: refusal.Detail}
+		_, err := outcome(&wire.Reply{Error: &wire.Error{Code: refusal.Code, Detail: refusal.Detail}}, nil)
+		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("berth: no node can be reached: %w", err)
 	}

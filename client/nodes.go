@@ -99,9 +99,26 @@ func (c *Client) keep(n *node) {
 		c.serve(n, first)
 		stop()
 	}
+	var last *transport.Refusal
 	transport.KeepAs(n.life, n.address, c.tls, hello, c.tokens, func(conn *transport.Conn, welcome *wire.Welcome) {
 		c.serve(n, newLink(conn, n.address, welcome))
-	}, c.refusal.Store)
+	}, func(refusal *transport.Refusal) {
+		if refusal != nil {
+			c.refusal.Store(refusal)
+		} else { // a node that has gone down since may have refused a token that has been replaced
+			c.refusal.CompareAndSwap(last, nil)
+		}
+		last = refusal
+	})
+}
+
+// standingRefusal returns why the nodes turn this client away, unless that is for a token whose successor is awaited.
+func (c *Client) standingRefusal() *transport.Refusal {
+	refusal := c.refusal.Load()
+	if refusal == nil || refusal.Code == "" || refusal.Code == wire.CodeUnauthenticated && c.tokens.Awaited() {
+		return nil
+	}
+	return refusal
 }
 
 // reconnect closes the connection to every node. Each is dialled again at once, and one that then stays absent loses its sockets.

@@ -309,7 +309,7 @@ func (r *request) abandon(code, detail string, cause error) {
 // finish leaves the result final, since it is read without the lock.
 func (r *request) finish(result *wire.Reply) {
 	if err := result.Error; err.Retryable() && !r.client.anyHealthy() {
-		if refusal := r.client.refusal.Load(); refusal != nil && refusal.Code != "" { // which is why there was no node to ask
+		if refusal := r.client.standingRefusal(); refusal != nil { // which is why there was no node to ask
 			err.Code, err.Detail = refusal.Code, refusal.Detail
 		}
 	}

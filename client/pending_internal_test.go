@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 
 	"berth.dev/berth/internal/attempt"
+	"berth.dev/berth/internal/bearer"
 	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
@@ -41,6 +43,34 @@ func TestAnErrorIsFinalBeforeItsLockIsReleased(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestARefusalIsNotFinalWhileTheNextTokenIsAwaited(t *testing.T) {
+	for name, source := range map[string]struct {
+		takes time.Duration
+		final bool
+	}{"fails": {0, true}, "is slow": {3 * time.Second, false}, "hangs": {time.Hour, false}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := nodeless()
+				c.tokens = bearer.Keep(func(ctx context.Context) (string, error) {
+					select {
+					case <-time.After(source.takes):
+					case <-ctx.Done():
+					}
+					return "", errors.New("no token")
+				})
+				c.refusal.Store(&transport.Refusal{Code: wire.CodeUnauthenticated, Detail: "the token has expired"})
+				go func() { _, _ = c.tokens.Token(t.Context()) }() // as a dial does
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				r := c.await(ctx, lookup)
+				if _, err := outcome(r.result, r.cause); errors.Is(err, ErrUnauthenticated) != source.final {
+					t.Errorf("the wrong error: %v", err)
+				}
+			})
+		})
+	}
 }
 
 // slowSpans holds up the end of each span until it is closed.

@@ -2,13 +2,18 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"berth.dev/berth/client"
+	"berth.dev/berth/internal/pki/pkitest"
+	"berth.dev/berth/internal/transport"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -72,4 +77,64 @@ func TestARequestInDoubtIsNotRepeatedUnderAnotherSubjectsKeys(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADialWhoseTokenDoesNotComeMayBeRetried(t *testing.T) {
+	config := newDatacenter(t, 1, nil).config
+	config.Token = func(ctx context.Context) (string, error) {
+		<-ctx.Done()
+		return "", ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := client.Dial(ctx, config)
+	if e, ok := errors.AsType[*client.Error](err); !ok || !e.Retryable {
+		t.Errorf("it is final: %v", err)
+	}
+}
+
+func TestARefusalIsForgottenOnceItsNodeIsDown(t *testing.T) {
+	ca := pkitest.New(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes, expired := []string{listener.Addr().String()}, wire.Errorf(wire.CodeUnauthenticated, "the token has expired")
+	var welcomed atomic.Bool
+	admit := func(*wire.Hello, tls.ConnectionState) (*wire.Welcome, error) {
+		if welcomed.Swap(true) {
+			return nil, &transport.Refusal{Code: expired.Code, Detail: expired.Detail}
+		}
+		return &wire.Welcome{Addr: uint64(wire.NodeAddr(0, 0)), Shards: 1, Nodes: nodes}, nil
+	}
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	config := ca.Node("eu-west", "node")
+	go func() {
+		_ = transport.Serve(running, listener, config, admit, func(conn *transport.Conn, _ *wire.Hello) {
+			_ = conn.Run(func(wire.Frame) { conn.Dismiss(expired) })
+		})
+	}()
+	c, err := client.Dial(t.Context(), client.Config{Nodes: nodes, CAFile: ca.File})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	await := func(refused bool) {
+		t.Helper()
+		for began := time.Now(); ; {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := counter(c).Lookup(ctx)
+			cancel()
+			if errors.Is(err, client.ErrUnauthenticated) == refused {
+				return
+			}
+			if time.Since(began) > 20*time.Second {
+				t.Fatalf("it goes on saying %v", err)
+			}
+		}
+	}
+	await(true)
+	stop()
+	await(false)
 }

@@ -135,6 +135,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [busy-replacement-unnoticed](bug-busy-replacement-unnoticed.md): A replaced machine opened its store if its replacement was slow to answer
 - [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
 - [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
+- [claim-case-saves-twice](bug-claim-case-saves-twice.md): A TypeScript client saved a call twice if its token spelt a claim in another case
 - [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
 - [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
 - [client-error-races](bug-client-error-races.md): The Go client changed an error while its caller read it
@@ -202,6 +203,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
+- [old-refusal-fails-calls](bug-old-refusal-fails-calls.md): A refusal of an old token failed calls after a good one had come
 - [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
 - [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
 - [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard took a datacenter out of its load balancer
@@ -259,6 +261,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
+- [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
 - [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
@@ -271,8 +274,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
+- [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
+- [token-signed-by-withdrawn-key](bug-token-signed-by-withdrawn-key.md): `berth token` signed with a withdrawn key
 - [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current

@@ -11,7 +11,7 @@ It waited for a connection until its deadline. The Go client already names the r
 
 The test in `cluster.test.ts` was also wrong in one respect. It took it that once one node has ended a socket for its token, every node has ended its connections, but [each does so within a second](tokens.md).
 It now allows calls that begin within that second to succeed, and requires `unauthenticated` of the first that fails.
-That was checked independently. It keeps all that the old test could rightly require. Neither measures from the token's expiry itself, so neither holds a node to exactly one second.
+That was checked independently. It keeps all that the old test could rightly require. Neither measures from the token's expiry itself, so neither holds a node to exactly one second. [It now does](bug-sweep-takes-whole-second.md).
 
 **An attack on the fix.** A tester of the clients found that it believed old refusals. After an outage of the token's source, and then the death of a node, up to 7 of 60 clients got `unauthenticated` with a good token.
 Any node's welcome now clears them, as in Go ("a refusal of the token is forgotten once another node has taken one"). With that change, none of the 60 did.

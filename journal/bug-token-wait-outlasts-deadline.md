@@ -17,5 +17,5 @@ After the refusal it again waited only half of what was left, and then settled f
 The two cases of "a call whose token is refused waits until its deadline for the next" failed before. The cost is that such a call fails later if the function hangs. Go's dials already wait for the source once a token has been refused.
 
 A tester tried that against a real node, over HTTP and over frames, with a refused token and sources that take 0.9 to 6 s, hang or throw. No `"no"` was wrong, and no call counted twice.
-The wait has two limits that the paragraph above leaves out. A source that takes over 5 s counts as failed, so a call with more time than that fails as `unauthenticated` after 5 s. And a token that is refused within 250 ms of its arrival fails its call at once.
+The wait has two limits that the paragraph above leaves out. A source that took over 5 s counted as failed, which [has since been fixed](bug-slow-token-looks-refused.md). And a token that is refused within 250 ms of its arrival fails its call at once.
 The change to the test's stand-in node was checked independently: it refuses only the token of the two new cases, and both of those fail without the fix.

@@ -14,7 +14,7 @@ and with nothing that a cut-off datacenter would have to ask anyone for. [docs/s
 | Once for the connection; then the key against its bounds, and that the namespace exists | 0.1 to 0.3 µs | 0 |
 
 So connections get the third, and HTTP the second. The table has one slot for each hash and no lock. It belongs to one version of the file of keys, so a withdrawn key needs no purge.
-A sweep once a second ends what has outlived its token. That keeps the clock off a frame's path, and makes a token good for up to a second too long.
+A sweep, [now twice a second](bug-sweep-takes-whole-second.md), ends what has outlived its token. That keeps the clock off a frame's path.
 
 ## Hosts had been trusted with everything
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -23,6 +24,9 @@ const (
 	// dialPatience bounds it for a dial that has a good token. It is a small part of a host's lease.
 	dialPatience = 250 * time.Millisecond
 )
+
+// ErrSlow says that the wait for the source ended before it answered.
+var ErrSlow = errors.New("the token's source did not answer in time")
 
 // A Source returns the token to use now.
 type Source = func(context.Context) (string, error)
@@ -58,6 +62,8 @@ type Keeper struct {
 	token      string
 	asked, due time.Time
 	doubted    bool // a node has refused a token since the source last answered
+	// silentSince is when the source was first asked since it last answered or failed in time. It is zero if it has not been.
+	silentSince time.Time
 }
 
 // Keep returns a Keeper of a source. The default is FromEnvironment.
@@ -82,7 +88,7 @@ func (k *Keeper) Token(ctx context.Context) (string, error) {
 	case k.asking <- struct{}{}:
 		defer func() { <-k.asking }()
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return "", fmt.Errorf("%w: %w", ErrSlow, ctx.Err())
 	}
 	last, rest := k.last()
 	if rest > 0 { // somebody else has asked meanwhile
@@ -90,7 +96,7 @@ func (k *Keeper) Token(ctx context.Context) (string, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	token, err := k.source(ctx)
+	token, err := k.consult(ctx)
 	switch {
 	case err != nil && last == "":
 		return "", fmt.Errorf("getting a token: %w", err)
@@ -109,6 +115,33 @@ func (k *Keeper) Token(ctx context.Context) (string, error) {
 	}
 	k.due = k.asked.Add(rest)
 	return token, nil
+}
+
+// consult calls the source, and notes for how long that has been silent.
+func (k *Keeper) consult(ctx context.Context) (string, error) {
+	k.mu.Lock()
+	if k.silentSince.IsZero() {
+		k.silentSince = time.Now()
+	}
+	k.mu.Unlock()
+	token, err := k.source(ctx)
+	if err != nil && ctx.Err() != nil {
+		return "", fmt.Errorf("%w: %w", ErrSlow, err)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.silentSince = time.Time{}
+	return token, err
+}
+
+// Awaited reports whether the source is keeping us waiting. A refusal of the last token is then not final, since a good one may follow.
+func (k *Keeper) Awaited() bool {
+	if k == nil {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.silentSince.IsZero() && time.Since(k.silentSince) > dialPatience
 }
 
 // ForDial is Token, but hardly waits for the source while the last token is good, or a host would lose its lease meanwhile.

@@ -73,9 +73,10 @@ func Keep(ctx context.Context, address string, config *tls.Config, hello *wire.H
 	KeepAs(ctx, address, config, hello, nil, serve, func(*Refusal) {})
 }
 
-// KeepAs is Keep with a token. It calls refused each time that the node turns it away.
+// KeepAs is Keep with a token. After each dial that fails or connection that ends, it calls ended
+// with the node's refusal, or with nil if there was none.
 func KeepAs(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper,
-	serve func(*Conn, *wire.Welcome), refused func(*Refusal),
+	serve func(*Conn, *wire.Welcome), ended func(*Refusal),
 ) {
 	backoff, warned := minRedial, false
 	for ctx.Err() == nil {
@@ -87,9 +88,8 @@ func KeepAs(ctx context.Context, address string, config *tls.Config, hello *wire
 				backoff, warned = minRedial, false
 			}
 		}
-		if refusal, ok := errors.AsType[*Refusal](err); ok {
-			refused(refusal)
-		}
+		refusal, _ := errors.AsType[*Refusal](err)
+		ended(refusal)
 		if misconfigured(err) && !warned {
 			slog.WarnContext(ctx, "cannot connect to a node; still trying", "address", address, "error", err)
 			warned = true

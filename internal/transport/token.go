@@ -31,7 +31,9 @@ func DialAs(ctx context.Context, address string, config *tls.Config, hello *wire
 		return Dial(ctx, address, config, hello)
 	}
 	token, err := tokens.ForDial(ctx)
-	if err != nil {
+	if errors.Is(err, bearer.ErrSlow) {
+		return nil, nil, &Refusal{wire.CodeTimeout, err.Error()}
+	} else if err != nil {
 		return nil, nil, &Refusal{wire.CodeUnauthenticated, err.Error()}
 	}
 	hello = proto.CloneOf(hello)

@@ -10,7 +10,7 @@ export type TokenSource = string | (() => string | Promise<string>);
 const MIN_REST = 250;
 /** A token that seems to have expired, as by a wrong clock, is used for this long unless a node refuses it. */
 const BLIND_REST = 60_000;
-/** Bounds the wait for the source. */
+/** Bounds one wait for the source. It is then asked again, but its late answer is still taken. */
 const PATIENCE = 5000;
 /** Bounds it for a dial that has a good token. It is a small part of a host's lease. */
 const DIAL_PATIENCE = 250;
@@ -24,6 +24,13 @@ export class Tokens {
   /** A node has refused a token since the source last answered. */
   #doubted = false;
   #asking: Promise<string> | undefined;
+  /** Ends that wait. */
+  #stopAsking = () => {};
+  /** How often the source has been asked, and the newest of those that has brought a token. */
+  #questions = 0;
+  #answered = 0;
+  /** When the source was first asked since it last returned or threw. */
+  #silentSince: number | undefined;
 
   constructor(source: TokenSource, longestRest: number) {
     this.#source = source;
@@ -33,6 +40,11 @@ export class Tokens {
   /** Whether another token may follow one that is refused. */
   get renewable(): boolean {
     return typeof this.#source !== "string";
+  }
+
+  /** Whether the source is keeping us waiting. A refusal of the last token is then not final, since a good one may follow. */
+  get awaited(): boolean {
+    return this.#silentSince !== undefined && performance.now() - this.#silentSince > DIAL_PATIENCE;
   }
 
   /** That of the last token, with which any new connection is made. */
@@ -54,8 +66,8 @@ export class Tokens {
    * One that the request has had refused is of no use to it, and would make a slow source look like a lack of rights.
    */
   async getWithin(left: number, signal: AbortSignal | undefined, refused = ""): Promise<string> {
-    if (Date.now() < this.#due) return this.#token;
     const hasSpare = () => this.#token !== "" && this.#token !== refused;
+    if (Date.now() < this.#due && (hasSpare() || !this.awaited)) return this.#token;
     const waiting = new AbortController();
     const stopWaiting = () => waiting.abort();
     signal?.addEventListener("abort", stopWaiting);
@@ -63,8 +75,7 @@ export class Tokens {
     try {
       const token = await Promise.race([this.get(), pause(hasSpare() ? left / 2 : left, waiting.signal)]);
       if (signal?.aborted) throw new BerthError("aborted", "the caller gave up", { cause: signal.reason });
-      if (token === undefined && !hasSpare())
-        throw new BerthError("timeout", "the token's source did not answer in time");
+      if (!hasSpare() && (token === undefined || this.awaited)) throw tooSlow();
       return this.#token;
     } catch (error) {
       // All who wait share the source's failure, and each adds to its error what is true of its own request.
@@ -112,26 +123,50 @@ export class Tokens {
 
   async #ask(): Promise<string> {
     let timer: ReturnType<typeof setTimeout> | undefined;
-    const tooLong = new Promise<never>((_, reject) => {
-      timer = setTimeout(reject, PATIENCE, new Error("it did not answer in time"));
-    });
     try {
-      const source = this.#source;
-      const answer = await Promise.race([typeof source === "string" ? source : source(), tooLong]);
-      if (answer) this.#token = checkToken(answer.trim(), this.#token);
-    } catch (cause) {
-      if (!this.#token) throw new BerthError("unauthenticated", "the token's source failed", { cause });
+      await new Promise<void>((resolve, reject) => {
+        timer = setTimeout(() => reject(tooSlow()), PATIENCE);
+        this.#stopAsking = resolve;
+        this.#consult().catch((cause) => {
+          reject(new BerthError("unauthenticated", "the token's source failed", { cause }));
+        });
+      });
+    } catch (error) {
+      if (!this.#token) throw error;
+      this.#rest();
     } finally {
       clearTimeout(timer);
     }
+    return this.#token;
+  }
+
+  /** Calls the source, and takes its token however late that comes. Otherwise a source that is always slow would never give one. */
+  async #consult(): Promise<void> {
+    const [source, question] = [this.#source, ++this.#questions];
+    this.#silentSince ??= performance.now();
+    let answer: string;
+    try {
+      answer = await (typeof source === "string" ? source : source());
+    } finally {
+      this.#silentSince = undefined;
+    }
+    if (question < this.#answered) return; // it must not replace a newer token
+    if (answer) [this.#token, this.#answered] = [checkToken(answer.trim(), this.#token), question];
+    this.#rest();
+    this.#stopAsking();
+  }
+
+  /** Sets when the source is next asked. */
+  #rest(): void {
     this.#asked = Date.now();
     this.#doubted = false;
     const left = expiry(this.#token) - this.#asked;
     const rest = left > 0 || !this.#token ? Math.max(left / 2, MIN_REST) : BLIND_REST;
     this.#due = this.#asked + Math.min(rest, this.#longestRest);
-    return this.#token;
   }
 }
+
+const tooSlow = () => new BerthError("timeout", "the token's source did not answer in time");
 
 /** A source may return whatever its backend answered, such as a proxy's error page. That must not replace a good token. */
 function checkToken(token: string, last: string): string {

@@ -13,7 +13,9 @@ import { NodeList } from "../src/client/node-list.js";
 import { LargeLimit } from "../src/framed/large-limit.js";
 import { Link } from "../src/framed/link.js";
 import { Multiplexer } from "../src/framed/multiplexer.js";
+import { Pool } from "../src/framed/pool.js";
 import { now } from "../src/host/clock.js";
+import { Tokens } from "../src/token.js";
 import { Decoder, Encoder, type Message } from "../src/wire/frame.js";
 import { PingSchema, ReplySchema, StatusSchema, WelcomeSchema } from "../src/wire/messages.js";
 
@@ -38,6 +40,7 @@ async function write(socket: Duplex, message: Message, pieces: number): Promise<
  * If they are also talking, they answer each with a status, and so are never taken for frozen.
  * With a fence, they take only a request that names it, and whose client says that it passes fences itself.
  * Each datacenter adds its own number to that.
+ * They hang up at so many requests, before they answer any.
  * If the token expires, they hang up at the first request, and refuse every connection after that, as they do while they are not reachable.
  */
 async function twoNodes(
@@ -54,6 +57,7 @@ async function twoNodes(
     expires = false,
     reachable = (): boolean => true,
     refusal = 401,
+    hangUps = 0,
   },
 ) {
   const seen = { urls: [] as string[], greeted: 0, asked: 0, requests: 0 };
@@ -83,7 +87,7 @@ async function twoNodes(
           } else if (message.$typeName === "berth.v1.Ping") {
             if (!behind || seen.requests === 0) send(create(PingSchema, { sentAt: message.sentAt, echo: true }));
             else if (talking) send(create(StatusSchema, { leads: [1n] }));
-          } else if (message.$typeName === "berth.v1.Request" && expires) {
+          } else if (message.$typeName === "berth.v1.Request" && (expires || seen.requests < hangUps)) {
             seen.requests++;
             client.terminate();
           } else if (message.$typeName === "berth.v1.Request" && full) {
@@ -242,4 +246,37 @@ test("a refusal of the token is forgotten once another node has taken one", asyn
     );
   }
   ok(code === "unavailable" || code === "timeout", code);
+});
+
+test("a refusal of the token is not final while the next is awaited", async (t) => {
+  const nodes = await twoNodes(t, { addrs: [1n], expires: true });
+  const tokens = new Tokens("expires", 60_000);
+  t.mock.getter(tokens, "awaited", () => true);
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), tokens, () => {});
+  await rejects(multiplexer.send({ ...call, timeout: 4000 }), { retryable: true, executed: "maybe" });
+});
+
+/** Makes every wait between dials the longest that it can be: the ninth refusal in a row is followed by one of 5 s or more. */
+const waitLongest = (t: TestContext) => t.mock.method(Math, "random", () => 1);
+
+test("a call in doubt does not wait out the backoff from a refusal that no longer holds", async (t) => {
+  waitLongest(t);
+  // The node hangs up on the call, and refuses nine dials. The tenth would come after the call's deadline.
+  let dials = 0;
+  const nodes = await twoNodes(t, { addrs: [1n], hangUps: 1, reachable: () => ++dials === 1 || dials > 10 });
+  const multiplexer = new Multiplexer(new NodeList(nodes.urls), undefined, () => {});
+  equal((await multiplexer.send({ ...call, timeout: 10_000 }))?.id, "id");
+});
+
+test("once a node has taken the token, those that refused it are dialled again", async (t) => {
+  waitLongest(t);
+  let dials = 0;
+  const refusing = await twoNodes(t, { addrs: [1n], reachable: () => ++dials > 9 });
+  const down = await twoNodes(t, { addrs: [2n], reachable: () => dials >= 9, refusal: 503, refusals: 1000 });
+  const pool = new Pool(new NodeList([...refusing.urls, ...down.urls]), undefined, { replied() {}, changed() {} });
+  t.after(() => pool.close());
+  pool.open();
+  while (down.greeted === 0) await sleep(20);
+  for (let waited = 0; waited < 4000 && dials === 9; waited += 20) await sleep(20);
+  ok(dials > 9);
 });

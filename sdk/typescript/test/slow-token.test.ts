@@ -121,3 +121,35 @@ test("a token that came during a dial is sent at once", async (t) => {
   await pass(250);
   deepEqual(sent, ["new"]);
 });
+
+for (const first of [true, false]) {
+  for (const [takes, want] of [
+    [6000, 1],
+    [3_600_000, "timeout"],
+  ] as const) {
+    test(`a call waits past 5 s for ${first ? "the first" : "the next"} token, which takes ${takes} ms`, async (t) => {
+      let asked = 0;
+      const next = () => new Promise<string>((resolve) => setTimeout(resolve, takes, "next"));
+      const { call, pass } = setUp(t, () => (!first && asked++ === 0 ? "brief" : next()));
+      if (!first) call("a");
+      await pass(59_999);
+      await pass(1);
+      const outcome = call("a", { timeout: 20_000 });
+      for (let i = 0; i < 400; i++) await pass(50);
+      equal(outcome.error?.code ?? outcome.result, want);
+      equal(outcome.error?.executed ?? "no", "no");
+    });
+  }
+}
+
+test("a late token does not replace a newer one", async (t) => {
+  const { pass } = setUp(t, never);
+  let asked = 0;
+  const late = () => new Promise<string>((resolve) => setTimeout(resolve, 6000, "older"));
+  const tokens = new Tokens(() => (asked++ === 0 ? late() : "newer"), 60_000);
+  tokens.get().catch(() => {});
+  await pass(5000);
+  equal(await tokens.get(), "newer");
+  await pass(1000);
+  equal(await tokens.get(), "newer");
+});

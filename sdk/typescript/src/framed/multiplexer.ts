@@ -303,6 +303,8 @@ export class Multiplexer implements Transport {
     const time = now();
     this.#pool.tick(time);
     this.#reconsider(time);
+    // A request in doubt cannot go over HTTP, so it would run out of time while a good token went unused.
+    if (this.#count > 0 && !this.#pool.anyUsable(time)) this.#pool.hurry();
     this.#largeLimit.review(time, this.#pool.lag(time));
     for (const [pending, sendBy] of this.#largeQueue) if (time >= sendBy) this.#refuseLarge(pending);
     this.#admitLarge();

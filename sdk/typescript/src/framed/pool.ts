@@ -34,6 +34,8 @@ interface Dialer {
   refused: boolean;
   /** That refusal was of the token. */
   unauthenticated?: boolean;
+  /** Since its last dial began, there has been a reason not to wait long before the next. */
+  hurried?: boolean;
 }
 
 export class Pool {
@@ -81,9 +83,15 @@ export class Pool {
     return (this.shards === 0 && !this.opening) || [...this.#dialers].some(({ refused }) => refused);
   }
 
-  /** Whether there is no connection, and a node has refused the token. */
+  /** Whether there is no connection, a node has refused the token, and no other token is awaited. */
   get unauthenticated(): boolean {
-    return this.#links.length === 0 && [...this.#dialers].some((dialer) => dialer.refused && dialer.unauthenticated);
+    if (this.#links.length > 0 || this.#tokens?.awaited) return false;
+    return [...this.#dialers].some((dialer) => dialer.refused && dialer.unauthenticated);
+  }
+
+  /** Has each URL that was refused dialled again as soon as one that is merely down would be. The refusal may no longer hold. */
+  hurry(): void {
+    for (const dialer of this.#dialers) dialer.hurried = true;
   }
 
   anyUsable(time: number): boolean {
@@ -150,13 +158,22 @@ export class Pool {
   async #keep(dialer: Dialer): Promise<void> {
     for (let failures = 0; this.#dialers.has(dialer); failures++) {
       const began = now();
+      dialer.hurried = false;
       const needless = this.#links.length > 0 && this.#list.isSpare(dialer.url);
       const fruitless = !needless && (await this.#connect(dialer));
       dialer.tried = true;
       this.#listener.changed();
       if (now() - began > (fruitless ? MAX_FRUITLESS_REDIAL : MAX_REDIAL)) failures = 0;
-      await sleep(backoff(failures, MIN_REDIAL, fruitless ? MAX_FRUITLESS_REDIAL : MAX_REDIAL), 0, { ref: false });
+      await this.#rest(dialer, failures, fruitless);
     }
+  }
+
+  /** Waits until a dialer's next dial. After a fruitless one that is long, unless it was refused and is then hurried. */
+  async #rest(dialer: Dialer, failures: number, fruitless: boolean): Promise<void> {
+    const due = now() + (fruitless ? backoff(failures, MIN_REDIAL, MAX_FRUITLESS_REDIAL) : 0);
+    do {
+      await sleep(backoff(failures, MIN_REDIAL, MAX_REDIAL), 0, { ref: false });
+    } while (now() < due && this.#dialers.has(dialer) && !(dialer.refused && dialer.hurried));
   }
 
   /** Makes one connection, and resolves when that has ended. It is true if another would probably be of no use. */
@@ -176,7 +193,8 @@ export class Pool {
             const refresh = (token: string) => link.send(0, create(RefreshSchema, { token }));
             if (tokens) stopRefreshing = tokens.follow(token ?? "", refresh, { keepAlive: false });
             [dialer.refused, this.shards] = [false, welcome.shards];
-            for (const other of this.#dialers) other.unauthenticated = false; // they may not dial again for a long time
+            for (const other of this.#dialers) other.unauthenticated = false; // their next dials may take long
+            this.hurry(); // or this would be the only node to fail over to
             this.#setLinks([...this.#links, link]);
           }
           void this.#learn(link.url, welcome);

@@ -85,7 +85,7 @@ export class Links {
       let trouble: string | undefined;
       let stopRefreshing: (() => void) | undefined;
       const token = await tokens?.getForDial().catch((error) => {
-        trouble = `${error.message}: ${error.cause}`;
+        trouble = error.cause === undefined ? error.message : `${error.message}: ${error.cause}`;
       });
       if (this.#closed) return;
       const connection = new Connection(address, tls(), addr, token ?? "", {
