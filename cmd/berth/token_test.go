@@ -22,6 +22,7 @@ func TestNoTokenIsSignedWithAWithdrawnKey(t *testing.T) {
 	create := tokenCreateCmd{Role: auth.RoleClient, Namespace: "acme", TTL: time.Hour, Dir: dir}
 	must(create.Run())
 
+	must((&keyNewCmd{filepath.Join(dir, "next.pem"), trustFlags{auth.Everywhere, keysFlag{dir}}}).Run())
 	signer, err := auth.ReadSigner(filepath.Join(dir, provision.SignerFile))
 	must(err)
 	must((&keyWithdrawCmd{signer.Key(auth.Everywhere).ID, keysFlag{dir}}).Run())
