@@ -76,11 +76,11 @@ func (w *Watch) expel(why *wire.Error) {
 func (g *Gate) Run(ctx context.Context, log *slog.Logger) {
 	for failing := false; ; {
 		// Tokens expire at whole seconds of the wall clock, so a sweep follows each expiry at once.
-		next := time.Now().Truncate(sweepEvery).Add(sweepEvery)
+		wait := sweepEvery - time.Duration(time.Now().UnixNano())%sweepEvery
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Until(next)):
+		case <-time.After(wait):
 		}
 		changed, err := g.reload()
 		if changed {
