@@ -15,4 +15,4 @@ The next backup of a then succeeded and replaced the only file with that write, 
 The note cannot tell which of the actor's earlier homes had the loss. If another had to rejoin since the file was taken, the file waits for that one's release too, or for a release with no name.
 
 **Attacked.** On separate processes the file was kept until b's release. But a second loss of the same actor erased the note, and the release of that alone then freed the file.
-That is [fixed for old disks](bug-second-loss-frees-file.md), and [open for a home that is declared lost](bug-lost-home-frees-file.md).
+That is [fixed for old disks](bug-second-loss-frees-file.md), and [for a home that is declared lost](bug-lost-home-frees-file.md).

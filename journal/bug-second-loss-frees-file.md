@@ -14,7 +14,7 @@ What accepts an actor's state is unchanged. In the first case the file is now ke
 
 **Cost.** Such a home may have rejoined with no loss. The file then waits for its release too, or for a release with no name.
 
-**Limits.** [A home that is declared lost](bug-lost-home-frees-file.md) takes that list with it.
+**Limits.** A home that is declared lost takes that list with it. [The fix of that](bug-lost-home-frees-file.md) covers this case too, so this rule now matters only for actors that an older build has moved.
 
 **Attacked.** Another tester followed the second loss, by old disks or by empty ones, with c's release, reads, writes, sleep, a second restore, and moves back to a and b, on separate processes.
 The file was kept at every step until b's release, and no longer. Nothing was found.

@@ -251,7 +251,7 @@ func (h *Home) stop(c *change) {
 	case c.Op == wire.Op_DESTROY:
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
-		tombstone.LostLives, tombstone.SecondCopies, tombstone.Leftover = nil, nil, false
+		tombstone.LostLives, tombstone.PastLosses, tombstone.SecondCopies, tombstone.Leftover = nil, nil, nil, false
 		if c.KeepToken {
 			tombstone.Destroys = h.destroysAfter(c.Change)
 		}

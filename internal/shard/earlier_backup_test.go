@@ -3,12 +3,13 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -159,18 +160,126 @@ func TestTheReleaseOfASecondLossFreesNoFileThatTheFirstNeeds(t *testing.T) {
 	}
 }
 
-func TestTheReleaseOfALostDatacenterFreesNoFileThatAnEarlierLossNeeds(t *testing.T) {
-	knownbug.Expect(t, "lost-home-frees-file")
-	s := newBackupStage(t)
-	file := s.loseWriteAtB(true)
+// replaceC declares c lost, and starts it on empty disks.
+func (s *backupStage) replaceC() {
 	s.cut[dcC] = true
 	s.run(prologue)
 	s.declareLost(dcA, dcC)
 	s.cut[dcC] = false
 	s.lead(s.T, dcC, true)
 	s.run(2 * prologue)
-	if s.releaseOf(dcC, false); !s.keeps(file, 0) {
+}
+
+func TestTheReleaseOfALostDatacenterFreesNoFileThatAnEarlierLossNeeds(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(*backupStage){
+		"it is an orphan":        func(*backupStage) {},
+		"it is adopted":          func(s *backupStage) { s.call(dcA) },
+		"it is adopted by b":     func(s *backupStage) { s.call(dcB) },
+		"it writes and moves on": func(s *backupStage) { s.write(s.call(dcA), 4, 1); s.moveTo(dcC) },
+	} {
+		for _, restored := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", restored: ", restored), func(t *testing.T) {
+				s := newBackupStage(t)
+				file := s.loseWriteAtB(restored)
+				s.replaceC()
+				s.releaseOf(dcC, false)
+				story(s)
+				if !s.keeps(file, 0) || !s.keeps(file, time.Hour) {
+					t.Fatal("lost state: a backup may replace the only file that has it")
+				}
+				if s.releaseOf(dcB, false); s.keeps(file, 0) || s.keeps(file, time.Hour) {
+					t.Fatal("a file is kept after both releases")
+				}
+			})
+		}
+	}
+}
+
+func TestTheReleaseOfALostDatacenterFreesAFileThatNoEarlierLossNeeds(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(*backupStage) []byte{
+		"the loss came before the file": func(s *backupStage) []byte { s.loseWriteAtB(true); return s.fileOfA() },
+		"an earlier home only rejoined": func(s *backupStage) []byte {
+			file := s.fileOfA()
+			s.moveTo(dcB)
+			s.restart(dcB)
+			s.run(2 * prologue)
+			s.moveTo(dcC)
+			return file
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			file := story(s)
+			s.replaceC()
+			if s.releaseOf(dcC, false); s.keeps(file, 0) {
+				t.Fatal("an orphan's file is kept, though every loss since has been released")
+			}
+			if s.call(dcA); s.keeps(file, 0) {
+				t.Fatal("an adopted actor's file is kept, though every loss since has been released")
+			}
+		})
+	}
+}
+
+// The actor has left b before b's loss shows, and its adoption clears the stay by which that would be known.
+func TestAFileIsKeptForALateLossThatShowsAfterAnAdoption(t *testing.T) {
+	t.Parallel()
+	s := newStageOfFive(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	s.run(time.Second)
+	file := s.fileOfA()
+	s.moveTo(dcB)
+	s.restart(dcB)
+	s.leaders[dcB].t.Epoch++
+	s.run(2 * prologue)
+	s.moveTo(dcC)
+	s.replaceC()
+	s.releaseOf(dcC, false)
+	if s.call(dcD); s.keeps(file, 0) {
+		t.Fatal("a file is kept, though every loss so far has been released")
+	}
+	cfg := s.leaders[dcB].t.Config
+	cfg.Suspect, cfg.Lost, cfg.LostEpochEnd = true, true, cfg.Epoch
+	*s.leaders[dcB] = *Lead(cfg, s.now)
+	s.run(2 * prologue)
+	if !s.keeps(file, 0) {
 		t.Fatal("lost state: a backup may replace the only file that has it")
+	}
+	if s.releaseOf(dcB, false); s.keeps(file, 0) {
+		t.Fatal("a file is kept after both releases")
+	}
+}
+
+// forgetPastLosses leaves the actor's binding as an older build would have made it.
+func (s *backupStage) forgetPastLosses() {
+	s.run(time.Second)
+	for _, l := range s.leaders {
+		var record wire.Record
+		l.t.Stored(lead.Bindings, savedKey, &record)
+		record.Binding.PastLosses = nil
+		l.t.Reader.(memory)[string(lead.Bindings)+savedKey] = wire.Marshal(&record)
+	}
+}
+
+func TestAFileIsKeptForAnActorThatAnOlderBuildHasMoved(t *testing.T) {
+	t.Parallel()
+	for name, losesAgain := range map[string]bool{"one loss": false, "two losses": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			file := s.loseWriteAtB(true)
+			if losesAgain {
+				old := s.copyDisk(dcC)
+				s.write(s.call(dcC), 4, 1)
+				s.putBack(old)
+				s.call(dcC) // which marks its state anew
+				s.releaseOf(dcC, false)
+			}
+			if s.forgetPastLosses(); !s.keeps(file, 0) {
+				t.Fatal("lost state: a backup may replace the only file that has it")
+			}
+		})
 	}
 }
 

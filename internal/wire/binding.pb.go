@@ -63,6 +63,9 @@ type Binding struct {
 	LostLives []uint32 `protobuf:"varint,113,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
 	// One of those losses may have left it a former replica's state, with which it may not go on either.
 	Leftover bool `protobuf:"varint,116,opt,name=leftover,proto3" json:"leftover,omitempty"`
+	// By datacenter: the life in which it found the actor's last loss there, of those that were known at the actor's last move.
+	// An adoption keeps it. It holds no actor, and only keeps backups until those losses are released. See internal/home/earlier.go.
+	PastLosses []uint32 `protobuf:"varint,117,rep,packed,name=past_losses,json=pastLosses,proto3" json:"past_losses,omitempty"`
 	// Only under a namespace's key, which no actor can have.
 	Namespace *Namespace `protobuf:"bytes,70,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The highest of any host that the actor was placed on in its earlier homes.
@@ -224,6 +227,13 @@ func (x *Binding) GetLeftover() bool {
 		return x.Leftover
 	}
 	return false
+}
+
+func (x *Binding) GetPastLosses() []uint32 {
+	if x != nil {
+		return x.PastLosses
+	}
+	return nil
 }
 
 func (x *Binding) GetNamespace() *Namespace {
@@ -421,7 +431,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xa2\x05\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xc3\x05\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -444,7 +454,9 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\tafresh_in\x18s \x01(\rR\bafreshIn\x12\x1d\n" +
 	"\n" +
 	"lost_lives\x18q \x03(\rR\tlostLives\x12\x1a\n" +
-	"\bleftover\x18t \x01(\bR\bleftover\x121\n" +
+	"\bleftover\x18t \x01(\bR\bleftover\x12\x1f\n" +
+	"\vpast_losses\x18u \x03(\rR\n" +
+	"pastLosses\x121\n" +
 	"\tnamespace\x18F \x01(\v2\x13.berth.v1.NamespaceR\tnamespace\x12!\n" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
