@@ -135,7 +135,7 @@ func (d *Directory) Outdated() bool {
 // UnreportedSkips returns the beats that this shard has left out at rejoins and vouches for which no loss has been reported.
 // A host that has one of those was away at the time, and is a witness of a loss.
 func (d *Directory) UnreportedSkips(losses []*wire.Loss) []*wire.SkippedBeats {
-	// Both lists are kept short by merging their oldest items. That must neither make a beat seem lost, nor a loss unreported.
+	// The oldest skips are merged, and an older build merged the oldest losses too. That must neither make a beat seem lost, nor a loss unreported.
 	if len(losses) > 0 && losses[0].Number > 1 {
 		losses = append([]*wire.Loss{{Life: losses[0].Life}}, losses...)
 	}

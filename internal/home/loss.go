@@ -20,8 +20,6 @@ import (
 const (
 	// stampEvery is as often as an idle leader proves its lead. A loss is dated at most twice that much too early.
 	stampEvery = 250 * time.Millisecond
-	// maxLosses is how many a shard lists. Beyond that the oldest two are merged, which only makes some state seem older.
-	maxLosses = 16
 	// timeLength is that of the mark's value.
 	timeLength = 8
 )
@@ -77,12 +75,8 @@ func (h *Home) recordLoss() {
 		Datacenter: h.t.DC(), FoundIn: h.t.Life(h.t.DC()), FoundAt: wire.Millis(h.t.Wall()),
 		CompleteUntil: progress.CompleteUntil, WrittenUntil: progress.WrittenUntil,
 	}
-	losses := append(slices.Clone(h.losses.Losses), loss)
-	if len(losses) > maxLosses {
-		losses[1] = mergeLosses(losses[0], losses[1])
-		losses = losses[1:]
-	}
-	h.changeLosses(func(all *wire.Losses) { all.Losses = losses })
+	// None is ever dropped or merged: each dates the state of the actors that have slept since, which a restore compares with a backup.
+	h.changeLosses(func(all *wire.Losses) { all.Losses = append(all.Losses, loss) })
 	if loss.EarliestLife < loss.FoundIn { // the shard has served since, and actors may have left
 		h.OnLateLosses([]*wire.Loss{loss})
 	}

@@ -335,3 +335,19 @@ func TestAFileThatNoActorNeedsIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestNoNumberOfLaterLossesFreesAFileThatTheFirstNeeds(t *testing.T) {
+	t.Parallel()
+	s := newBackupStage(t)
+	file := s.loseWriteAtB(true)
+	for range 20 {
+		s.putBack(s.copyDisk(dcC))
+	}
+	s.call(dcC)
+	if s.releaseOf(dcC, false); !s.keeps(file, 0) {
+		t.Fatal("lost state: a backup may replace the only file that has it")
+	}
+	if s.releaseOf(dcB, false); s.keeps(file, 0) {
+		t.Fatal("a file is kept after both releases")
+	}
+}

@@ -136,3 +136,31 @@ func TestASecondLossMakesNoSleepersStateNewer(t *testing.T) {
 		})
 	}
 }
+
+func TestNoNumberOfLossesMakesASleepersStateNewer(t *testing.T) {
+	t.Parallel()
+	const losses = 20
+	s := newBackupStage(t)
+	s.onRing = func(*host, *wire.Ring) {}
+	h := s.call(0)
+	h.saves++
+	s.say(h, &wire.Save{ // or its alarm would wake it
+		Term: h.term, Key: savedKey, Id: h.woken.Id, Generation: h.woken.Generation, Seq: h.saves,
+		Entries: []*wire.Entry{{Key: []byte(wire.DueKey), Deleted: true}},
+	})
+	s.run(2 * time.Second)
+	old := s.copyDisk(0)
+	s.write(h, 2, savedPages)
+	s.run(time.Second)
+	file := s.homeBackUp()
+	s.putBack(old)
+	for range losses - 1 {
+		s.putBack(s.copyDisk(0))
+	}
+	if all := s.leaders[0].Losses().Losses; all[len(all)-1].Number != losses {
+		t.Fatalf("%d losses", all[len(all)-1].Number)
+	}
+	if got := s.homeRestore(file, 1, 2*savedPages); s.homeFill() != 2 {
+		t.Fatalf("wrong state: the actor wakes without the write that the backup has, and the restore gets %v", got)
+	}
+}
