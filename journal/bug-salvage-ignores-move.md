@@ -13,7 +13,7 @@ A restore would have told the actor that time, and preferred that state to a bac
 
 **Cost.** One more read for each actor that is salvaged.
 
-**Limits.** Salvage reads no copy that was arriving: the disk does not say whether that move was decided, how old the copy is, or which version of host wrote it.
+**Limits.** It left out [a copy that was arriving](bug-salvage-omits-arrival.md), which has been fixed since.
 
 **Attacked.** A tester of backups salvaged a datacenter that was silenced and then killed amid constant moves, on separate processes, and restored that with a round of backups. No acknowledged write was missing.
 That run did not have the next home write while the old one still ran, which only the test above does.

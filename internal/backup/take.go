@@ -15,10 +15,13 @@ const maxLookups = 16
 // maxRestarts bounds how often in a row a shard may lose the reading of a large actor. Each leaves useless parts in the file.
 const maxRestarts = 8
 
-// Options are an operator's choices for a backup.
+// Options are the choices for a backup.
 type Options struct {
 	// Round is at least how long it takes to back up all datacenters. The backup also has the actors that left so recently.
 	Round time.Duration
+	// ByLeadersClock dates the file by the first leader to answer, unless that has an older build. A restore compares the date
+	// with those of losses and overwrites, so an operator's clock that is ahead would have the file replace newer state.
+	ByLeadersClock bool
 }
 
 // Taker writes one datacenter's backup. Each shard has at most one question under way. They take turns,
@@ -178,6 +181,9 @@ func (t *Taker) Fail(question *wire.Backup, why error) error {
 
 func (t *Taker) begin(m *wire.BackedUp) (err error) {
 	t.Header.Cluster, t.Header.Datacenter, t.Header.Shards = m.Cluster, m.Datacenter, m.Shards
+	if t.options.ByLeadersClock && m.ConfirmedAt != 0 { // every actor is read after that moment
+		t.Header.Taken = m.ConfirmedAt
+	}
 	for shard := uint32(1); shard < m.Shards; shard++ {
 		t.startShard(shard)
 	}

@@ -103,6 +103,7 @@ func (s *Session) nameFailure(key, reason string) {
 
 func (s *Session) take(ctx context.Context, out io.Writer, megabytesPerSecond float64, options backup.Options) (*backup.Taker, error) {
 	buffered := bufio.NewWriterSize(out, wire.PageBytes)
+	options.ByLeadersClock = true
 	taker := backup.NewTaker(buffered, wire.Millis(time.Now()), options)
 	var p pacer
 	pace := func(m *wire.BackedUp) error { return p.wait(ctx, float64(len(m.Data))/1e6/megabytesPerSecond) }

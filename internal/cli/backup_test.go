@@ -282,3 +282,15 @@ func TestABackupAsksThePresentHomesOfTheActorsInTheFileThatItReplaces(t *testing
 		t.Fatalf("kept, though the actor has lost nothing: %v", err)
 	}
 }
+
+func TestABackupIsDatedByTheClustersClock(t *testing.T) {
+	const confirmedAt = 1234
+	s, _ := sessionAt(t, func([]byte) wire.Message { return &wire.BackedUp{Datacenter: "a", Shards: 1, ConfirmedAt: confirmedAt} })
+	taker, err := s.take(t.Context(), io.Discard, 1e3, backup.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if taker.Header.Taken != confirmedAt {
+		t.Fatalf("wrong time: the file has %d, and the leader's clock %d", taker.Header.Taken, confirmedAt)
+	}
+}

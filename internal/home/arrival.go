@@ -79,6 +79,9 @@ func notePage(arrival *wire.Arrival, m *wire.Copy) {
 	}
 	arrival.MissingPages = slices.DeleteFunc(arrival.MissingPages, func(page uint64) bool { return page == m.Page })
 	arrival.HighestPage = max(arrival.HighestPage, m.Page)
+	if m.Origin != nil {
+		arrival.Origin = m.Origin
+	}
 	if slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return len(e.Key) == 0 }) { // the history
 		arrival.HasLastPage = true
 	}

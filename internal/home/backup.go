@@ -53,7 +53,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
-	answer.Skipped = h.dir.UnreleasedSkips(h.losses.Losses)
+	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), wire.Millis(h.t.ConfirmedAt())
 	h.t.Aside(func() {
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
 		r := h.resumeReading(m)

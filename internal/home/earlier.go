@@ -14,7 +14,7 @@ import (
 // The file is kept until every loss that the actor has been through since is released. Each home adds its own to the binding when
 // the actor moves on, so no later loss, restore or adoption can erase them.
 
-// clockSlack allows for the difference between an operator's clock and a node's.
+// clockSlack allows for the difference between the clock that dated a file and another node's.
 const clockSlack = uint64(time.Hour / time.Millisecond)
 
 // check lists an actor as omitted if it may need its copy in an earlier file, or says where else to ask.

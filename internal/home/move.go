@@ -28,6 +28,7 @@ type outgoing struct {
 	beat         uint64       // the highest in any answer
 	stays        []*wire.Stay // as of the mark in the state that is copied
 	secondCopies []uint64     // likewise
+	beganAt      uint64       // on the wall clock
 }
 
 // copier shares the way abroad among a shard's moves.
@@ -50,7 +51,7 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.markIfOlder(c.Binding)
 	h.erasePartial(c.Binding)
 	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
-	c.copy.secondCopies = secondCopiesAfterLeaving(c.Binding, h.losses)
+	c.copy.secondCopies, c.copy.beganAt = secondCopiesAfterLeaving(c.Binding, h.losses), wire.Millis(h.t.Wall())
 	h.forgetVouchedSave(c.Binding.Id)
 	_, last := h.placement(c.Binding)
 	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
@@ -91,6 +92,9 @@ func (h *Home) sendPage(c *change) {
 	out, k := &c.copy, &h.copier
 	out.pages++
 	page := &wire.Copy{Binding: c.Binding, Generation: out.generation, Page: out.pages}
+	if page.Page == 1 {
+		page.Origin = &wire.CopyOrigin{BeganAt: out.beganAt, HostVersion: c.hostVersion, Stays: out.stays, SecondCopies: out.secondCopies}
+	}
 	if page.Entries, out.next = h.readPage(c.Binding, wire.PostsPrefix, out.next); out.next != nil {
 		k.queue = append(k.queue, c)
 	} else { // in one page only, so that a late duplicate of another cannot undo it

@@ -35,10 +35,10 @@ func ActorOfKey(key []byte) (id string) {
 	return string(key[1 : 1+wire.IDLength])
 }
 
-// Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter.
+// Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter, or as arriving.
 // Whether an actor still exists, and where, is for the restore to find out. So a binding that is out of date does no harm.
 func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
-	if s.doubts(lead.Bindings) {
+	if s.doubts(lead.Bindings) || s.doubts(lead.Arrivals) {
 		if err := add(s.omission("", "a file that lists actors is missing, so others may be left out unnamed")); err != nil {
 			return err
 		}
@@ -48,11 +48,27 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 		lead.Decode(value, &r)
 		if b := r.Binding; b.Live() && b.Home == s.dc {
 			b.Key = string(key)
-			err = s.read(b, add)
+			err = s.read(b, nil, add)
+		} else if b.Live() {
+			b.Key = string(key)
+			err = s.readArrival(b, add)
 		}
 		return err == nil
 	})
 	return err
+}
+
+// readArrival reads what a move has copied here, if that is whole. The others may have decided the move without this datacenter,
+// and the old home has then erased its own. If the move was given up instead, the copy's date orders it among the actor's states.
+func (s *Salvage) readArrival(b *wire.Binding, add func(*wire.Bundle) error) error {
+	var arrival wire.Arrival
+	if !s.h.t.Stored(lead.Arrivals, b.Key, &arrival) || !whole(&arrival) {
+		return nil
+	}
+	if arrival.Origin == nil {
+		return add(s.omission(b.Key, "it was arriving from a datacenter with an older build, which did not say how old the copy is"))
+	}
+	return s.read(&wire.Binding{Key: b.Key, Id: arrival.Id, Generation: arrival.Generation}, arrival.Origin, add)
 }
 
 func (s *Salvage) doubts(table lead.Table) bool {
@@ -63,7 +79,8 @@ func (s *Salvage) omission(key, reason string) *wire.Bundle {
 	return &wire.Bundle{Shard: uint32(s.h.t.Shard), Omitted: []*wire.Omission{{Key: key, Reason: reason}}}
 }
 
-func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
+// read is given an origin only for an actor that was arriving.
+func (s *Salvage) read(b *wire.Binding, origin *wire.CopyOrigin, add func(*wire.Bundle) error) error {
 	start := func(generation uint64) []byte {
 		return append([]byte{byte(lead.States)}, statePrefix(b.Id, generation)...)
 	}
@@ -72,13 +89,19 @@ func (s *Salvage) read(b *wire.Binding, add func(*wire.Bundle) error) error {
 	}
 	r := &reading{state: &wire.ActorState{Key: b.Key, Id: b.Id}}
 	r.state.HostVersion, r.state.Awake = s.h.writerOf(b)
+	r.state.HostVersion = max(r.state.HostVersion, origin.GetHostVersion())
 	r.cursor, r.prefixLength = s.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
 	defer r.cursor.Close()
 	r.readPart(0)
 	if r.state.Entries == nil {
 		return nil
 	}
-	s.date(b, r)
+	if origin != nil {
+		r.setDate(origin.BeganAt, origin.BeganAt)
+		r.state.Stays, r.state.SecondCopies = origin.Stays, origin.SecondCopies
+	} else {
+		s.date(b, r)
+	}
 	for {
 		part := r.state
 		if err := add(&wire.Bundle{Shard: uint32(s.h.t.Shard), Actors: []*wire.ActorState{part}}); err != nil || !part.More {
@@ -108,9 +131,14 @@ func (s *Salvage) date(b *wire.Binding, r *reading) {
 	if s.doubts(lead.Losses) { // the state may be older for a loss that no longer shows
 		asOf = 1
 	}
-	if unchanged(&r.note) {
-		asOf, r.state.WrittenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil
-	}
-	r.state.Entries = withMark(r.state.Entries, asOf)
+	r.setDate(asOf, r.state.WrittenUntil)
 	r.state.Stays, r.state.SecondCopies = b.Stays, b.SecondCopies
+}
+
+// setDate marks salvaged state with the given times, unless its note says that it is older.
+func (r *reading) setDate(asOf, writtenUntil uint64) {
+	if unchanged(&r.note) {
+		asOf, writtenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil
+	}
+	r.state.Entries, r.state.WrittenUntil = withMark(r.state.Entries, max(1, asOf)), writtenUntil
 }

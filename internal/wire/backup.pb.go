@@ -733,7 +733,9 @@ type BackedUp struct {
 	// An earlier backup that has one of these beats has writes that the shard lacks, and that no operator has given up.
 	Skipped []*SkippedBeats `protobuf:"bytes,12,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	// So has one with a beat beyond this, which the shard had reached when it had read the Bundle.
-	Beat          uint64 `protobuf:"varint,13,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,13,opt,name=beat,proto3" json:"beat,omitempty"`
+	// When the leader last proved its lead, on its wall clock, in milliseconds since 1970.
+	ConfirmedAt   uint64 `protobuf:"varint,14,opt,name=confirmed_at,json=confirmedAt,proto3" json:"confirmed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +843,13 @@ func (x *BackedUp) GetSkipped() []*SkippedBeats {
 func (x *BackedUp) GetBeat() uint64 {
 	if x != nil {
 		return x.Beat
+	}
+	return 0
+}
+
+func (x *BackedUp) GetConfirmedAt() uint64 {
+	if x != nil {
+		return x.ConfirmedAt
 	}
 	return 0
 }
@@ -1529,7 +1538,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\rEarlierBundle\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x14\n" +
-	"\x05taken\x18\x03 \x01(\x04R\x05taken\"\xbd\x02\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\"\xe0\x02\n" +
 	"\bBackedUp\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x18\n" +
@@ -1544,7 +1553,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	" \x01(\fR\x04next\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x120\n" +
 	"\askipped\x18\f \x03(\v2\x16.berth.v1.SkippedBeatsR\askipped\x12\x12\n" +
-	"\x04beat\x18\r \x01(\x04R\x04beatJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x04beat\x18\r \x01(\x04R\x04beat\x12!\n" +
+	"\fconfirmed_at\x18\x0e \x01(\x04R\vconfirmedAtJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xde\x01\n" +
 	"\aRestore\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +

@@ -241,6 +241,7 @@ func (m *BackedUp) CloneVT() *BackedUp {
 	r.Reading = m.Reading
 	r.Term = m.Term
 	r.Beat = m.Beat
+	r.ConfirmedAt = m.ConfirmedAt
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1065,6 +1066,11 @@ func (m *BackedUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedAt))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Beat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beat))
@@ -2060,6 +2066,9 @@ func (m *BackedUp) SizeVT() (n int) {
 	}
 	if m.Beat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Beat))
+	}
+	if m.ConfirmedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4170,6 +4179,25 @@ func (m *BackedUp) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Beat |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedAt", wireType)
+			}
+			m.ConfirmedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1081,10 +1081,12 @@ func (x *LossReport) GetSeats() []*Seat {
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The binding that the move would replace, and the generation that names this copy.
-	Binding       *Binding `protobuf:"bytes,1,opt,name=binding,proto3" json:"binding,omitempty"`
-	Generation    uint64   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Page          uint64   `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
-	Entries       []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Binding    *Binding `protobuf:"bytes,1,opt,name=binding,proto3" json:"binding,omitempty"`
+	Generation uint64   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Page       uint64   `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
+	Entries    []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Only in the first page.
+	Origin        *CopyOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1145,13 @@ func (x *Copy) GetPage() uint64 {
 func (x *Copy) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Copy) GetOrigin() *CopyOrigin {
+	if x != nil {
+		return x.Origin
 	}
 	return nil
 }
@@ -1335,14 +1344,15 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\vfirst_lives\x18\x03 \x03(\rR\n" +
 	"firstLives\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\rR\x05hears\x12$\n" +
-	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\x92\x01\n" +
+	"\x05seats\x18\x05 \x03(\v2\x0e.berth.v1.SeatR\x05seats\"\xc0\x01\n" +
 	"\x04Copy\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\x04R\x04page\x12)\n" +
-	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\"\x9d\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x0f.berth.v1.EntryR\aentries\x12,\n" +
+	"\x06origin\x18\x05 \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\"\x9d\x01\n" +
 	"\x06Copied\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -1387,7 +1397,8 @@ var file_berth_v1_directory_proto_goTypes = []any{
 	(*Vote)(nil),       // 17: berth.v1.Vote
 	(*Loss)(nil),       // 18: berth.v1.Loss
 	(*Entry)(nil),      // 19: berth.v1.Entry
-	(*Error)(nil),      // 20: berth.v1.Error
+	(*CopyOrigin)(nil), // 20: berth.v1.CopyOrigin
+	(*Error)(nil),      // 21: berth.v1.Error
 }
 var file_berth_v1_directory_proto_depIdxs = []int32{
 	14, // 0: berth.v1.ReadResult.decided:type_name -> berth.v1.Binding
@@ -1407,12 +1418,13 @@ var file_berth_v1_directory_proto_depIdxs = []int32{
 	15, // 14: berth.v1.LossReport.seats:type_name -> berth.v1.Seat
 	14, // 15: berth.v1.Copy.binding:type_name -> berth.v1.Binding
 	19, // 16: berth.v1.Copy.entries:type_name -> berth.v1.Entry
-	20, // 17: berth.v1.Copied.refusal:type_name -> berth.v1.Error
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 17: berth.v1.Copy.origin:type_name -> berth.v1.CopyOrigin
+	21, // 18: berth.v1.Copied.refusal:type_name -> berth.v1.Error
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_directory_proto_init() }

@@ -425,9 +425,10 @@ type Arrival struct {
 	MissingPages []uint64 `protobuf:"varint,41,rep,packed,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
 	HasLastPage  bool     `protobuf:"varint,42,opt,name=has_last_page,json=hasLastPage,proto3" json:"has_last_page,omitempty"`
 	// The size of the pages that have come.
-	StateBytes    int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	ReceiptBytes  int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
-	PostBytes     int64 `protobuf:"varint,62,opt,name=post_bytes,json=postBytes,proto3" json:"post_bytes,omitempty"`
+	StateBytes    int64       `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	ReceiptBytes  int64       `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
+	PostBytes     int64       `protobuf:"varint,62,opt,name=post_bytes,json=postBytes,proto3" json:"post_bytes,omitempty"`
+	Origin        *CopyOrigin `protobuf:"bytes,63,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +519,84 @@ func (x *Arrival) GetPostBytes() int64 {
 	return 0
 }
 
+func (x *Arrival) GetOrigin() *CopyOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// CopyOrigin describes the copy that a move makes. Only salvage reads it, from a disk that never learned the move's binding.
+type CopyOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the copy began, on the old home's wall clock, in milliseconds since 1970. The actor had been stopped.
+	BeganAt uint64 `protobuf:"varint,1,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// As in that binding.
+	HostVersion   uint64   `protobuf:"varint,2,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	Stays         []*Stay  `protobuf:"bytes,3,rep,name=stays,proto3" json:"stays,omitempty"`
+	SecondCopies  []uint64 `protobuf:"varint,4,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyOrigin) Reset() {
+	*x = CopyOrigin{}
+	mi := &file_berth_v1_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyOrigin) ProtoMessage() {}
+
+func (x *CopyOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyOrigin.ProtoReflect.Descriptor instead.
+func (*CopyOrigin) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CopyOrigin) GetBeganAt() uint64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *CopyOrigin) GetHostVersion() uint64 {
+	if x != nil {
+		return x.HostVersion
+	}
+	return 0
+}
+
+func (x *CopyOrigin) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+func (x *CopyOrigin) GetSecondCopies() []uint64 {
+	if x != nil {
+		return x.SecondCopies
+	}
+	return nil
+}
+
 // Losses lists the times that a shard has found that it had lost data, oldest first.
 type Losses struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -540,7 +619,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +631,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[5]
+	mi := &file_berth_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +644,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Losses) GetLosses() []*Loss {
@@ -643,7 +722,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +734,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[6]
+	mi := &file_berth_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +747,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Loss) GetNumber() uint32 {
@@ -755,7 +834,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +846,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[7]
+	mi := &file_berth_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +859,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Remains) GetId() string {
@@ -892,7 +971,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +983,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[8]
+	mi := &file_berth_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +996,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetTail() uint64 {
@@ -1120,7 +1199,7 @@ type SkippedBeats struct {
 
 func (x *SkippedBeats) Reset() {
 	*x = SkippedBeats{}
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1211,7 @@ func (x *SkippedBeats) String() string {
 func (*SkippedBeats) ProtoMessage() {}
 
 func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[9]
+	mi := &file_berth_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1224,7 @@ func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedBeats.ProtoReflect.Descriptor instead.
 func (*SkippedBeats) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SkippedBeats) GetFrom() uint64 {
@@ -1172,7 +1251,7 @@ type Skips struct {
 
 func (x *Skips) Reset() {
 	*x = Skips{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1263,7 @@ func (x *Skips) String() string {
 func (*Skips) ProtoMessage() {}
 
 func (x *Skips) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1276,7 @@ func (x *Skips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skips.ProtoReflect.Descriptor instead.
 func (*Skips) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Skips) GetSkipped() []*SkippedBeats {
@@ -1220,7 +1299,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1311,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1324,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rejoin) GetEpoch() uint64 {
@@ -1296,7 +1375,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1387,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1400,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1399,7 +1478,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1490,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1503,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1458,7 +1537,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1549,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1562,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -1538,7 +1617,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"lost_hosts\x18) \x03(\x06R\tlostHosts\x12\x18\n" +
 	"\aexpires\x18\n" +
-	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\x8a\x02\n" +
+	" \x01(\x03R\aexpiresJ\x04\b\x04\x10\x05J\x04\b(\x10)\"\xb8\x02\n" +
 	"\aArrival\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1551,7 +1630,14 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"stateBytes\x12#\n" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1d\n" +
 	"\n" +
-	"post_bytes\x18> \x01(\x03R\tpostBytes\"\x8b\x02\n" +
+	"post_bytes\x18> \x01(\x03R\tpostBytes\x12,\n" +
+	"\x06origin\x18? \x01(\v2\x14.berth.v1.CopyOriginR\x06origin\"\x95\x01\n" +
+	"\n" +
+	"CopyOrigin\x12\x19\n" +
+	"\bbegan_at\x18\x01 \x01(\x04R\abeganAt\x12!\n" +
+	"\fhost_version\x18\x02 \x01(\x04R\vhostVersion\x12$\n" +
+	"\x05stays\x18\x03 \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
+	"\rsecond_copies\x18\x04 \x03(\x04R\fsecondCopies\"\x8b\x02\n" +
 	"\x06Losses\x12&\n" +
 	"\x06losses\x18\x01 \x03(\v2\x0e.berth.v1.LossR\x06losses\x12\"\n" +
 	"\x04late\x18- \x03(\v2\x0e.berth.v1.LossR\x04late\x12!\n" +
@@ -1654,38 +1740,42 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
 	(*Session)(nil),      // 2: berth.v1.Session
 	(*Suspect)(nil),      // 3: berth.v1.Suspect
 	(*Arrival)(nil),      // 4: berth.v1.Arrival
-	(*Losses)(nil),       // 5: berth.v1.Losses
-	(*Loss)(nil),         // 6: berth.v1.Loss
-	(*Remains)(nil),      // 7: berth.v1.Remains
-	(*Progress)(nil),     // 8: berth.v1.Progress
-	(*SkippedBeats)(nil), // 9: berth.v1.SkippedBeats
-	(*Skips)(nil),        // 10: berth.v1.Skips
-	(*Rejoin)(nil),       // 11: berth.v1.Rejoin
-	(*Seat)(nil),         // 12: berth.v1.Seat
-	(*Unsurveyed)(nil),   // 13: berth.v1.Unsurveyed
-	(*History)(nil),      // 14: berth.v1.History
-	(*Binding)(nil),      // 15: berth.v1.Binding
+	(*CopyOrigin)(nil),   // 5: berth.v1.CopyOrigin
+	(*Losses)(nil),       // 6: berth.v1.Losses
+	(*Loss)(nil),         // 7: berth.v1.Loss
+	(*Remains)(nil),      // 8: berth.v1.Remains
+	(*Progress)(nil),     // 9: berth.v1.Progress
+	(*SkippedBeats)(nil), // 10: berth.v1.SkippedBeats
+	(*Skips)(nil),        // 11: berth.v1.Skips
+	(*Rejoin)(nil),       // 12: berth.v1.Rejoin
+	(*Seat)(nil),         // 13: berth.v1.Seat
+	(*Unsurveyed)(nil),   // 14: berth.v1.Unsurveyed
+	(*History)(nil),      // 15: berth.v1.History
+	(*Binding)(nil),      // 16: berth.v1.Binding
+	(*Stay)(nil),         // 17: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	15, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
-	6,  // 1: berth.v1.Losses.losses:type_name -> berth.v1.Loss
-	6,  // 2: berth.v1.Losses.late:type_name -> berth.v1.Loss
-	12, // 3: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	11, // 4: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
-	9,  // 5: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
-	13, // 6: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	5,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
+	17, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	7,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
+	7,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
+	13, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	12, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	10, // 7: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	14, // 8: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -1700,7 +1790,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
