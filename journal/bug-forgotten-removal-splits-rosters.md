@@ -9,9 +9,12 @@ The datacenter recovers without node 4, and knows nothing of the removal. The op
 **Cause.** Shard 0 puts a datacenter's changes of its nodes in one order, but only on that datacenter's disks. Together the two rosters leave two active nodes, which `Cluster.Merge` refuses, and a node links only to one whose roster it can merge.
 By reading, two nodes that are added in the same way get the same number, and their rosters do not merge either. Nor would the others link to the datacenter, if they heard from node 4 before they heard of the second removal.
 
-**Not fixed.** These were considered, and neither was built.
+**Not fixed.** The first two of these were built, run on the rosters of each case, and taken out. The third was only considered.
 
-- `Merge` could accept too few active nodes, since a leaving node waits for three others anyway. But if the forgotten removal had ended, the merged roster would stop a node that holds replicas again, and tell the operator to delete its folder.
+- `Merge` accepted too few active nodes, as long as three were not removed, since a leaving node waits for three others anyway. Only a new removal still needed three active ones. The test below passed.
+  But if the forgotten removal had ended, the merged roster had node 1 as removed, which would stop a node that holds replicas again, and tell the operator to delete its folder. That risks data, and the bug only costs a wait.
+  Two removals that had both ended, and two additions, still did not merge. An older build would refuse the merged roster, and so every node that had it.
+- `Merge` also refused to learn of a removal that left too few active nodes. That spared node 1. But whether a roster merged then depended on what a node had heard before: one that had only missed an ordinary removal refused the merged roster, which is a new split.
 - A change could wait until other datacenters have saved it. A datacenter that is cut off could then not remove a node.
 
 **Test.** `TestRostersMergeThoughARemovalWasForgotten` in `internal/cluster`.
