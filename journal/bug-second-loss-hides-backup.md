@@ -16,6 +16,7 @@ It also holds if the actor has yet to be marked for a late loss of an earlier ho
 **It came back after 16 losses,** as the author of the fix had noted. A shard listed 16, and then merged the oldest two, so an actor that had slept through more was dated by the later of those.
 The earlier date would be wrong too: an older backup could then replace what an actor wrote between the two. So a shard now lists every loss (`home/loss.go: recordLoss`), at about 50 bytes each on its disk and in its report for the status.
 Those that an older build has merged stay so. `TestNoNumberOfLossesMakesASleepersStateNewer` shows it, with a mutant. The merging freed no file: `TestNoNumberOfLaterLossesFreesAFileThatTheFirstNeeds` passes with it too.
+`TestAShardRemembersItsLosses` required that at most 16 of its 21 losses be listed, which was the cause. It now requires all 21, and is otherwise the same.
 
 **Attacked.** A tester of backups had actors sleep, read, write and move between two losses, on separate processes, and restored files from before, between and after them. Each actor ended with its newest state.
 A sleeper still counts as `newer:` if the first loss was [not witnessed](bug-unwitnessed-rollback.md), or was found only after a false vouch. Both need [`--overwrite`](../docs/operations.md#writes-that-were-set-aside).

@@ -161,7 +161,7 @@ func TestAShardRemembersItsLosses(t *testing.T) {
 	}
 	s.changeLeader(0)
 	losses := s.leaders[0].Losses().Losses
-	if last := losses[len(losses)-1]; last.Number != 21 || len(losses) > 16 || last.FoundAt <= last.CompleteUntil {
+	if last := losses[len(losses)-1]; last.Number != 21 || len(losses) != 21 || last.FoundAt <= last.CompleteUntil {
 		t.Errorf("of %d losses the last is {%v}", len(losses), last)
 	}
 	s.wantOlder(s.call(0).woken.Entries, 1, old)
