@@ -11,5 +11,6 @@ Salvage reads every arrival that is whole, and dates it by that time (`home/salv
 A copy that lacks a page is left out, since no move can have been proposed with it. One that an older build has sent or saved is named as left out, and the command exits with an error.
 
 **Tests.** `TestSalvageReadsAnActorThatWasArriving`, `TestSalvageDatesAnAbandonedCopyByItsMove`, `TestSalvageLeavesOutACopyThatLacksAPage` and `TestSalvageNamesAnArrivingActorThatAnOlderBuildHasNotDated` in `internal/shard`, with two mutants.
+On separate processes, a datacenter was killed amid constant moves of 40 actors, salvaged and restored. Without the fix one actor was left with no state, and with it none was.
 
 **Cost.** About 12 bytes more in a move's first page and in its arrival. Both fields are optional, so no version changes. Salvage makes one more read for each actor of another datacenter.
