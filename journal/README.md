@@ -100,6 +100,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
+- [clocks-order-backups](bug-clocks-order-backups.md): A clock that is wrong can have a backup replace newer state
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
@@ -111,7 +112,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [lost-home-frees-file](bug-lost-home-frees-file.md): The release of a lost datacenter frees a file that an earlier loss needs
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -200,6 +200,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [local-holds-another](bug-local-holds-another.md): A local that held another kept a failed call's changes
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
+- [lost-home-frees-file](bug-lost-home-frees-file.md): The release of a lost datacenter freed a file that an earlier loss needed
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
@@ -257,6 +258,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
 - [salvage-ignores-move](bug-salvage-ignores-move.md): Salvage dated an actor too late if its home had missed the decision on its move
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
+- [salvage-omits-arrival](bug-salvage-omits-arrival.md): Salvage left out an actor whose only copy was arriving in a move
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
 - [second-loss-frees-file](bug-second-loss-frees-file.md): The release of a second loss freed a file that the first needed
