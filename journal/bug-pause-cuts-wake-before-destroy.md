@@ -12,6 +12,6 @@ Its Go host was paused three times for 0.8 s during a destroy. The actor was des
 **Cost.** None. If pauses take the hooks past the 37 s that a home waits, the destroy is rolled back.
 
 **Attacked.** The first fix gave back 10 s. Another tester paused the host 14 times for 0.9 s, on separate processes, and the actor was again destroyed without its hook. That bound is gone (`TestNoNumberOfPausesSkipsTheHookForADestroy`).
-A TypeScript host still skips the hook in that case. It cannot tell a pause from code that blocks it, so it gives back at most 10 s of short ones, as the guarantees say.
+A TypeScript host needed [a fix of its own](bug-many-pauses-skip-destroy-hook.md) for that case.
 
 A third tester read every use of the hook's unlimited expiry. None overflows, and inner calls take the hook's deadline instead. But [a pause could still make such a call fail](bug-pause-fails-wake-before-destroy.md).

@@ -12,5 +12,5 @@ The inner call failed, and the actor was destroyed without its hook for that (H2
 
 **Cost.** A destroy takes longer if such a hook fails by itself on a host that pauses. If a Go host pauses in every run, the home rolls the destroy back after 37 s.
 
-**Limits.** A TypeScript host runs the hook again only once. Its own code can look like a pause, and could otherwise keep the actor from ever being destroyed.
+**Limits.** A TypeScript host runs the hook again only once, unless it [knows that the pause was real](bug-many-pauses-skip-destroy-hook.md). Its own code can look like one, and could otherwise keep the actor from ever being destroyed.
 A hook that fails because some other host paused has still failed, and the hook for the destroy is skipped, as the guarantees say.

@@ -43,3 +43,52 @@ for (const [pause, failures, wakes, runs] of [
     deepEqual([woke, ran], [wakes, runs]);
   });
 }
+
+const destroy = create(OrderSchema, {
+  term: 1n,
+  key: "default/job/k",
+  id: "id",
+  generation: 1n,
+  kind: Order_Kind.STOP,
+  destroying: true,
+});
+
+for (const [cause, runs] of [
+  ["pauses", 1],
+  ["pauses of a busy host", 1],
+  ["blocking code", 0],
+] as const) {
+  test(`a destroy runs its hook ${runs} times after 27 s of ${cause} in one wake`, async () => {
+    let wake = () => {};
+    let ran = 0;
+    const onWake = () => new Promise<void>((resolve) => (wake = resolve));
+    const s = await Story.awake(actor({ name: "job", methods: { get: () => 0 }, onWake, onDestroy: () => void ran++ }));
+    await s.hear(destroy);
+    const gap = cause === "pauses of a busy host" ? 180 : 900;
+    for (let passed = 0; passed < 27_000; passed += gap) {
+      s.time += gap;
+      if (cause !== "blocking code") s.pausedTime += gap;
+      if (cause === "pauses of a busy host") s.cpuTime += 100; // since the last tick
+      await s.wait(0);
+      await s.lease();
+    }
+    wake();
+    await s.said();
+    equal(ran, runs);
+  });
+}
+
+test("a wake before a destroy is run again as often as it fails after a real pause", async () => {
+  let woke = 0;
+  let ran = 0;
+  function onWake() {
+    if (++woke > 3) return;
+    s.time += 800;
+    s.pausedTime += 800;
+    throw new Error("no answer came in time");
+  }
+  const s = await Story.awake(actor({ name: "job", methods: { get: () => 0 }, onWake, onDestroy: () => void ran++ }));
+  await s.hear(destroy);
+  await s.lease();
+  deepEqual([woke, ran], [4, 1]);
+});

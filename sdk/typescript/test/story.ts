@@ -20,6 +20,8 @@ export class Story {
   time = 1000;
   /** The part of that in which the process has computed. */
   cpuTime = 0;
+  /** The part in which none of its threads has run. */
+  pausedTime = 0;
   term = 1n;
   session = 1n;
   generation = 1n;
@@ -36,6 +38,7 @@ export class Story {
   readonly #pauses = new Pauses(
     () => this.time,
     () => this.cpuTime,
+    () => this.pausedTime,
   );
   #sent: Message[] = [];
   #seq = 0n;

@@ -20,15 +20,19 @@ const MAX_SHORT_GAPS = MAX_TIMEOUT - TICK_EVERY;
 export class Pauses {
   readonly #now: () => number;
   readonly #cpuTime: () => number;
+  readonly #pausedTime: () => number;
   /** Each with the time that it has been given back for blocking code. */
   readonly #running = new Map<Turn, number>();
   #checkedAt: number;
   #cpuAtTick: number;
+  /** Not set until a hook for a destroy first meets a gap, since `pausedTime` costs a thread. */
+  #pausedAtTick: number | undefined;
 
-  /** `cpuTime` returns the milliseconds for which the process has computed. */
-  constructor(now: () => number, cpuTime: () => number) {
+  /** `cpuTime` and `pausedTime` return the milliseconds for which the process has computed, and has been paused. */
+  constructor(now: () => number, cpuTime: () => number, pausedTime: () => number) {
     this.#now = now;
     this.#cpuTime = cpuTime;
+    this.#pausedTime = pausedTime;
     this.#checkedAt = now();
     this.#cpuAtTick = cpuTime();
   }
@@ -43,12 +47,19 @@ export class Pauses {
     const cpuTime = this.#cpuTime();
     const blocked = cpuTime - this.#cpuAtTick >= gap / 2;
     this.#cpuAtTick = cpuTime;
+    const paused = Math.min(this.#takePaused(), gap);
     // Node does not say whose code has blocked it. If only one handler is running, it is taken to be that one's.
-    if (blocked && this.#running.size === 1) return now;
+    const maxBlocked = this.#running.size === 1 ? 0 : MAX_BLOCKED;
     for (const [turn, given] of this.#running) {
-      let pause = blocked ? Math.min(gap, MAX_BLOCKED - given) : gap;
+      let pause = blocked ? Math.min(gap, Math.max(maxBlocked - given, 0)) : gap;
       if (gap < LONGEST_LEASE) pause = Math.min(pause, Math.max(MAX_SHORT_GAPS - turn.extended, 0));
       if (blocked) this.#running.set(turn, given + pause);
+      // Nothing repeats a hook that a destroy has skipped, so those bounds must not apply to a real pause.
+      if (turn.task.destroying) {
+        this.#pausedAtTick ??= this.#pausedTime();
+        turn.paused ||= paused > TICK_EVERY / 2;
+        pause = Math.max(pause, paused);
+      }
       if (since < turn.deadline) turn.extend(pause);
     }
     return now;
@@ -57,6 +68,7 @@ export class Pauses {
   tick(): void {
     this.check();
     this.#cpuAtTick = this.#cpuTime();
+    this.#takePaused();
   }
 
   add(turn: Turn): void {
@@ -65,5 +77,13 @@ export class Pauses {
 
   delete(turn: Turn): void {
     this.#running.delete(turn);
+  }
+
+  /** Returns for how long the process is known to have been paused since the last tick or gap. */
+  #takePaused(): number {
+    const before = this.#pausedAtTick;
+    if (before === undefined) return 0;
+    this.#pausedAtTick = this.#pausedTime();
+    return this.#pausedAtTick - before;
   }
 }

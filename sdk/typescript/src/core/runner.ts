@@ -40,7 +40,7 @@ export class Runner {
   #awake = false;
   /** The hook that it owes before it has stopped. */
   #farewell: "$sleep" | "$destroy" | undefined;
-  /** A hook before that one has been run again after a pause. Only one is, since its own code may look like a pause. */
+  /** A hook before that one has been run again. Its own code may look like a pause, so from then on only a known one counts. */
   #reran = false;
 
   constructor(actor: Actor) {
@@ -175,7 +175,8 @@ export class Runner {
     if (runs && last === "$destroy" && suspect && shard.host.trials?.admits(suspect) === false) return false;
     if (hook === last || !runs) this.#farewell = undefined;
     const limit = hook === "$sleep" ? SLEEP_LIMIT : hook === "$destroy" ? DESTROY_LIMIT : kind.callTimeout;
-    return runs && this.#run(kind, { job: { type: "hook", name: hook } }, undefined, limit);
+    const task: Task = { job: { type: "hook", name: hook }, destroying: last === "$destroy" };
+    return runs && this.#run(kind, task, undefined, limit);
   }
 
   /** Unless it streams, the handler starts here and now, straight after the lease was checked. */
@@ -277,12 +278,12 @@ export class Runner {
     return tooLarge("the bytes of a reply", returned.length, MAX_BODY);
   }
 
-  #afterHook(hook: Hook, failure: Failure | undefined, { task: { before }, extended }: Turn): void {
+  #afterHook(hook: Hook, failure: Failure | undefined, { task: { before }, extended, paused }: Turn): void {
     const { storage, calls } = this.#actor;
     if (failure && hook === "$wake") this.#actor.waking = undefined; // it has nothing to stay awake for
     if (failure && !before) {
       // What it waited for was not given a pause back, and its failure would skip the hook for the destroy.
-      if (extended > 0 && failure.code !== "actor_timeout" && !this.#reran) this.#reran = true;
+      if (extended > 0 && failure.code !== "actor_timeout" && (paused || !this.#reran)) this.#reran = true;
       else this.#farewell = undefined;
     } else if (failure) {
       // The call that the hook ran for fails, and the next tries the hook again. A repeat may have given a call more time, but not a Ring.

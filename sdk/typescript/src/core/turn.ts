@@ -27,6 +27,8 @@ export interface Task {
   readonly job: Job;
   /** The call that waits for it, if it is a hook. */
   readonly before?: Call;
+  /** It is the hook for a destroy, or one that must succeed before that. */
+  readonly destroying?: boolean;
   /** Writes before the handler does. */
   readonly prepare?: (turn: Turn) => void;
   /** If the handler fails by its own fault, this writes in its place, and the call succeeds with the reply that it returns. */
@@ -60,6 +62,8 @@ export class Turn {
 
   /** How far pauses of the host have moved its deadline. */
   extended = 0;
+  /** It runs for a destroy, and has met a gap that is known to have been a pause, and not code that blocked. */
+  paused = false;
 
   #ownDeadline: number;
   readonly #expires: number;

@@ -16,6 +16,7 @@ import { compile } from "./kind.js";
 import { Links } from "./links.js";
 import { Memory } from "./memory.js";
 import { type ServeOptions, type Settings, settle } from "./options.js";
+import { pausedTime } from "./paused-time.js";
 import { containHandlerErrors } from "./uncaught.js";
 
 const HEARTBEAT_EVERY = 500;
@@ -60,7 +61,7 @@ class Server implements Host {
   readonly pacer = new Pacer(now);
   readonly receipts: { left: number };
   readonly trials = new Trials(now);
-  readonly pauses = new Pauses(now, cpuTime);
+  readonly pauses = new Pauses(now, cpuTime, pausedTime);
   readonly now = now;
   readonly wall = Date.now;
 
