@@ -3,8 +3,10 @@ package actor
 import (
 	"encoding"
 	"encoding/json"
+	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -42,18 +44,62 @@ type stateCopy[S any] struct {
 	// partial means that the two still have memory in common, so they may be equal after the handler has made a change.
 	partial bool
 	keys    []copiedKey
-	// encoded is the encoding of what the handler was given. It is set only if the copy cannot show that nothing has changed.
+
+	hasNaN, hasAtomic bool
+	// encoded is the encoding of what the handler was given. It is set only if the copy may be unable to show that nothing has changed.
 	encoded []byte
 }
 
-// copiedKey is a map's key that has pointers, and a copy of all that it refers to.
-// The map's copy keeps the key itself, since with other pointers it would be another key.
+// copiedKey is a map's key that has pointers, or what an atomic.Pointer holds, and a copy of all that it refers to.
+// The state's copy keeps the key itself, since with other pointers it would not be equal.
 type copiedKey struct{ key, was any }
 
 // provesUnchanged reports whether a state is surely as it was when it was copied.
 func (g *stateCopy[S]) provesUnchanged(state *S) bool {
-	return !g.partial && reflect.DeepEqual(state, g.state) &&
-		!slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !reflect.DeepEqual(k.key, k.was) })
+	equal := reflect.DeepEqual
+	if g.hasNaN {
+		equal = func(a, b any) bool { return comparison{}.identical(reflect.ValueOf(a), reflect.ValueOf(b)) }
+	}
+	return !g.partial && equal(state, g.state) && !slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !equal(k.key, k.was) })
+}
+
+// identical is reflect.DeepEqual, except that it compares floats by their bits, so that a NaN equals itself.
+func (c comparison) identical(a, b reflect.Value) bool {
+	if !a.IsValid() || !b.IsValid() || a.Type() != b.Type() {
+		return !a.IsValid() && !b.IsValid()
+	}
+	if kind := a.Kind(); kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map {
+		if a.IsNil() != b.IsNil() || kind != reflect.Pointer && a.Len() != b.Len() {
+			return false
+		}
+		if a.Pointer() == b.Pointer() || c.repeats(a, b, extentOf(a).length) {
+			return true
+		}
+	}
+	same := true
+	switch a.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		same = c.identical(a.Elem(), b.Elem())
+	case reflect.Slice, reflect.Array:
+		for i := range a.Len() {
+			same = same && c.identical(a.Index(i), b.Index(i))
+		}
+	case reflect.Map:
+		for key, value := range a.Seq2() {
+			same = same && c.identical(value, b.MapIndex(key))
+		}
+	case reflect.Struct:
+		for i := range a.NumField() {
+			same = same && c.identical(a.Field(i), b.Field(i))
+		}
+	case reflect.Func:
+		same = a.IsNil() && b.IsNil()
+	case reflect.Float32, reflect.Float64:
+		same = math.Float64bits(a.Float()) == math.Float64bits(b.Float())
+	default:
+		same = a.Equal(b)
+	}
+	return same
 }
 
 // looksUnchanged compares only what reflection can see, and passes over functions, channels and what need not be saved.
@@ -71,7 +117,8 @@ func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 	}
 	shared := sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))
 	given := copyState(state, shared)
-	if given.provesUnchanged(state) {
+	// A read may replace a NaN or an atomic pointer that is only a cache, and the copy would take that for a change.
+	if !given.hasNaN && !given.hasAtomic && given.provesUnchanged(state) {
 		return given
 	}
 	// Without the encoding, even a read could fail. The encoder is tried on the spare first, since one that
@@ -86,7 +133,7 @@ func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 func copyState[S any](state *S, shared map[extent]bool) *stateCopy[S] {
 	c := copier{made: map[extent]reflect.Value{}, shared: shared}
 	c.unshare(reflect.ValueOf(&state).Elem())
-	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys}
+	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys, hasNaN: c.hasNaN, hasAtomic: c.hasAtomic}
 }
 
 // extent names the memory that a reference leads to.
@@ -141,6 +188,10 @@ func eachReference(v reflect.Value, visit func(reflect.Value)) {
 		if isInstant(v.Type()) {
 			return
 		}
+		if pointer := atomicPointer(v); pointer.IsValid() {
+			eachReference(pointer, visit)
+			return
+		}
 		for i := range v.NumField() {
 			eachReference(v.Field(i), visit)
 		}
@@ -175,11 +226,31 @@ func eachTarget(v reflect.Value, visit func(reflect.Value)) {
 
 func isInstant(t reflect.Type) bool { return t.ConvertibleTo(reflect.TypeFor[time.Time]()) }
 
+// atomicPointer returns the pointer that a struct holds if it is an atomic.Pointer, and otherwise the zero Value.
+// It leaves out pointers to other modules' types: those in a sync.Map lead to more memory than their type says.
+func atomicPointer(v reflect.Value) reflect.Value {
+	t := v.Type()
+	if t.PkgPath() != "sync/atomic" || !strings.HasPrefix(t.Name(), "Pointer[") {
+		return reflect.Value{}
+	}
+	typed, address := t.Field(0).Type, v.FieldByName("v") // a [0]*T, and the pointer
+	if typed.Kind() != reflect.Array || typed.Elem().Kind() != reflect.Pointer || address.Kind() != reflect.UnsafePointer {
+		return reflect.Value{}
+	}
+	target := typed.Elem().Elem()
+	if target.PkgPath() != "" && !isOwnPackage(target.PkgPath()) {
+		return reflect.Value{}
+	}
+	return reflect.NewAt(target, address.UnsafePointer())
+}
+
 type copier struct {
 	made    map[extent]reflect.Value // since a type with its own encoding may have a cycle
 	shared  map[extent]bool
 	partial bool
 	keys    []copiedKey
+
+	hasNaN, hasAtomic bool
 }
 
 // unshare replaces all that a variable refers to with copies.
@@ -187,6 +258,11 @@ func (c *copier) unshare(v reflect.Value) {
 	switch v.Kind() {
 	case reflect.Struct:
 		if isInstant(v.Type()) {
+			return
+		}
+		if pointer := atomicPointer(v); pointer.IsValid() {
+			c.hasAtomic = c.hasAtomic || !pointer.IsNil()
+			c.copyKey(pointer)
 			return
 		}
 		for i := range v.NumField() {
@@ -204,6 +280,8 @@ func (c *copier) unshare(v reflect.Value) {
 		}
 	case reflect.Chan, reflect.UnsafePointer:
 		c.partial = c.partial || !v.IsNil() && !c.shared[extentOf(v)]
+	case reflect.Float32, reflect.Float64:
+		c.hasNaN = c.hasNaN || math.IsNaN(v.Float())
 	case reflect.Uintptr: // it may be an address
 		c.partial = c.partial || !v.IsZero()
 	}

@@ -2,7 +2,9 @@ package actor
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -32,7 +34,7 @@ func (l *league) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-// leader keeps its value where reflection cannot follow.
+// leader keeps its value where reflect.DeepEqual does not follow.
 type leader struct{ current atomic.Pointer[entrant] }
 
 func (l *leader) MarshalJSON() ([]byte, error) { return json.Marshal(l.current.Load()) }
@@ -136,4 +138,123 @@ func (r *rota) UnmarshalJSON(data []byte) error {
 func TestAStateWithAFunctionCanBeReadThoughItsDecoderAndEncoderBothVary(t *testing.T) {
 	knownbug.Expect(t, "varying-encoding-fails-reads")
 	saves(t, `[1,2,3,4,5,6,7,8,9,10,11]`, func(*rota) {}, "")
+}
+
+// shuffled gives a bag an encoder that has another order each time, as its decoder has.
+type shuffled[B any, P interface {
+	*B
+	bag
+}] struct{ inner B }
+
+func (s *shuffled[B, P]) MarshalJSON() ([]byte, error) {
+	return json.Marshal(rotated(numbersOf(P(&s.inner))))
+}
+
+func (s *shuffled[B, P]) UnmarshalJSON(data []byte) error {
+	var numbers []int
+	err := json.Unmarshal(data, &numbers)
+	P(&s.inner).fill(rotated(numbers))
+	return err
+}
+
+const elevenTurns = `[1,2,3,4,5,6,7,8,9,10,11]`
+
+// notPassedOver requires that a change is saved or refused.
+func notPassedOver[S any](t *testing.T, saved string, handler func(*S)) {
+	t.Helper()
+	if got, err := change(t, saved, handler); got == "" && err == nil {
+		t.Errorf("a change to a %T succeeded, and saved nothing", *new(S))
+	}
+}
+
+func TestAStateWithAnAtomicPointerCanBeReadThoughItsDecoderAndEncoderBothVary(t *testing.T) {
+	type state = shuffled[inAtomic, *inAtomic]
+	saves(t, elevenTurns, func(*state) {}, "")
+	notPassedOver(t, elevenTurns, func(s *state) { s.inner.cells()[3].Score += 20 })
+	notPassedOver(t, elevenTurns, func(s *state) { s.inner.current.Load().all = entrantsOf([]int{1}) })
+	notPassedOver(t, elevenTurns, func(s *state) { s.inner.fill([]int{1}) })
+}
+
+type withNaN struct {
+	inRing
+	means map[string][]any
+}
+
+func (b *withNaN) fill(numbers []int) {
+	b.inRing.fill(numbers)
+	b.means = map[string][]any{"all": {math.NaN()}}
+}
+
+func TestAStateWithANaNCanBeReadThoughItsDecoderAndEncoderBothVary(t *testing.T) {
+	type state = shuffled[withNaN, *withNaN]
+	saves(t, elevenTurns, func(*state) {}, "")
+	for _, handler := range []func(*withNaN){
+		func(b *withNaN) { b.cells()[3].Score += 20 },
+		func(b *withNaN) { b.head = nil },
+		func(b *withNaN) { b.means["all"][0] = 1.0 },
+		func(b *withNaN) { b.means["all"][0] = float32(math.NaN()) },
+		func(b *withNaN) { b.means["all"] = append(b.means["all"], nil) },
+		func(b *withNaN) { b.means = map[string][]any{"other": b.means["all"]} },
+	} {
+		var s state
+		_ = json.Unmarshal([]byte(elevenTurns), &s)
+		given := copyGiven(&s, []byte(elevenTurns))
+		if handler(&s.inner); given.provesUnchanged(&s) {
+			t.Errorf("a change was passed over: %+v", s.inner)
+		}
+	}
+}
+
+// latch keeps its value in whether a channel is closed, which is the same channel either way.
+type latch struct{ done chan struct{} }
+
+func (l *latch) MarshalJSON() ([]byte, error) {
+	select {
+	case <-l.done:
+		return []byte("true"), nil
+	default:
+		return []byte("false"), nil
+	}
+}
+
+func (l *latch) UnmarshalJSON(data []byte) error {
+	if l.done = make(chan struct{}); string(data) == "true" {
+		close(l.done)
+	}
+	return nil
+}
+
+// inSyncMap has atomic pointers to values that are larger than their type says.
+type inSyncMap struct{ all sync.Map }
+
+func (b *inSyncMap) fill(numbers []int) { b.all.Store("all", entrantsOf(numbers)) }
+
+func (b *inSyncMap) cells() []*entrant {
+	all, _ := b.all.Load("all")
+	return all.([]*entrant)
+}
+
+func TestAChangeInsideAChannelOrASyncMapIsSaved(t *testing.T) {
+	saves(t, `false`, func(l *latch) { close(l.done) }, `true`)
+	saves(t, `[1]`, func(s *shuffled[inSyncMap, *inSyncMap]) { s.inner.cells()[0].Score++ }, `[2]`)
+}
+
+// settings has an atomic pointer to a value of the program's, and is decoded as another value each time.
+type settings struct {
+	room    atomic.Pointer[channel]
+	decoded int64
+}
+
+func (s *settings) UnmarshalJSON([]byte) error {
+	s.room.Store(allChannels[0])
+	s.decoded = channelsDecoded.Add(1)
+	return nil
+}
+
+func TestTheProgramsOwnValueIsNotCopiedBehindAnAtomicPointer(t *testing.T) {
+	var state settings
+	_ = json.Unmarshal([]byte("{}"), &state)
+	if keys := copyGiven(&state, []byte("{}")).keys; len(keys) != 1 || keys[0].was != any(allChannels[0]) {
+		t.Errorf("it copied %v, and may not read the channel without the program's lock", keys)
+	}
 }

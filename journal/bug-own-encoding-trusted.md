@@ -37,7 +37,7 @@ They are now known by their addresses, wherever they are: `TestTheProgramsOwnVal
 Reads then failed again, if a decoder gave another order each time and the state also had a key with a pointer, an atomic pointer, a channel, a function or a NaN. No copy could show that such a state was unchanged.
 What keys point to is now copied and compared too. For the rest, the state is encoded before the handler runs, and is unchanged if both that encoding and all that reflection can see are the same afterwards.
 `TestRandomChangesOfAwkwardStatesAreKeptOrRefused` pairs ten such types. It failed before, for reads only: it found no lost write. See also `TestASetOfPointersCanBeReadThoughItsOrderChanges`.
-A read may still fail if the state has one of the last four, and an encoder that gives another order each time or changes the value itself: see [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md).
+A read may still fail if the state has a channel or a function, and an encoder that gives another order each time or changes the value itself: see [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md).
 
 **The cost.** A write compares the state once more, and walks it again unless it reads back exactly. If the type has a decoder of its own, every call compares once more, and a write decodes once more. If no copy can show that it is unchanged, every call also encodes it twice more.
 An encoding that sorts a slice, or keeps whole seconds of a time, fails a call whose handler has not done that itself. A call that changes a slice may fail if the decoder gives that in any order.
