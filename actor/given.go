@@ -3,6 +3,7 @@ package actor
 import (
 	"encoding"
 	"encoding/json"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -44,6 +45,8 @@ type stateCopy[S any] struct {
 	// partial means that the two still have memory in common, so they may be equal after the handler has made a change.
 	partial bool
 	keys    []copiedKey
+	// reached pairs what the state refers to with its copy, except for what it has only through a key or an atomic pointer.
+	reached comparison
 
 	hasNaN, hasAtomic bool
 	// encoded is the encoding of what the handler was given. It is set only if the copy may be unable to show that nothing has changed.
@@ -52,7 +55,10 @@ type stateCopy[S any] struct {
 
 // copiedKey is a map's key that has pointers, or what an atomic.Pointer holds, and a copy of all that it refers to.
 // The state's copy keeps the key itself, since with other pointers it would not be equal.
-type copiedKey struct{ key, was any }
+type copiedKey struct {
+	key, was any
+	in       reflect.Value // the map's copy, if it is a map's key
+}
 
 // provesUnchanged reports whether a state is surely as it was when it was copied.
 func (g *stateCopy[S]) provesUnchanged(state *S) bool {
@@ -102,6 +108,27 @@ func (c comparison) identical(a, b reflect.Value) bool {
 	return same
 }
 
+// noteChangedKeys makes a map's copy differ from the map if the handler has changed what only its keys refer to.
+// The map would otherwise pass for unchanged, and its encoding could alter that value with no error.
+// A value that the state also has elsewhere is checked there, so that a decoder may rebuild an index of such pointers.
+func (g *stateCopy[S]) noteChangedKeys() {
+	var compared comparison
+	noted := map[uintptr]bool{}
+	for _, k := range slices.Backward(g.keys) { // a map that is behind a key comes before that key
+		if !k.in.IsValid() || noted[k.in.Pointer()] {
+			continue
+		}
+		if compared == nil {
+			compared = maps.Clone(g.reached)
+		}
+		was := reflect.ValueOf(k.was)
+		if _, differs := compared.altered(was, reflect.ValueOf(k.key), was); differs {
+			k.in.SetMapIndex(was, reflect.Zero(k.in.Type().Elem()))
+			noted[k.in.Pointer()], compared = true, nil // another map may have the same key
+		}
+	}
+}
+
 // looksUnchanged compares only what reflection can see, and passes over functions, channels and what need not be saved.
 func (g *stateCopy[S]) looksUnchanged(state *S) bool {
 	old := reflect.ValueOf(g.state)
@@ -133,7 +160,20 @@ func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 func copyState[S any](state *S, shared map[extent]bool) *stateCopy[S] {
 	c := copier{made: map[extent]reflect.Value{}, shared: shared}
 	c.unshare(reflect.ValueOf(&state).Elem())
-	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys, hasNaN: c.hasNaN, hasAtomic: c.hasAtomic}
+	reached := comparison{}
+	if len(c.keys) > 0 {
+		for at, made := range c.made {
+			if made.Kind() == reflect.Map {
+				at.length = made.Len()
+			}
+			reached[referencePair{at.reference, reference{at.to, made.Pointer()}, at.length}] = true
+		}
+	}
+	for i := 0; i < len(c.keys); i++ { // each copy may add keys
+		was := c.copyOf(reflect.ValueOf(c.keys[i].key))
+		c.keys[i].was = was.Interface()
+	}
+	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys, reached: reached, hasNaN: c.hasNaN, hasAtomic: c.hasAtomic}
 }
 
 // extent names the memory that a reference leads to.
@@ -262,7 +302,7 @@ func (c *copier) unshare(v reflect.Value) {
 		}
 		if pointer := atomicPointer(v); pointer.IsValid() {
 			c.hasAtomic = c.hasAtomic || !pointer.IsNil()
-			c.copyKey(pointer)
+			c.listKey(pointer, reflect.Value{})
 			return
 		}
 		for i := range v.NumField() {
@@ -287,12 +327,12 @@ func (c *copier) unshare(v reflect.Value) {
 	}
 }
 
-func (c *copier) copyKey(key reflect.Value) {
+// listKey leaves a key to be copied last, if it has references.
+func (c *copier) listKey(key, in reflect.Value) {
 	refers := false
 	eachReference(key, func(reflect.Value) { refers = true })
 	if refers {
-		was := c.copyOf(key) // first, since it may add keys
-		c.keys = append(c.keys, copiedKey{key.Interface(), was.Interface()})
+		c.keys = append(c.keys, copiedKey{key: key.Interface(), in: in})
 	}
 }
 
@@ -320,7 +360,7 @@ func (c *copier) copyTarget(v reflect.Value) reflect.Value {
 	default:
 		c.made[at] = reflect.MakeMapWithSize(v.Type(), v.Len())
 		for key, value := range v.Seq2() {
-			c.copyKey(key)
+			c.listKey(key, c.made[at])
 			c.made[at].SetMapIndex(key, c.copyOf(value))
 		}
 	}

@@ -286,3 +286,85 @@ func TestADecoderMayRebuildAMapThatTheHandlerHasNotChanged(t *testing.T) {
 	saves(t, `["a"]`, func(r *roster) { r.Names[0] = "b" }, `["b"]`)
 	refuses(t, `["a"]`, func(r *roster) { r.index = map[string]int{"b": 0} }, "state.index")
 }
+
+// gauges is a set of pointers, and encodes whole degrees.
+type gauges map[*gauge]bool
+
+type gauge struct{ Degrees float64 }
+
+func (g gauges) MarshalJSON() ([]byte, error) {
+	var whole []int
+	for key := range g {
+		whole = append(whole, int(key.Degrees))
+	}
+	slices.Sort(whole)
+	return json.Marshal(whole)
+}
+
+func (g *gauges) UnmarshalJSON(data []byte) error {
+	var all []float64
+	err := json.Unmarshal(data, &all)
+	*g = gauges{}
+	for _, degrees := range all {
+		(*g)[&gauge{degrees}] = true
+	}
+	return err
+}
+
+func TestAnEncodingThatAltersWhatAKeyPointsToIsRefused(t *testing.T) {
+	add := func(degrees float64) func(*gauges) {
+		return func(g *gauges) {
+			for key := range *g {
+				key.Degrees += degrees
+			}
+		}
+	}
+	refuses(t, `[1,5]`, add(0.5), "state")
+	refuses(t, `[1,5]`, add(1.5), "state")
+	saves(t, `[1,5]`, add(1), `[2,6]`)
+	saves(t, `[1,5]`, add(0), "")
+}
+
+// boiler builds an index of its hot gauges as it is decoded.
+type boiler struct {
+	hot    map[*gauge]bool
+	gauges []*gauge
+}
+
+func (b boiler) MarshalJSON() ([]byte, error) { return json.Marshal(b.gauges) }
+
+func (b *boiler) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, &b.gauges)
+	b.hot = map[*gauge]bool{}
+	for _, g := range b.gauges {
+		if g.Degrees > 90 {
+			b.hot[g] = true
+		}
+	}
+	return err
+}
+
+func TestADecoderMayRebuildAnIndexOfPointers(t *testing.T) {
+	saves(t, `[{"Degrees":95},{"Degrees":99}]`, func(b *boiler) { b.gauges[0].Degrees = 20 }, `[{"Degrees":20},{"Degrees":99}]`)
+}
+
+// plant stamps its version as it is encoded, and has a set of pointers that refer back to it.
+type plant struct {
+	Version, Output int
+	units           map[*unit]bool
+}
+
+type unit struct{ plant *plant }
+
+func (p *plant) MarshalJSON() ([]byte, error) { return json.Marshal([2]int{2, p.Output}) }
+
+func (p *plant) UnmarshalJSON(data []byte) error {
+	var saved [2]int
+	err := json.Unmarshal(data, &saved)
+	*p = plant{saved[0], saved[1], map[*unit]bool{{p}: true}}
+	return err
+}
+
+func TestAKeyHasNotChangedBecauseItRefersBackToTheState(t *testing.T) {
+	saves(t, `[1,1]`, func(p *plant) { p.Output++ }, `[2,2]`)
+}

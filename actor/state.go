@@ -34,6 +34,9 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	if given != nil {
+		given.noteChangedKeys()
+	}
 	if given != nil && bytes.Equal(given.encoded, after) && given.looksUnchanged(state) {
 		return nil, nil
 	}

@@ -11,13 +11,16 @@ Times are compared as instants. A type of another module that has an encoding, s
 
 That holds for a field that the handler has cleared, or left empty in a value that it has made: a flag with `omitempty` that a decoder sets by default is the usual case.
 It also holds for a map's key that has a pointer in it, which is matched with the decoded keys by its contents.
+If the handler changes what such a key points to, and the state has that value nowhere else, the map counts as changed (`actor/given.go: noteChangedKeys`).
+`TestAnEncodingThatAltersWhatAKeyPointsToIsRefused` failed before, and has a mutant. `TestADecoderMayRebuildAnIndexOfPointers` and `TestAKeyHasNotChangedBecauseItRefersBackToTheState` show what is still allowed.
 
 **What is still open.** An encoding may still alter, with no error:
 
 - a value that the handler did not change, as one does that cuts `Used` down to a `Limit` that the handler has lowered. To refuse that would refuse every write of a type that stamps its version as it is encoded, or builds an index as it is decoded.
-  Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does;
-- what is inside a type of another module, whose fields the program can neither read nor tag;
-- what a map's key points to, if the handler has changed that in place, and nothing else in the map.
+  Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does.
+  Refusing was tried: it mended that case, and failed the writes of a stamped version, a count, a rebuilt index and a time of loading, in five tests.
+  No rule can do better. A type that cuts `Used` by mistake and one that does so on purpose are the same code, and a handler that sets `Used` to the value that it had leaves no trace;
+- what is inside a type of another module, whose fields the program can neither read nor tag. Comparing those fields was tried, and refused a `json.RawMessage` for its white space. Only the type knows which of its forms are one value.
 
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
 `TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused` is expected to fail.
@@ -41,4 +44,4 @@ A read may still fail if the state has a channel or a function, and an encoder t
 
 **The cost.** A write compares the state once more, and walks it again unless it reads back exactly. If the type has a decoder of its own, every call compares once more, and a write decodes once more. If no copy can show that it is unchanged, every call also encodes it twice more.
 An encoding that sorts a slice, or keeps whole seconds of a time, fails a call whose handler has not done that itself. A call that changes a slice may fail if the decoder gives that in any order.
-A handler that makes a new value of a type which stamps a version or builds an index must set that field itself, unless it is tagged `json:"-"`.
+A handler that makes a new value of a type which stamps a version or builds an index, or changes one that only a map's key points to, must set that field itself, unless it is tagged `json:"-"`.
