@@ -50,9 +50,13 @@ func TestTypedStateIsSavedOnlyWhenItChanges(t *testing.T) {
 	}
 }
 
+// scores has its own encoding, which hides it from the check that every host makes.
+type scores map[string]int
+
+func (s scores) MarshalJSON() ([]byte, error) { return json.Marshal(map[string]int(s)) }
+
 func TestAHostOfBerthDevReportsALateChangeToAValueOfAMap(t *testing.T) {
 	t.Setenv("BERTH_HOST_CHECK_STATE", "1")
-	type scores = map[string]int
 	kept := make(chan scores, 2)
 	d := start(t, actor.Spec[scores]{Name: "test", Methods: actor.Methods[scores]{
 		"start": func(_ *actor.Context, s *scores, _ []byte) ([]byte, error) {

@@ -38,7 +38,7 @@ const stateKey = ""
 // though reads through it still see those writes. That includes what the state's own MarshalJSON writes.
 // If the handler had returned, the host logs an error, and closes each socket that so lost a message. To act later, set an alarm.
 // Do not keep the pointer to the typed state either: a late change there is lost too. It is logged if it comes before the actor's
-// next handler, unless it only replaces a value in a map. One that comes while the state is being encoded is a data race, and may be saved.
+// next handler, unless it is inside a type that encodes itself. One that comes while the state is being encoded is a data race, and may be saved.
 //
 // A handler that runs on for 5 s after it was given up on loses its keys, alarms and connections, if its generation has ended
 // and its host is short of memory. A read of them then panics in a handler's goroutine, and never returns in any other.

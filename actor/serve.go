@@ -137,8 +137,8 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
-	// This check reports a change to a map of the typed state that is made after its handler has returned, and would be lost silently.
-	// It is off by default because it decodes the state once more for each call, and ends the host if the map is being written just then.
+	// This check reports a late change inside a type of the state that encodes itself, which would be lost silently.
+	// It is off by default because it decodes the state once more for each call, and ends the host if a map is being written just then.
 	// Turn it on in tests and staging, as actortest and berth dev do. Its cost was not measured (journal/bug-late-write-is-silent.md).
 	s.checksState = os.Getenv("BERTH_HOST_CHECK_STATE") == "1"
 	s.log = cfg.Log.With("host", cfg.Name)

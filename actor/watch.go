@@ -19,7 +19,7 @@ import (
 // generation ends. The late writer may be running then, so the comparison follows no pointer and ranges over no map: that
 // could read past the end of a slice, or end the whole host. It reads only the memory that was listed when the handler returned.
 //
-// That misses a value that is replaced in a map. So under actortest and `berth dev`, where a program's bug had better end
+// That misses a change inside a type with its own encoding. So under actortest and `berth dev`, where a program's bug had better end
 // its host than go unseen, the whole state is also compared with what was saved.
 type stateWatch[S any] struct {
 	state     S
@@ -80,6 +80,9 @@ func (w *stateWatch[S]) checksum() uint64 {
 	}
 	for _, m := range w.footprint.maps {
 		sum = 31*sum + uint64(m.Len())
+		for _, value := range m.values {
+			sum = 31*sum + maphash.Bytes(watchSeed, unsafe.Slice((*byte)(value), m.valueSize))
+		}
 	}
 	return max(sum, 1)
 }
@@ -87,8 +90,28 @@ func (w *stateWatch[S]) checksum() uint64 {
 // footprint is the memory that a state refers to.
 type footprint struct {
 	blocks [][]byte // the elements of each slice, and the target of each pointer
-	maps   []reflect.Value
+	maps   []watchedMap
 }
+
+type watchedMap struct {
+	reflect.Value
+	values    []unsafe.Pointer // where its values lay. A map that grows leaves that memory, but its length changes too.
+	valueSize int
+}
+
+// valueField leads to the field in which a reflect.MapIter keeps the address of the current value, since Go has no other
+// way to read a map's value that cannot end the process. It is nil under a release of Go that does not keep it there.
+var valueField = func() []int {
+	iter, ok := reflect.TypeFor[reflect.MapIter]().FieldByName("hiter")
+	if !ok || iter.Type.Kind() != reflect.Struct {
+		return nil
+	}
+	elem, ok := iter.Type.FieldByName("elem")
+	if !ok || elem.Type.Kind() != reflect.UnsafePointer {
+		return nil
+	}
+	return []int{iter.Index[0], elem.Index[0]}
+}()
 
 // maxWatchDepth ends the walk of a cycle through a field that JSON left out, as it does one whose name is taken twice.
 const maxWatchDepth = 64
@@ -128,7 +151,15 @@ func (f *footprint) addMap(l *layout, v reflect.Value, depth int) {
 	if v.IsNil() || !v.CanInterface() {
 		return
 	}
-	f.maps = append(f.maps, reflect.ValueOf(v.Interface())) // the map itself, and not the variable that holds it
+	m := watchedMap{Value: reflect.ValueOf(v.Interface()), valueSize: l.elem.size} // the map itself, and not the variable that holds it
+	if valueField != nil && m.valueSize > 0 {
+		m.values = make([]unsafe.Pointer, 0, v.Len())
+		entries := v.MapRange()
+		for address := reflect.ValueOf(entries).Elem().FieldByIndex(valueField); entries.Next(); {
+			m.values = append(m.values, address.UnsafePointer())
+		}
+	}
+	f.maps = append(f.maps, m)
 	if !l.elem.indirect {
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"maps"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -47,8 +49,39 @@ func TestEveryHostReportsALateChangeToTheTypedState(t *testing.T) {
 }
 
 func TestEveryHostReportsALateChangeToAValueOfAMap(t *testing.T) {
-	knownbug.Expect(t, "late-write-is-silent")
 	if !lateChangeIsLogged(map[string]int{"ann": 0}, func(scores *map[string]int) { (*scores)["ann"]++ }) {
+		t.Error("the change is lost, and nothing is logged")
+	}
+	for _, size := range []int{1, 9, 5000} {
+		lateChangesOfMap(t, size, "", "late")
+		lateChangesOfMap(t, size, [100]int{}, [100]int{99: 1}) // the runtime keeps so large a value outside its table
+	}
+}
+
+func lateChangesOfMap[V any](t *testing.T, size int, timely, late V) {
+	m := map[int]V{}
+	for i := range size {
+		m[i] = timely
+	}
+	if lateChangeIsLogged(m, func(*map[int]V) { _ = maps.Clone(m); runtime.GC() }) {
+		t.Errorf("a read of a %T of %d was logged", m, size)
+	}
+	if !lateChangeIsLogged(m, func(*map[int]V) { m[size/2] = late }) {
+		t.Errorf("a change to a %T of %d is lost, and nothing is logged", m, size)
+	}
+	if !lateChangeIsLogged(m, func(*map[int]V) {
+		for i := range 10 * size {
+			m[i] = late
+		}
+		runtime.GC()
+	}) {
+		t.Errorf("a %T of %d has grown, and nothing is logged", m, size)
+	}
+}
+
+func TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding(t *testing.T) {
+	knownbug.Expect(t, "late-write-is-silent")
+	if !lateChangeIsLogged(firstTwo{"ann"}, func(names *firstTwo) { (*names)[0] = "bob" }) {
 		t.Error("the change is lost, and nothing is logged")
 	}
 }

@@ -10,6 +10,9 @@ Before that fix it saved both, though both were late.
 It was not kept: any late write or send would then undo a call's timely writes, depending on when it came, and nobody repeats those of `OnClose` or `OnSleep`.
 A copy of the state at the return would take time too, unless it were shallow, and that leaves out maps, slices and pointers.
 
+**Why no fix is possible.** Take two runs. In one, the goroutine changes the state just before the handler returns. In the other it does so just after, before the host's next instruction. Its `Put` comes a second later in both.
+The host finds the same memory in both, however fast it copies or protects it. The first change was made in time and must be saved, so the second is saved too.
+
 **What to do.** Wait for every goroutine that uses the state. The change is a data race, so test with the race detector.
 
 **Test.** `TestALateChangeWhileTheStateIsEncodedIsNotSavedInPart`, in `actor/actortest`, is expected to fail.

@@ -1,13 +1,19 @@
-# A late change to a value of a Go map is lost silently
+# In Go, a late change to the typed state can be lost silently
 
-**Open in production.** In Go, a change to a value in a map of the typed state, or inside a type with its own encoding, that is made after its handler has returned, is lost with no error.
+**Open in part.** A change to a value in a map of the typed state, or inside a type with its own encoding, that was made after its handler had returned, was lost with no error.
 
 **Cause.** Go cannot trap the write, and to read the map beside a late writer could end the process.
 
-**What is fixed.** Under `actortest` and `berth dev`, and wherever `BERTH_HOST_CHECK_STATE=1`, the host also compares the whole state with what was saved, when the actor's next handler starts or its generation ends (`actor/watch.go`).
-A change is logged as an error. `TestALateChangeToAValueOfAMapIsReported` in `actor/actortest` shows that, and has a mutant. `TestAHostOfBerthDevReportsALateChangeToAValueOfAMap` shows it in a real host.
+**What is fixed.** As a handler returns, every host lists the addresses of its maps' values, and later hashes that memory as it does a slice's (`actor/watch.go`). It never enters the map again, so a late writer cannot end it.
+The addresses come from a private field of `reflect.MapIter`. Under a release of Go that lacks the field they are left out, and `TestEveryHostReportsALateChangeToAValueOfAMap` fails, as it did before. It has a mutant.
 
-**Cost.** There, each call decodes its state once more, under its shard's lock. A program that is writing to the map at that very moment ends with Go's own "concurrent map" error.
+Under `actortest` and `berth dev`, and wherever `BERTH_HOST_CHECK_STATE=1`, the host also compares the whole state with what was saved, when the actor's next handler starts or its generation ends.
+`TestALateChangeInsideATypeWithItsOwnEncodingIsReported` in `actor/actortest` shows that, and has a mutant. `TestAHostOfBerthDevReportsALateChangeToAValueOfAMap` shows it in a real host.
+That test's map was given an encoding of its own, since it would now pass without this check.
 
-**What remains.** A production host does not take that risk, since one actor's bug would end all the others. Go has no way to read a map that cannot fail so, short of reading the runtime's own structures, which change between releases.
-A change that comes after the check is missed everywhere. `TestEveryHostReportsALateChangeToAValueOfAMap` in `actor` is expected to fail.
+**Cost.** Each call walks its maps once more, and an awake actor keeps 8 bytes for each entry. For 100 entries the time was below the noise of `BenchmarkWatch`.
+With the whole comparison, each call decodes its state once more, under its shard's lock, and a program that is writing to a map at that very moment ends with Go's own "concurrent map" error.
+
+**What remains.** A production host misses a change inside a type with its own encoding, and may miss one that replaces a map's key with another of the same value.
+Only that encoding knows which memory holds the type's value, which may be in a closure or be shared with the program. To run it beside a late writer could end the host, with all its other actors.
+A change that comes after the check is missed everywhere, and no later check can be the last. `TestEveryHostReportsALateChangeInsideATypeWithItsOwnEncoding` in `actor` is expected to fail.

@@ -1,6 +1,7 @@
 package actortest_test
 
 import (
+	"encoding/json"
 	"errors"
 	"strconv"
 	"strings"
@@ -117,6 +118,31 @@ func TestALateChangeToAValueOfAMapIsReported(t *testing.T) {
 				t.Error("the change is lost, and nothing is logged")
 			}
 		})
+	}
+}
+
+// encodedScores is hidden from the check that every host makes.
+type encodedScores map[string]int
+
+func (s encodedScores) MarshalJSON() ([]byte, error) { return json.Marshal(map[string]int(s)) }
+
+func TestALateChangeInsideATypeWithItsOwnEncodingIsReported(t *testing.T) {
+	logged := captureLog(t)
+	kept := encodedScores{"ann": 0}
+	h := actortest.NewHost(actor.Spec[encodedScores]{Name: "game", Methods: actor.Methods[encodedScores]{
+		"start": func(_ *actor.Context, s *encodedScores, _ []byte) ([]byte, error) {
+			*s = kept
+			return nil, nil
+		},
+	}})
+	t.Cleanup(h.Close)
+	a := h.Actor("game", "k")
+	if _, err := a.Call("start", nil); err != nil {
+		t.Fatal(err)
+	}
+	kept["ann"]++
+	if a.Sleep(); !strings.Contains(logged.String(), "a change to the state was lost") {
+		t.Error("the change is lost, and nothing is logged")
 	}
 }
 
