@@ -169,11 +169,14 @@ func copyState[S any](state *S, shared map[extent]bool) *stateCopy[S] {
 			reached[referencePair{at.reference, reference{at.to, made.Pointer()}, at.length}] = true
 		}
 	}
-	for i := 0; i < len(c.keys); i++ { // each copy may add keys
-		was := c.copyOf(reflect.ValueOf(c.keys[i].key))
-		c.keys[i].was = was.Interface()
+	var keys []copiedKey
+	for len(c.keys) > 0 { // each copy may list more
+		k := c.keys[0]
+		c.keys = c.keys[1:]
+		k.was = c.copyOf(reflect.ValueOf(k.key)).Interface()
+		keys = append(keys, k)
 	}
-	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys, reached: reached, hasNaN: c.hasNaN, hasAtomic: c.hasAtomic}
+	return &stateCopy[S]{state: state, partial: c.partial, keys: keys, reached: reached, hasNaN: c.hasNaN, hasAtomic: c.hasAtomic}
 }
 
 // extent names the memory that a reference leads to.

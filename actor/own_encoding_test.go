@@ -361,7 +361,7 @@ func (p *plant) MarshalJSON() ([]byte, error) { return json.Marshal([2]int{2, p.
 func (p *plant) UnmarshalJSON(data []byte) error {
 	var saved [2]int
 	err := json.Unmarshal(data, &saved)
-	*p = plant{saved[0], saved[1], map[*unit]bool{{p}: true}}
+	*p = plant{saved[0], saved[1], map[*unit]bool{{plant: p}: true}}
 	return err
 }
 
