@@ -70,7 +70,11 @@ func (c comparison) altered(old, left, found reflect.Value) (path string, differ
 	return "", false
 }
 
+// repeats reports whether a pair needs no comparing. What both refer to may be the program's, which other goroutines may be changing.
 func (c comparison) repeats(left, found reflect.Value, length int) bool {
+	if left.Pointer() == found.Pointer() {
+		return true
+	}
 	pair := referencePair{reference{left.Type(), left.Pointer()}, reference{found.Type(), found.Pointer()}, length}
 	seen := c[pair]
 	c[pair] = true

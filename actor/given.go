@@ -78,7 +78,7 @@ func (c comparison) identical(a, b reflect.Value) bool {
 		if a.IsNil() != b.IsNil() || kind != reflect.Pointer && a.Len() != b.Len() {
 			return false
 		}
-		if a.Pointer() == b.Pointer() || c.repeats(a, b, extentOf(a).length) {
+		if c.repeats(a, b, extentOf(a).length) {
 			return true
 		}
 	}

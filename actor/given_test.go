@@ -258,3 +258,29 @@ func TestTheProgramsOwnValueIsNotCopiedBehindAnAtomicPointer(t *testing.T) {
 		t.Errorf("it copied %v, and may not read the channel without the program's lock", keys)
 	}
 }
+
+// subscriber has a value of the program's as a key, and is decoded as another value each time.
+type subscriber struct {
+	Count   int
+	topics  map[*entrant]bool
+	decoded int64
+}
+
+var busyTopic entrant
+
+func (s *subscriber) MarshalJSON() ([]byte, error) { return json.Marshal(s.Count) }
+
+func (s *subscriber) UnmarshalJSON(data []byte) error {
+	s.topics, s.decoded = map[*entrant]bool{&busyTopic: true}, channelsDecoded.Add(1)
+	return json.Unmarshal(data, &s.Count)
+}
+
+// It is the race detector that fails this.
+func TestTheProgramsOwnValueIsNotReadBehindAKey(t *testing.T) {
+	var other sync.WaitGroup
+	saves(t, `1`, func(s *subscriber) {
+		s.Count++
+		other.Go(func() { busyTopic.Score++ })
+	}, `2`)
+	other.Wait()
+}
