@@ -14,7 +14,10 @@ import (
 // This file compares the values themselves.
 
 // comparison holds the pairs of references that have been compared, since a type with its own encoding may have a cycle.
-type comparison map[referencePair]bool
+type comparison struct {
+	seen  map[referencePair]bool
+	order []referencePair
+}
 
 type referencePair struct {
 	left, found reference
@@ -25,7 +28,7 @@ type referencePair struct {
 //
 // It passes over a value that the handler has not changed. That is the type's own to set, or one that stamps its version
 // as it is encoded, or builds an index as it is decoded, could never be written.
-func (c comparison) altered(old, left, found reflect.Value) (path string, differs bool) {
+func (c *comparison) altered(old, left, found reflect.Value) (path string, differs bool) {
 	if old.IsValid() && old.Type() != left.Type() {
 		old = reflect.Value{}
 	}
@@ -71,17 +74,35 @@ func (c comparison) altered(old, left, found reflect.Value) (path string, differ
 }
 
 // repeats reports whether a pair needs no comparing. What both refer to may be the program's, which other goroutines may be changing.
-func (c comparison) repeats(left, found reflect.Value, length int) bool {
+func (c *comparison) repeats(left, found reflect.Value, length int) bool {
 	if left.Pointer() == found.Pointer() {
 		return true
 	}
 	pair := referencePair{reference{left.Type(), left.Pointer()}, reference{found.Type(), found.Pointer()}, length}
-	seen := c[pair]
-	c[pair] = true
-	return seen
+	if c.seen[pair] {
+		return true
+	}
+	if c.seen == nil {
+		c.seen = map[referencePair]bool{}
+	}
+	c.seen[pair], c.order = true, append(c.order, pair)
+	return false
 }
 
-func (c comparison) alteredElement(old, left, found reflect.Value) (path string, differs bool) {
+// differs is altered for a caller that goes on after a difference. It forgets the pairs that led to one, or they would pass next time.
+func (c *comparison) differs(old, left, found reflect.Value) bool {
+	known := len(c.order)
+	_, differs := c.altered(old, left, found)
+	if differs {
+		for _, pair := range c.order[known:] {
+			delete(c.seen, pair)
+		}
+		c.order = c.order[:known]
+	}
+	return differs
+}
+
+func (c *comparison) alteredElement(old, left, found reflect.Value) (path string, differs bool) {
 	if left.Type() == reflect.TypeFor[[]byte]() && bytes.Equal(left.Bytes(), found.Bytes()) {
 		return "", false
 	}
@@ -97,7 +118,7 @@ func (c comparison) alteredElement(old, left, found reflect.Value) (path string,
 	return "", false
 }
 
-func (c comparison) alteredEntry(old, left, found reflect.Value) (path string, differs bool) {
+func (c *comparison) alteredEntry(old, left, found reflect.Value) (path string, differs bool) {
 	var unmatched map[string][]entry
 	for key, value := range left.Seq2() {
 		var was reflect.Value
@@ -111,10 +132,8 @@ func (c comparison) alteredEntry(old, left, found reflect.Value) (path string, d
 				unmatched = unmatchedEntries(left, found)
 			}
 			digest := digestOf(key, 0)
-			i := slices.IndexFunc(unmatched[digest], func(e entry) bool {
-				_, differs := comparison{}.altered(reflect.Value{}, key, e.key)
-				return !differs
-			})
+			// A key may refer back to its map, so a new comparison would never end.
+			i := slices.IndexFunc(unmatched[digest], func(e entry) bool { return !c.differs(reflect.Value{}, key, e.key) })
 			if i < 0 {
 				return "", true
 			}
@@ -180,7 +199,7 @@ func digestOf(key reflect.Value, pointers int) (digest string) {
 	return digest
 }
 
-func (c comparison) alteredField(old, left, found reflect.Value) (path string, differs bool) {
+func (c *comparison) alteredField(old, left, found reflect.Value) (path string, differs bool) {
 	for i := range left.NumField() {
 		field := left.Type().Field(i)
 		if isLeftOut(field) || belongsToLibrary(field) {

@@ -1,9 +1,9 @@
 package actor
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
-	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -46,7 +46,9 @@ type stateCopy[S any] struct {
 	partial bool
 	keys    []copiedKey
 	// reached pairs what the state refers to with its copy, except for what it has only through a key or an atomic pointer.
-	reached comparison
+	reached map[referencePair]bool
+	// paired does so for all of it, as it was before the handler ran.
+	paired map[referencePair]bool
 
 	hasNaN, hasAtomic bool
 	// encoded is the encoding of what the handler was given. It is set only if the copy may be unable to show that nothing has changed.
@@ -61,16 +63,30 @@ type copiedKey struct {
 }
 
 // provesUnchanged reports whether a state is surely as it was when it was copied.
+// A pointer that now leads to another value is a change even if that value is equal, since a type's own encoding may say which it is.
 func (g *stateCopy[S]) provesUnchanged(state *S) bool {
-	equal := reflect.DeepEqual
-	if g.hasNaN {
-		equal = func(a, b any) bool { return comparison{}.identical(reflect.ValueOf(a), reflect.ValueOf(b)) }
-	}
-	return !g.partial && equal(state, g.state) && !slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !equal(k.key, k.was) })
+	compared, same := g.compare(state)
+	return same && !slices.ContainsFunc(compared.order, func(pair referencePair) bool {
+		return pair.left.to.Kind() == reflect.Pointer && !g.paired[pair]
+	})
+}
+
+// pairWith notes where a state's pointers lead before its handler runs, and reports whether the copy can show that it is unchanged.
+func (g *stateCopy[S]) pairWith(state *S) bool {
+	compared, same := g.compare(state)
+	g.paired = compared.seen
+	return same
+}
+
+// compare uses one comparison for all, since each key may lead to the whole state.
+func (g *stateCopy[S]) compare(state *S) (compared *comparison, same bool) {
+	compared = new(comparison)
+	equal := func(a, b any) bool { return compared.identical(reflect.ValueOf(a), reflect.ValueOf(b)) }
+	return compared, !g.partial && equal(state, g.state) && !slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !equal(k.key, k.was) })
 }
 
 // identical is reflect.DeepEqual, except that it compares floats by their bits, so that a NaN equals itself.
-func (c comparison) identical(a, b reflect.Value) bool {
+func (c *comparison) identical(a, b reflect.Value) bool {
 	if !a.IsValid() || !b.IsValid() || a.Type() != b.Type() {
 		return !a.IsValid() && !b.IsValid()
 	}
@@ -87,6 +103,9 @@ func (c comparison) identical(a, b reflect.Value) bool {
 	case reflect.Pointer, reflect.Interface:
 		same = c.identical(a.Elem(), b.Elem())
 	case reflect.Slice, reflect.Array:
+		if a.Kind() == reflect.Slice && a.Type().Elem().Kind() == reflect.Uint8 {
+			return bytes.Equal(a.Bytes(), b.Bytes())
+		}
 		for i := range a.Len() {
 			same = same && c.identical(a.Index(i), b.Index(i))
 		}
@@ -112,19 +131,16 @@ func (c comparison) identical(a, b reflect.Value) bool {
 // The map would otherwise pass for unchanged, and its encoding could alter that value with no error.
 // A value that the state also has elsewhere is checked there, so that a decoder may rebuild an index of such pointers.
 func (g *stateCopy[S]) noteChangedKeys() {
-	var compared comparison
+	compared := comparison{seen: g.reached}
 	noted := map[uintptr]bool{}
 	for _, k := range slices.Backward(g.keys) { // a map that is behind a key comes before that key
 		if !k.in.IsValid() || noted[k.in.Pointer()] {
 			continue
 		}
-		if compared == nil {
-			compared = maps.Clone(g.reached)
-		}
 		was := reflect.ValueOf(k.was)
-		if _, differs := compared.altered(was, reflect.ValueOf(k.key), was); differs {
+		if compared.differs(was, reflect.ValueOf(k.key), was) {
 			k.in.SetMapIndex(was, reflect.Zero(k.in.Type().Elem()))
-			noted[k.in.Pointer()], compared = true, nil // another map may have the same key
+			noted[k.in.Pointer()] = true
 		}
 	}
 }
@@ -132,7 +148,7 @@ func (g *stateCopy[S]) noteChangedKeys() {
 // looksUnchanged compares only what reflection can see, and passes over functions, channels and what need not be saved.
 func (g *stateCopy[S]) looksUnchanged(state *S) bool {
 	old := reflect.ValueOf(g.state)
-	_, differs := comparison{}.altered(old, reflect.ValueOf(state), old)
+	_, differs := new(comparison).altered(old, reflect.ValueOf(state), old)
 	return !differs
 }
 
@@ -140,12 +156,14 @@ func (g *stateCopy[S]) looksUnchanged(state *S) bool {
 func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 	again := new(S)
 	if decodeState(saved, again) == nil && reflect.DeepEqual(state, again) {
-		return &stateCopy[S]{state: again}
+		given := &stateCopy[S]{state: again}
+		given.pairWith(state)
+		return given
 	}
 	shared := sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))
 	given := copyState(state, shared)
 	// A read may replace a NaN or an atomic pointer that is only a cache, and the copy would take that for a change.
-	if !given.hasNaN && !given.hasAtomic && given.provesUnchanged(state) {
+	if given.pairWith(state) && !given.hasNaN && !given.hasAtomic {
 		return given
 	}
 	// Without the encoding, even a read could fail. The encoder is tried on the spare first, since one that
@@ -160,7 +178,7 @@ func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 func copyState[S any](state *S, shared map[extent]bool) *stateCopy[S] {
 	c := copier{made: map[extent]reflect.Value{}, shared: shared}
 	c.unshare(reflect.ValueOf(&state).Elem())
-	reached := comparison{}
+	reached := map[referencePair]bool{}
 	if len(c.keys) > 0 {
 		for at, made := range c.made {
 			if made.Kind() == reflect.Map {

@@ -368,3 +368,27 @@ func (p *plant) UnmarshalJSON(data []byte) error {
 func TestAKeyHasNotChangedBecauseItRefersBackToTheState(t *testing.T) {
 	saves(t, `[1,1]`, func(p *plant) { p.Output++ }, `[2,2]`)
 }
+
+// marked numbers its keys as it is encoded, as an encoder of a graph does.
+type marked struct {
+	Count int
+	nodes map[*markedNode]bool
+}
+
+type markedNode struct{ mark int64 }
+
+func (m *marked) MarshalJSON() ([]byte, error) {
+	for node := range m.nodes {
+		node.mark = channelsDecoded.Add(1)
+	}
+	return json.Marshal(m.Count)
+}
+
+func (m *marked) UnmarshalJSON(data []byte) error {
+	m.nodes = map[*markedNode]bool{new(markedNode): true}
+	return json.Unmarshal(data, &m.Count)
+}
+
+func TestAKeyHasNotChangedBecauseTheEncoderMarksIt(t *testing.T) {
+	saves(t, `1`, func(m *marked) { m.Count++ }, `2`)
+}

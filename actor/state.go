@@ -27,15 +27,15 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 	if err := decodeState(saved, found); err != nil {
 		return nil, decodeError{err}
 	}
-	if reflect.DeepEqual(state, found) {
+	if given == nil && reflect.DeepEqual(state, found) {
 		return nil, nil // its encoding may differ all the same, as that of a set does which ranges over a map
+	}
+	if given != nil {
+		given.noteChangedKeys() // first, since what an encoder stamps is not the handler's change
 	}
 	after, err := json.Marshal(state)
 	if err != nil {
 		return nil, err
-	}
-	if given != nil {
-		given.noteChangedKeys()
 	}
 	if given != nil && bytes.Equal(given.encoded, after) && given.looksUnchanged(state) {
 		return nil, nil
@@ -65,7 +65,7 @@ func encodeChange[S any](state *S, given *stateCopy[S], saved []byte) ([]byte, e
 		return nil, fmt.Errorf("state%s", path)
 	}
 	if !reflect.DeepEqual(state, found) {
-		if path, differs := (comparison{}).altered(reflect.ValueOf(old), reflect.ValueOf(state), reflect.ValueOf(found)); differs {
+		if path, differs := new(comparison).altered(reflect.ValueOf(old), reflect.ValueOf(state), reflect.ValueOf(found)); differs {
 			return nil, fmt.Errorf("state%s would read back as another value, since a type's own encoding does not keep it: "+
 				"give it the form that is saved, or tag it `json:\"-\"` if it need not be saved", path)
 		}

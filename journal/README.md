@@ -117,6 +117,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
+- [moved-pointer-is-lost](bug-moved-pointer-is-lost.md): In Go, a pointer that was moved to an equal value was not saved
+- [key-cycle-ends-host](bug-key-cycle-ends-host.md): In Go, a write to a set of pointers that refer back to it ended the host
 - [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md): In Go, a read fails if the state's decoder and encoder both vary
 - [wake-hook-needs-room](bug-wake-hook-needs-room.md): A read fails if its actor's hook for waking has no room
 

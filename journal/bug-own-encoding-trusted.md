@@ -13,6 +13,8 @@ That holds for a field that the handler has cleared, or left empty in a value th
 It also holds for a map's key that has a pointer in it, which is matched with the decoded keys by its contents.
 If the handler changes what such a key points to, and the state has that value nowhere else, the map counts as changed (`actor/given.go: noteChangedKeys`).
 `TestAnEncodingThatAltersWhatAKeyPointsToIsRefused` failed before, and has a mutant. `TestADecoderMayRebuildAnIndexOfPointers` and `TestAKeyHasNotChangedBecauseItRefersBackToTheState` show what is still allowed.
+A review found that this took an encoder's marks on a key for the handler's change, and 23 s for a write to 20,000 small sets.
+`TestAKeyHasNotChangedBecauseTheEncoderMarksIt` and `TestTheWorkOnManyKeysGrowsInProportion` failed then.
 A key that points to a value of the program's is not read: `TestTheProgramsOwnValueIsNotReadBehindAKey`.
 
 **What is still open.** An encoding may still alter, with no error:

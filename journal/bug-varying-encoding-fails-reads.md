@@ -9,6 +9,7 @@ A call that changes nothing then fails with "would read back as another value".
 
 **What is fixed.** The copy follows an `atomic.Pointer`, and a NaN is compared by its bits (`actor/given.go`).
 `TestAStateWithAnAtomicPointerCanBeReadThoughItsDecoderAndEncoderBothVary` and its like for a NaN failed before, and have mutants. The cost is a copy of what such a pointer leads to, in each call.
+A review found that the state was compared again for each atomic pointer that led back to it, so a read of 3,000 took 4 s. `TestTheWorkOnManyKeysGrowsInProportion` failed then.
 
 **What remains.** A function, a channel, an `unsafe.Pointer` or `uintptr`, a NaN in a map's key, and an atomic pointer to another module's type. That one may lead to more memory than its type says, as those in a `sync.Map` do.
 

@@ -1,0 +1,13 @@
+# In Go, a pointer that was moved to an equal value was not saved
+
+**How it showed.** A review of the code found it. A state with its own encoding had a list of seats and a pointer to one of them, and encoded that as a position.
+A handler moved the pointer to another seat with the same contents. The call succeeded and saved nothing, so the next one found the old position.
+
+**Cause.** The state was taken for unchanged if it was deeply equal to what the handler had been given, and that ignores which value a pointer leads to.
+A state with an atomic pointer or a NaN had escaped, until [its copy was trusted too](bug-varying-encoding-fails-reads.md).
+
+**Fix.** If a state has a decoder of its own, its pointers are paired with those of its copy before the handler runs. Any other pair afterwards is a change, and the state is encoded (`actor/given.go: provesUnchanged`).
+
+**Test.** `TestAPointerThatIsMovedToAnEqualValueIsSaved` failed before, and has a mutant. Of 18,000 random calls on small graphs, 368 lost their write before (835 once those copies were trusted), and none does now.
+
+**Cost.** Each call on such a state compares it once more. A handler that replaces a pointer with a new one to an equal value counts as a write if the state's encoder gives other bytes each time.
