@@ -4,13 +4,17 @@
 import { Worker } from "node:worker_threads";
 import { now } from "./clock.js";
 
-/** It wakes every 20 ms, and takes any time over 50 ms for a pause. It is text so that a bundler needs no second file. */
+/**
+ * It wakes every 20 ms, and takes a gap of over 150 ms for a pause, as the event loop does. A CPU limit stops a process for
+ * up to 100 ms again and again. If those stops added up, a wake that always fails would be run again for ever.
+ * It is text so that a bundler needs no second file.
+ */
 const COUNTER = `
   const ran = require("node:worker_threads").workerData;
   let last = process.hrtime.bigint();
   setInterval(() => {
     const now = process.hrtime.bigint();
-    Atomics.add(ran, 0, now - last < 50_000_000n ? now - last : 50_000_000n);
+    Atomics.add(ran, 0, now - last <= 150_000_000n ? now - last : 20_000_000n);
     last = now;
   }, 20);
 `;
