@@ -17,8 +17,8 @@ The old bounds still hold for the rest of a gap, and for every other handler.
 **Tests.** Three in `slow-wake.test.ts` failed before, and another there shows that blocking code still overruns. `paused-time.test.ts` stops a real process.
 On real processes, with 16 pauses of 0.9 s, the hook was skipped before and now runs. An actor whose hook for waking kept calling `execSync` was still destroyed.
 
-**Found in review.** The thread first took any stop of over 50 ms for a pause. Those of a CPU limit then added up, so a wake that computed and always failed was run again without end.
-It now counts only stops of over 150 ms, as the event loop does. The second test in `paused-time.test.ts` failed before.
+**Found in review.** The thread first took any stop of over 50 ms for a pause. Those of a CPU limit then added up, so a wake that computed and always failed would be run again after 19 of 20 attempts, with the process stopped for 80 ms of each 100.
+It now counts only stops of over 150 ms, as the event loop does, which made that 6 of 20 on a busy machine. The second test in `paused-time.test.ts` failed before.
 
 **Cost.** A host starts the thread when such a hook first meets a gap, and keeps it. It wakes 50 times a second. As in Go, if pauses take the hooks past the 37 s that a home waits, the destroy is rolled back.
 Where Node's permissions forbid threads, the old bounds are all that there is.
