@@ -182,3 +182,24 @@ func TestAnAlarmForTheEndOfTimeIsNotDue(t *testing.T) {
 	s.ring(1000)
 	s.want()
 }
+
+func TestAnAlarmDoesNotRingBeforeItsSettingIsSaved(t *testing.T) {
+	s := alarmStory(t)
+	s.pass(900 * time.Millisecond)
+	s.call("b")
+	s.finish("ok", "n=1")
+	s.call("c")
+	s.set("mail", 900)
+	s.finish("ok")
+	s.pass(100 * time.Millisecond)
+	s.ring(1000) // for x
+	for unsaved := 2; unsaved > 0; unsaved-- {
+		if s.running != nil && s.running.Request.Method == AlarmMethod {
+			t.Fatalf("an alarm rings with %d Saves to go", unsaved)
+		}
+		s.ack()
+	}
+	if name, _ := s.running.Ringing(); name != "mail" {
+		t.Fatalf("%q rings first", name)
+	}
+}

@@ -135,6 +135,8 @@ func (s *Shard) startNext(a *actor) bool {
 		s.hold(w.queued.pop(), nil, wire.Errorf(wire.CodeUnknownMethod, "%s has no method %q", a.kind.Name, c.Request.Method))
 	case fence != 0 && fence != c.fence:
 		s.hold(w.queued.pop(), nil, &wire.Error{Code: wire.CodeUnavailable, Detail: "another attempt at this call has been answered", Fence: fence})
+	case c == w.ring && !s.mayAct(a): // the earliest alarm may be one whose setting is never saved, and its hook acts outside Berth
+		return false
 	case c == w.ring && !s.pickAlarm(c):
 		s.forget(w.queued.pop())
 	case s.needsTrial(a, c):

@@ -256,6 +256,18 @@ test("an alarm runs once, though its name is not UTF-8", async () => {
   deepEqual(await s.ring(), []);
 });
 
+test("an alarm does not ring before its setting is saved", async () => {
+  let rung = 0;
+  const s = await Story.awake(
+    actor({ name: "clock", methods: { set: (c) => c.alarms.set("mail", 0) }, onAlarm: () => void rung++ }),
+  );
+  deepEqual(await s.call("set"), ["save 1"]);
+  await s.ring(); // as for an alarm that this one has replaced
+  equal(rung, 0);
+  await s.saved(1);
+  equal(rung, 1);
+});
+
 test("an alarm is put off if waking outlasts its ring", async () => {
   const onWake = () => new Promise(() => {});
   const s = new Story(actor({ name: "slow", callTimeout: 10_000, methods: { get: () => 0 }, onWake, onAlarm() {} }));

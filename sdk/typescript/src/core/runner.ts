@@ -114,6 +114,8 @@ export class Runner {
       return true;
     }
 
+    // The earliest alarm may be one whose setting is never saved, and its hook acts outside Berth.
+    if (call.ring && storage.latest > storage.saved) return false;
     const task = this.#taskFor(call, kind);
     if (!("job" in task)) {
       calls.queued.shift();
