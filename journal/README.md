@@ -278,6 +278,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
+- [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor
 - [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current

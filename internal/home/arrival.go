@@ -48,12 +48,13 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 	}
 	notePage(h.arrivals[b.Key], m)
 	h.t.Put(lead.Arrivals, b.Key, h.arrivals[b.Key])
-	h.stampProgress()
 	h.writeEntries(b.Id, m.Generation, m.Entries)
 	beat := h.dir.BeatFor(from)
-	h.t.Send(wire.LeaderAddr(from), &wire.Copied{
+	copied := h.t.Frame(wire.LeaderAddr(from), &wire.Copied{
 		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: beat,
 	})
+	// The last proof may be older than a backup of the old home that lacks the actor's last writes there.
+	h.OnceDated(func() { h.t.Transmit(copied) })
 }
 
 // hasParties reports whether an entry is the head of an outbox that has connections.

@@ -11,7 +11,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// A backup stops no actor, and writes nothing. Each actor's state is read aside through one cursor, which sees
+// A backup stops no actor, and writes only a date. Each actor's state is read aside through one cursor, which sees
 // one moment of the store. A state of more than a page is sent in parts, and the cursor stays open between them. So the
 // leader holds only a page of it, whatever its size.
 //
@@ -37,7 +37,7 @@ type reading struct {
 	idle         bool
 }
 
-// Backup answers with a Bundle. The lead must have been proved since the backup began.
+// Backup answers with a Bundle. It must follow a call of OnceDated that was made since the backup began.
 func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 	if !h.backedUp {
 		h.backedUp = true
@@ -53,7 +53,7 @@ func (h *Home) Backup(to wire.Addr, m *wire.Backup) {
 		losses: h.losses, life: h.t.Life(h.t.DC()), intactSince: h.t.Progress.IntactSince, now: wire.Millis(h.t.Wall()),
 		roundStart: wire.Millis(h.t.Wall().Add(-time.Duration(m.RoundSeconds) * time.Second)),
 	}
-	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), wire.Millis(h.t.ConfirmedAt())
+	answer.Skipped, answer.ConfirmedAt = h.dir.UnreleasedSkips(h.losses.Losses), h.datedAt
 	h.t.Aside(func() {
 		bundle := &wire.Bundle{Shard: uint32(h.t.Shard)}
 		r := h.resumeReading(m)

@@ -68,6 +68,7 @@ type Home struct {
 	silentHosts       int
 
 	savedBeat            uint64               // a durable beat that is at least that of every Save which has committed
+	datedAt              uint64               // the last proof of leadership that OnceDated has made durable, in milliseconds since 1970
 	skips                []*wire.SkippedBeats // see Directory.UnreportedSkips
 	commitWait, commitAt time.Duration        // see CommitWait
 

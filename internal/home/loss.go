@@ -31,12 +31,7 @@ func (h *Home) loadLosses() {
 	h.startStopping()
 	h.waker.timer.Fire = h.stepWaker
 	h.startWaking()
-	h.t.Every(stampEvery, func() {
-		if h.dir.Waiting() == nil {
-			h.stampProgress()
-			h.t.SaveProgress()
-		}
-	})
+	h.t.Every(stampEvery, h.saveDate)
 }
 
 // Losses lists the times that the shard has found that it had lost data.
@@ -45,14 +40,47 @@ func (h *Home) Losses() *wire.Losses { return h.losses }
 // stampProgress dates the disks. The caller saves Progress. A disk that has this stamp has every write that was
 // acknowledged before it, since batches commit in order.
 //
-// The date is that of the last proof of leadership, and not the present. A leader that has just thawed writes to its
+// Both dates go by the last proof of leadership, and not by the present. A leader that has just thawed, or is cut off, writes to its
 // own log too, and that log lacks whatever its successor has acknowledged meanwhile.
 func (h *Home) stampProgress() {
 	progress, confirmed := &h.t.Progress, h.t.ConfirmedAt()
-	progress.WrittenUntil = wire.Millis(h.t.Wall())
+	if confirmed.IsZero() {
+		return
+	}
+	// A date from a clock that was ahead is not kept.
+	progress.WrittenUntil = min(max(progress.WrittenUntil, wire.Millis(confirmed)), wire.Millis(h.t.Wall()))
 	// Unless it serves, only an operator has vouched for the disks, and a witness may yet show a loss.
-	if h.dir.Serving() && !confirmed.IsZero() {
+	if h.dir.Serving() {
 		progress.CompleteUntil = wire.Millis(confirmed)
+	}
+}
+
+// stampWrite is stampProgress for a write to an actor's state. Several batches may follow one proof, so it adds a millisecond.
+// Otherwise a disk that lacks the write could pass for as new as one that has it.
+func (h *Home) stampWrite() {
+	h.t.Progress.WrittenUntil++
+	h.stampProgress()
+}
+
+// OnceDated proves the lead, dates the disks by that proof, and calls fn once that date is durable.
+//
+// A write is dated by the proof before it, which may be older than a backup that lacks the write. So a backup waits for this
+// before it reads: it then has every write with an earlier date than its own, and cannot replace a disk that has a later one.
+func (h *Home) OnceDated(fn func()) {
+	h.t.Confirm(func() {
+		confirmed := wire.Millis(h.t.ConfirmedAt())
+		h.saveDate()
+		h.t.Then(func() {
+			h.datedAt = confirmed
+			fn()
+		})
+	})
+}
+
+func (h *Home) saveDate() {
+	if h.dir.Waiting() == nil {
+		h.stampProgress()
+		h.t.SaveProgress()
 	}
 }
 
@@ -182,7 +210,7 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	if unmarkedLateLoss(h.losses, b, h.t.Get) != nil {
 		h.noteLateMarks(b)
 		if unmarkedOwnLosses(h.losses, b, h.t.Get) == nil { // it has gone on writing since it left that home
-			writtenUntil = max(writtenUntil, wire.Millis(h.t.Wall()))
+			writtenUntil = max(writtenUntil, h.t.Progress.WrittenUntil)
 		}
 	}
 	h.putPlacement(b.Key, p, p.Size())

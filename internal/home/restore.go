@@ -216,7 +216,8 @@ func (h *Home) fill(c *change) {
 	if r.Last {
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.writtenUntil, AsOf: in.asOf, Accepted: true}
 		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
-			note.WrittenUntil = max(note.WrittenUntil, wire.Millis(h.t.Wall()))
+			h.stampWrite()
+			note.WrittenUntil = max(note.WrittenUntil, h.t.Progress.WrittenUntil)
 		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
 			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
 		}

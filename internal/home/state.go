@@ -118,7 +118,7 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 	}
 	arrived := h.t.Now
 	a.committing++
-	h.t.Then(func() {
+	h.onceSaved(func() {
 		h.t.SendNow(host, saved)
 		h.timeCommit(h.t.Now - arrived)
 		a.committing--
@@ -128,6 +128,16 @@ func (h *Home) onSave(host wire.Addr, m *wire.Save) {
 			h.saving.Add(namespace, -weight)
 		}
 	})
+}
+
+// onceSaved calls fn once a Save may be acknowledged. Until its first proof a leader has only the date that it inherited, and the
+// last leader's disk, which lacks this Save, may have a later one.
+func (h *Home) onceSaved(fn func()) {
+	if h.t.ConfirmedAt().IsZero() {
+		h.OnceDated(fn)
+	} else {
+		h.t.Then(fn)
+	}
 }
 
 // mayWrite reports whether there is room for an actor's Save among those that wait to commit. An actor that has been answered
@@ -167,7 +177,7 @@ func (h *Home) CommitWait() time.Duration {
 // can later show that a disk which lacks it has gone back in time.
 func (h *Home) countSave() {
 	if h.t.FirstSaveInBatch() {
-		h.stampProgress()
+		h.stampWrite()
 		h.t.Beat()
 		beat := h.t.Progress.Seats[h.t.DC()].Beat
 		h.t.Then(func() { h.savedBeat = beat })

@@ -22,7 +22,7 @@ func (l *Leader) onBackup(from wire.Addr, m *wire.Backup) {
 		l.home.Backup(from, m)
 	default:
 		l.catchUp(m.Wanted, func() {
-			l.t.Confirm(func() { l.home.Backup(from, m) })
+			l.home.OnceDated(func() { l.home.Backup(from, m) })
 		})
 	}
 }
