@@ -282,6 +282,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
 - [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
+- [suspension-skips-destroy-hook](bug-suspension-skips-destroy-hook.md): A destroy in a suspended namespace skipped its hook
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor

@@ -105,7 +105,7 @@ func (g *Gate) Blocked(p *Pass, namespace string) *wire.Error {
 
 func (p *Pass) blockedBy(record *wire.Namespace) *wire.Error {
 	if record.GetSuspended() {
-		return wire.Errorf(wire.CodeSuspended, "an operator has suspended the namespace %s", record.Name)
+		return wire.Suspended(record.Name)
 	}
 	_, revoked := slices.BinarySearch(record.GetRevokedSubjects(), p.subject)
 	if revoked && p.namespace != Everywhere {

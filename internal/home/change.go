@@ -146,6 +146,9 @@ func (h *Home) refuse(c Change) *wire.Error {
 	if err := h.mayRememberDestroy(c); err != nil {
 		return err
 	}
+	if h.hookAwaitsResume(c) {
+		return wire.Suspended(wire.NamespaceOf(c.Binding.Key))
+	}
 	if h.hookAwaitsRestore(c) {
 		return h.errHeld(c.Binding)
 	}
@@ -172,6 +175,27 @@ func (h *Home) refuse(c Change) *wire.Error {
 	}
 	_, last := h.placement(c.Binding)
 	return h.dir.NeedHostVersion(c.Target, c.Binding.Key, last.hostVersion)
+}
+
+// hookAwaitsResume reports whether a change is a destroy whose hook cannot run, because its namespace is suspended.
+func (h *Home) hookAwaitsResume(c Change) bool {
+	if suspended, _ := h.suspension(c.Binding.Key); !suspended || c.Op != wire.Op_DESTROY {
+		return false
+	}
+	_, last := h.placement(c.Binding)
+	return h.owesHook(c.Binding, last)
+}
+
+// suspension reports whether a key's namespace is suspended, and until when its hosts may be on their way back from that.
+func (h *Home) suspension(key string) (suspended bool, hostsBackBy time.Duration) {
+	if h.t.Suspension == nil {
+		return false, 0
+	}
+	suspended, resumedAt := h.t.Suspension(wire.NamespaceOf(key))
+	if resumedAt == 0 {
+		return suspended, 0
+	}
+	return suspended, resumedAt + sessionLength
 }
 
 // hookAwaitsRestore reports whether a change is a destroy whose hook cannot run, because its actor is held.
@@ -281,7 +305,10 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	able := h.byKind[kind].from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
 	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
-	if len(able) == 0 && h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength), h.mayReturn[kind]) || h.onlyOlderHosts(kind, last) {
+	// An operator's suspension disconnects hosts that are alive.
+	suspended, hostsBackBy := h.suspension(key)
+	mayReturn := suspended || h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength), h.mayReturn[kind], hostsBackBy)
+	if len(able) == 0 && mayReturn || h.onlyOlderHosts(kind, last) {
 		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
 	}
 	return slices.ContainsFunc(able, func(s *session) bool { return slices.Contains(s.hooked, kind) })

@@ -93,6 +93,8 @@ type Config struct {
 	// Elsewhere returns a namespace's quotas, and what all other shards have reported that it uses. If it is nil, usage is
 	// counted and no quota is enforced.
 	Elsewhere func(namespace string) wire.Standing
+	// Suspension is optional. It reports whether an operator has suspended a namespace, and when that last resumed, or 0.
+	Suspension func(namespace string) (suspended bool, resumedAt time.Duration)
 	// Space returns how much disk space the shard has left. If it is nil, or returns nil, there is enough.
 	Space func() *wire.Space
 	// Note counts an event, for metrics and to show which rare branches a test reached.

@@ -24,6 +24,7 @@ type Set struct {
 	blocks   atomic.Uint64 // see BlocksSum
 	complete atomic.Bool
 	expiry   atomic.Pointer[time.Duration] // see Current
+	resumed  sync.Map                      // by name: when its last suspension ended, on clock.Now
 	founding []string
 	learned  chan struct{}
 }
@@ -66,6 +67,9 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 	for _, r := range decided {
 		if old := records[r.Name]; r.Version > old.GetVersion() {
 			records[r.Name], blocks = r, blocks-blockHash(old)+blockHash(r)
+			if old.GetSuspended() && !r.Suspended {
+				s.resumed.Store(r.Name, clock.Now())
+			}
 		}
 	}
 	s.records.Store(&records)
@@ -74,6 +78,14 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 	case s.learned <- struct{}{}:
 	default:
 	}
+}
+
+// Suspension reports whether a namespace is suspended, and when on clock.Now this node last saw it resume, or 0.
+func (s *Set) Suspension(name string) (suspended bool, resumedAt time.Duration) {
+	suspended = s.Get(name).GetSuspended() // first, since Learn stores the record last
+	at, _ := s.resumed.Load(name)
+	resumedAt, _ = at.(time.Duration)
+	return suspended, resumedAt
 }
 
 // Blocks reports whether a record, which may be nil, suspends its namespace or revokes any subject.

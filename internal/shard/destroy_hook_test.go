@@ -253,7 +253,49 @@ func TestAHoldThatComesDuringADestroyEndsIt(t *testing.T) {
 	}
 }
 
-// As when an operator has suspended its namespace.
+// A suspension disconnects hosts that are alive. They need a moment to return, unless an operator has revoked their subject.
+func TestADestroyInASuspendedNamespaceSkipsNoHook(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ hooked, hostsReturn bool }{
+		"it has no hook":    {},
+		"its hosts return":  {hooked: true, hostsReturn: true},
+		"they are kept out": {hooked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			if c.hooked {
+				s.hookAllHosts()
+				s.run(time.Second)
+			}
+			h := s.call(dcA)
+			s.run(time.Second)
+			suspended, resumedAt := true, time.Duration(0)
+			s.leaders[dcA].t.Suspension = func(string) (bool, time.Duration) { return suspended, resumedAt }
+			for _, h := range s.hosts {
+				h.frozen = true
+			}
+			s.run(20 * time.Second)
+			err := s.ask(dcA, s.destroyIn(dcA)).(*wire.Answer).Error
+			if c.hooked {
+				if err.GetCode() != wire.CodeSuspended || err.Maybe || !s.latest().Live() {
+					t.Fatalf("skipped the hook: the destroy gets {%v}", err)
+				}
+				suspended, resumedAt = false, s.now
+				s.after(time.Second, func() { h.frozen = !c.hostsReturn })
+				s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: s.destroyIn(dcA)})
+				s.run(5 * time.Second)
+			}
+			if h.askedForHook != c.hostsReturn {
+				t.Fatalf("skipped the hook: whether the host was asked for it is %t", h.askedForHook)
+			}
+			if !c.hostsReturn && s.latest().Live() { // the stage's hosts never finish a hook
+				t.Fatal("not destroyed")
+			}
+		})
+	}
+}
+
 func TestAHeldActorWhoseHostsHaveGoneCanBeDestroyed(t *testing.T) {
 	s := newBackupStage(t)
 	s.hookAllHosts()

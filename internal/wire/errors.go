@@ -85,3 +85,8 @@ func NoNewerHost(datacenter, kind string, version uint64) *Error {
 
 // Blocked reports whether an error's code means that an operator has stopped the caller.
 func Blocked(code string) bool { return code == CodeSuspended || code == CodeRevoked }
+
+// Suspended is the error of a request that a namespace's suspension stops.
+func Suspended(namespace string) *Error {
+	return Errorf(CodeSuspended, "an operator has suspended the namespace %s", namespace)
+}
