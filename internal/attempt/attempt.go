@@ -61,6 +61,7 @@ type Plan struct {
 	deadline time.Duration
 	margin   time.Duration // what a gateway's last word is allowed for the way back
 	lastTry  time.Duration // what is kept for a last attempt, after waiting out a cut or a hold
+	half     time.Duration // of the time that it had at the start
 
 	op        wire.Op // of the next attempt: the intent's, or a lookup or inquest that will find the pin
 	pin       string
@@ -85,6 +86,7 @@ func New(intent Intent, now, timeout time.Duration, random func() uint64) Plan {
 		deadline: now + timeout,
 		margin:   min(timeout/20, maxMargin),
 		lastTry:  timeout / 5,
+		half:     timeout / 2,
 		op:       intent.Op,
 		pin:      intent.Pin,
 	}
@@ -151,7 +153,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 // lost, pass a reply that holds Unanswered's error with a retryable code.
 func (p *Plan) Answered(reply *wire.Reply, now time.Duration) Step {
 	p.inFlight = false
-	p.admitted = p.admitted || reply.Error.GetCode() != wire.CodeOverloaded
+	p.admitted = p.admitted || reply.Error.GetCode() != wire.CodeOverloaded || reply.Error.GetMaybe()
 	switch {
 	case reply.Error.GetCode() == wire.CodeConfirmActor && reply.Binding.GetDestroyed():
 		p.tombstone, p.maybe = reply.Binding.Version, p.maybe || reply.Error.Maybe && p.op == p.intent.Op

@@ -311,6 +311,37 @@ func TestAHeldCallIsTriedSeldomAndNeverTooLateToBeAnswered(t *testing.T) {
 }
 
 // A client notices a deadline up to 50 ms late, and later still on a busy machine.
+func TestOverloadIsRetriedLateOnlyToSettleADoubt(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 5 * time.Second, time.Hour} {
+		for _, first := range []string{"overloaded", "overloaded maybe A"} {
+			p := New(Intent{Op: wire.Op_CALL}, 0, timeout, rand.Uint64)
+			p.Next(new(wire.Request), 0)
+			step, last := conclude(&p, first, 0), time.Duration(0)
+			for step.Result == nil {
+				last += step.Wait
+				p.Next(new(wire.Request), last)
+				step = conclude(&p, "overloaded", last)
+			}
+			if late := last > p.Deadline()/2; late != p.InDoubt() || last < p.Deadline()/8 || textOf(step.Result) != first {
+				t.Errorf("given %v and %q, the last attempt was at %v, and it ended with %v", timeout, first, last, step.Result)
+			}
+		}
+	}
+}
+
+// A client's window holds back only what has not been admitted. It would keep this call in doubt until its time was up.
+func TestACallThatOverloadLeftInDoubtCountsAsAdmitted(t *testing.T) {
+	for outcome, want := range map[string]bool{"overloaded": false, "overloaded maybe A": true} {
+		p := New(Intent{Op: wire.Op_CALL}, 0, time.Hour, rand.Uint64)
+		var req wire.Request
+		p.Next(&req, 0)
+		p.Next(&req, conclude(&p, outcome, 0).Wait)
+		if p.Admitted() != want || req.Resumed != want {
+			t.Errorf("after %q, admitted is %v and resumed is %v", outcome, p.Admitted(), req.Resumed)
+		}
+	}
+}
+
 func TestAPlanEndsWellWithinThePromisedTime(t *testing.T) {
 	for _, timeout := range []time.Duration{wire.MaxTimeout, time.Hour} {
 		if p := New(Intent{Op: wire.Op_CALL}, 0, timeout, rand.Uint64); wire.MaxTimeout-p.Deadline() < 250*time.Millisecond {

@@ -114,6 +114,10 @@ func (p *Plan) retry(err *wire.Error, now time.Duration) Step {
 		return p.outwait(err, left-p.lastTry)
 	}
 	limit := min(minBackoff<<min(p.failures, 10), maxBackoff, left/2)
+	if err.Code == wire.CodeOverloaded && !p.maybe && left-limit < p.half {
+		// An overloaded node is slow to read an attempt, and to serve one that it admits. A late one would turn a sure no into a maybe.
+		return p.fail(err)
+	}
 	if err.Code == wire.CodeHeld {
 		// Each refusal costs its home a scan, and an attempt with no time to be answered would turn a sure no into a maybe.
 		if limit = min(maxBackoff<<min(p.failures, 2), left-p.lastTry); limit <= p.lastTry/2 {

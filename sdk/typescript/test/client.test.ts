@@ -81,6 +81,26 @@ test("overload is retried within a budget", async () => {
   ok(asked.length > 1100 && asked.length < 1500, `${asked.length} attempts`);
 });
 
+test("overload is retried after half of the time only to settle a doubt", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  for (const executed of ["no", "maybe"]) {
+    const [began, { handle }] = [now, scripted(found("a"), problem("overloaded", executed))];
+    let over = false;
+    const failure = rejects(handle.call.add(), { code: "overloaded", executed }).finally(() => {
+      over = true;
+    });
+    while (!over) {
+      await setImmediate();
+      now += 10;
+      t.mock.timers.tick(10);
+    }
+    await failure;
+    equal(now - began > 6000, executed === "maybe", `it gave up after ${now - began} ms`);
+  }
+});
+
 test("a call across a cut is seldom repeated", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let now = 0;

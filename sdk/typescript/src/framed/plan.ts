@@ -77,6 +77,8 @@ export class Plan {
   readonly #margin: number;
   /** What is kept for a last attempt, after waiting out a cut or a hold. */
   readonly #lastTry: number;
+  /** Of the time that it had at the start. */
+  readonly #half: number;
 
   /** Of the next attempt: the intent's, or a lookup or inquest that will find the pin. */
   #op: Op;
@@ -105,6 +107,7 @@ export class Plan {
     this.#random = random;
     this.#margin = Math.min(allowed / 20, MAX_MARGIN);
     this.#lastTry = allowed / 5;
+    this.#half = allowed / 2;
     this.#pin = intent.pin;
     this.#op = !intent.pin && changesActor(intent.op) ? Op.LOOKUP : intent.op;
   }
@@ -161,7 +164,7 @@ export class Plan {
   answered(reply: Reply, now: number): Step {
     const [{ error, binding }, op, wanted] = [reply, this.#op, this.#intent.op];
     this.#inFlight = false;
-    this.#admitted ||= error?.code !== "overloaded";
+    this.#admitted ||= error?.code !== "overloaded" || error.maybe;
     if (error?.code === "confirm_actor" && binding?.destroyed) {
       this.#tombstone = binding.version;
       this.#maybe ||= error.maybe && op === wanted;
@@ -288,6 +291,8 @@ export class Plan {
     if (!RETRYABLE.has(error.code) || left <= 2 * this.#margin) return this.#fail(error);
     if (error.cutOff || error.code === "no_majority") return this.#outwait(error, left - this.#lastTry);
     let limit = Math.min(MIN_BACKOFF << Math.min(this.#failures, 10), MAX_BACKOFF, left / 2);
+    // An overloaded node is slow to read an attempt and to serve it. A late one would turn a sure no into a maybe.
+    if (error.code === "overloaded" && !this.#maybe && left - limit < this.#half) return this.#fail(error);
     if (error.code === "held_for_restore") {
       // An attempt with no time to be answered would turn a sure no into a maybe.
       limit = Math.min(MAX_BACKOFF << Math.min(this.#failures, 2), left - this.#lastTry);

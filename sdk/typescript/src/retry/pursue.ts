@@ -115,6 +115,9 @@ export class Pursuer {
           // A pause in writes is soon over, but a full disk is not, and each attempt runs the handler again.
           wait = backoff(0, LONGEST_BACKOFF / 2, LONGEST_BACKOFF / 2);
           inTime = 2 * wait < left() && (failures < DISK_FULL_RETRIES || past.executed !== undefined);
+        } else if (error.code === "overloaded" && !past.executed) {
+          // An overloaded node is slow to read an attempt and to serve it. A late one would turn a sure no into a maybe.
+          inTime = left() - wait >= timeout / 2;
         }
         const again = error === thrown && error.retryable && inTime;
         // A request in doubt is worth settling, however loaded the cluster is.
