@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/throttle"
 	"berth.dev/berth/internal/valve"
 	"berth.dev/berth/internal/wire"
 )
@@ -15,7 +14,7 @@ import (
 // ends. So one that is refused here has done nothing, and one that fails over does not wait again.
 type largeCalls struct {
 	mu      sync.Mutex // a stripe's lock may be held when this is taken
-	limit   throttle.LargeLimit
+	limit   valve.LargeLimit
 	waiting []*request // oldest first
 }
 

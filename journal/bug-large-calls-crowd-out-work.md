@@ -1,6 +1,6 @@
 # On a starved machine, a crowd of large calls gets little done and times out
 
-**This bug is fixed for the calls of one Go or Node.js client. It is open for many clients together, and for callers over HTTP.**
+**This bug is fixed as far as a node can read the calls. It is open for so many Go or Node.js clients that it cannot.**
 
 **How it showed.** CI found it: `TestNodesKeepToTheirMemoryBudget` sometimes had fewer than 100 of its writes of 512 KiB answered in 90 s.
 It did so again under the race detector, with its three nodes, its host and its client held to one core once they had started. Nearly all calls timed out, in doubt.
@@ -18,7 +18,7 @@ So the gateway's repeats, which we first blamed, were the smaller part. Never re
 
 **Fix.**
 
-- A client limits the bytes of its calls of 64 KiB or more, from 4 MiB up (`throttle/large.go`). A fixed limit would take slow handlers for overload. So it doubles every half second while it is reached and the nodes echo pings within 100 ms of their best, and halves when they do not.
+- A client limits the bytes of its calls of 64 KiB or more, from 4 MiB up (`valve/large.go`). A fixed limit would take slow handlers for overload. So it doubles every half second while it is reached and the nodes echo pings within 100 ms of their best, and halves when they do not.
   A call waits only before its first attempt, and is refused as `overloaded`, not executed, after half of its time. So failover never waits for room.
 - A gateway still tells the home each second of a large call that is unanswered, but keeps the body back while the call is probably behind others (`gateway/large.go`). It repeats the call when the home names another generation or recalls the host,
   when a later large call is answered, or when none has been for a second per MiB on that way, or for half of the call's time.
@@ -36,7 +36,7 @@ On one core the first 100 writes now take 15 s of the 90 allowed, and all 800 ta
 Calls that wait for a dead host hold room, so other large calls may wait for the limit to double. With no node in reach, those that wait are refused as `overloaded`, and not as `unavailable`.
 If a whole crowd's frames or replies are dropped, the calls are repeated after up to half of their time, and not after a second.
 
-**Tests.** `TestACrowdOfLargeCallsIsNotSentToANodeThatIsBehind` and `TestLargeCallsToSlowHandlersAreAllSent` in `client`, and their likes in `framed.test.ts`. `TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp` in `internal/throttle`.
+**Tests.** `TestACrowdOfLargeCallsIsNotSentToANodeThatIsBehind` and `TestLargeCallsToSlowHandlersAreAllSent` in `client`, and their likes in `framed.test.ts`. `TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp` in `internal/valve`.
 `TestLargeCallsAreRepeatedOnlyForAReason` and `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` in `internal/gateway`. The last had 63 calls served, and now has 281. Its leader names one host for the actors of two, which makes repeats do more harm: with two, it had 233.
 
 **Attacked by a tester,** on a cluster, with both clients and both hosts. About 4,000 calls of 70 to 512 KiB, some canceled or with short deadlines, were checked against their actors' state, over half of them while hosts and nodes were killed, paused and stopped.
@@ -45,6 +45,34 @@ The cost of a client that lags was measured. A Node.js client sent 64 calls of 5
 The TypeScript tests fail without the limit, and without its growth. But in neither SDK did a test fail if a client ignored its pings' lag, or never gave room back.
 `TestACrowdOfLargeCallsIsHeldBackWhileOneNodeLags`, `TestALargeCallThatHasEndedGivesBackItsRoom` and two tests in `framed.test.ts` now do.
 
-**What is open.** Nothing limits a first wave from many callers. With a client for each of the 200 writers no write was answered in 40 s, and over HTTP 5 were. The callers shared the one core, and few requests even reached a gateway, so a limit there would not have been enough.
-The next thing to try is for a node to read only so many large bodies at a time. A gateway also still repeats a large call to a home abroad every 2.5 s.
-`TestMoreLargeCallsThanCanBeServedInTimeAreRefused`, in `internal/gateway`, is expected to fail: 247 calls are served, and 34 time out.
+## Many callers
+
+Nothing limited a first wave from many callers, and an experiment with overload found two causes of its timeouts.
+A gateway sent its hosts all that its memory had room for before any reply could shut a valve, so a larger budget made it worse. And clients [repeated refused calls until their time was nearly up](bug-overload-not-refused.md#with-a-generator-on-cores-of-its-own).
+
+**Fix.** A gateway has the client's limit too, for each namespace, from 1 MiB up (`gateway/room.go`). Its lag is the wait at the node and the leader, and on the way to a host and back.
+A call over the limit waits its turn, and is refused, not executed, after half of its time. That half now includes its wait to be read, here and in a gateway's other queues.
+A call that may have acted, a call between actors, and a call on its way abroad do not wait.
+
+Each writer below wrote 512 KiB to an actor of its own for 25 s, and rested for 200 ms after a failure. The datacenter's three nodes and two hosts shared one core, and the writers had others. Each row is one run, on a busy machine.
+
+| Writers | Node's budget | Written before | Timed out or in doubt | Written after | Timed out or in doubt |
+|---|---|---|---|---|---|
+| 600 over HTTP | 1 GiB | 525 | 184 | 594, 901 | 12, 2 |
+| 600 over HTTP | 4 GiB | 463 | 1,345 | 1,238 | 0 |
+| 200 Go clients | 1 GiB | | | 1,061 | 0 |
+| 600 Go clients | 1 GiB | 759 | 1,201 | 607; 494 in 12 s | 379; 0 |
+| 1,000 Go clients, 15 s | 1 GiB | | | 216 | **1,590** |
+| 200 Go clients, nodes under the race detector | 1 GiB | | | **0** | **529** |
+
+No node took more than 650 MiB of 1 GiB, or 1,797 MiB of 4 GiB. The few timeouts over HTTP were of calls that had been sent to a host.
+
+**Cost.** Large calls to slow handlers on one shard start with 1 MiB under way, and have 16 MiB after two seconds. While work waits 100 ms or more, they are held to that 1 MiB at each node.
+A large call that has lost half of its time in another way, as in a long failover, is refused if it then finds no room.
+
+**Tests.** `TestMoreLargeCallsThanCanBeServedInTimeAreRefused` was expected to fail, and now passes. `gateway/room_test.go` has the rest. `TestLargeCallsAreRepeatedOnlyForAReason` needs 16 large calls at a host, so it now raises the limit first.
+With the limit, `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` no longer catches a gateway that repeats them every second, so that mutant names the other test.
+
+**What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
+The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/transport`, is expected to fail.
+We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.

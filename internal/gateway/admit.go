@@ -188,6 +188,10 @@ func (g *Gateway) onTimer(r *request) {
 		g.finish(r, &wire.Reply{Error: g.behind()})
 		return
 	}
+	if r.room == awaitsRoom {
+		g.fail(r, g.refusal(nodeBehind, "too many large calls are under way at this node"))
+		return
+	}
 	// A host that is behind drops replies. Calls that nobody waits for would keep it behind if they were repeated,
 	// and would keep its way shut to the repeats of others if they stayed.
 	if r.to.IsHost() && r.abandoned() {

@@ -33,7 +33,8 @@ func (g *Gateway) call(r *request, route *route) {
 			return
 		}
 	}
-	if route.host != 0 && !g.place(r) {
+	mayGo := route.host == 0 || g.place(r) && g.findRoom(r)
+	if !mayGo {
 		return
 	}
 	m := g.callMessage(r, g.next(r), id)
@@ -46,6 +47,7 @@ func (g *Gateway) call(r *request, route *route) {
 	case g.reachable(r, route.home):
 		// The node that leads the shard there can find a route without leaving its process.
 		m.Version = route.version
+		m.Resumed = r.Resumed || r.maybe // or an overloaded home would refuse every repeat, and leave the call in doubt
 		if node := g.View().Leader(route.home, g.Shard); node != 0 {
 			g.pass(r, node, m, patienceAbroad)
 		} else {

@@ -10,7 +10,8 @@
 // early.go sends a call on while its key is still being claimed. large.go holds back the repeats of large calls.
 //
 // It limits what it has under way while a queue stands on the path (admit.go). The excess waits in a queue for each
-// namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go).
+// namespace, or is refused (queue.go, tenant.go). It keeps a hot actor's callers in a line (line.go),
+// and has large calls take turns (room.go).
 package gateway
 
 import (
@@ -114,6 +115,7 @@ type request struct {
 	lastErr  *wire.Error
 	refused  int
 	standing standing
+	room     room
 	line     *line // that it has places in
 	position int   // among its key's calls at the host, when it joined them
 
@@ -284,7 +286,8 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.now = now
 	g.timers.Run(now)
 	g.routes.age(now)
-	g.review(now)
+	g.review(now, g.sharedWait())
+	g.shareRoom()
 	g.admitQueued()
 	g.sockets.Tick()
 }

@@ -141,7 +141,13 @@ func (g *Gateway) enter(r *request) {
 
 // admitBy is when a queued request is refused. With less than half of its time left it might time out at its actor,
 // and that would turn a sure no into a maybe.
-func (r *request) admitBy() time.Duration { return r.arrived + (r.deadline-r.arrived)/2 }
+func (r *request) admitBy() time.Duration {
+	from := r.arrived
+	if r.TimeoutFrom != 0 { // a wait to be read counts too
+		from = min(from, time.Duration(r.TimeoutFrom))
+	}
+	return from + (r.deadline-from)/2
+}
 
 // release takes a request that has ended out of the load, or out of the admission queue.
 func (g *Gateway) release(r *request) {

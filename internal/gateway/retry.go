@@ -283,6 +283,8 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	g.release(r)
 	g.timers.Stop(&r.timer)
 	g.leaveWay(r)
+	heldRoom := r.room == holdsRoom
+	g.leaveRoom(r)
 	reply.Seq, reply.HeldUs, reply.SavingUs = r.Seq, wire.Microseconds(g.now-r.arrived), 0
 	reply.Congested = g.congested(r.tenant)
 	if r.Stream {
@@ -293,6 +295,9 @@ func (g *Gateway) finish(r *request, reply *wire.Reply) {
 	}
 	g.account(r.Request, r.span, reply)
 	r.done(reply)
+	if heldRoom {
+		g.shareRoom()
+	}
 	g.leaveLine(r)
 	g.admitQueued()
 }

@@ -40,6 +40,7 @@ func (u *usage) add(more usage) {
 type tenant struct {
 	usage
 	queue       admissionQueue
+	large       valve.LargeLimit
 	counts      *Counts
 	asked       int  // the cost of its requests since the last review
 	modest      bool // before that, it asked for under half of an equal part
@@ -57,6 +58,8 @@ type tenants struct {
 	queueing    []*tenant          // those that may have requests in their admission queues
 	admitting   bool               // admitQueued is running
 	reviewAt    time.Duration
+
+	awaitingRoom []*request // large calls, oldest first
 }
 
 // use counts a change in what a namespace holds.
@@ -73,8 +76,9 @@ func (t *tenants) use(own *tenant, more usage) {
 // weigh returns what a namespace is judged by, given how much of something there is in all, and how much is its own.
 func (t *tenants) weigh(all, own int) int { return valve.Weigh(all, own, t.busy) }
 
-// review works out which namespaces are modest, and forgets the idle. Nothing in it depends on the map's order.
-func (t *tenants) review(now time.Duration) {
+// review adjusts each namespace's room for large calls, works out which are modest, and forgets the idle.
+// Nothing in it depends on the map's order.
+func (t *tenants) review(now, sharedWait time.Duration) {
 	if now < t.reviewAt {
 		return
 	}
@@ -85,6 +89,7 @@ func (t *tenants) review(now time.Duration) {
 	}
 	for namespace, one := range t.byNamespace {
 		one.queue.age()
+		one.large.Review(now, sharedWait+one.transit)
 		one.idleReviews++
 		if one.asked > 0 || !one.idle() {
 			one.idleReviews = 0
@@ -110,7 +115,7 @@ func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 	}
 	own := g.byNamespace[namespace]
 	if own == nil {
-		own = &tenant{counts: g.countsOf(namespace)}
+		own = &tenant{counts: g.countsOf(namespace), large: valve.LargeLimit{Least: minLargeRoom}}
 		g.byNamespace[namespace] = own
 	}
 	if cameInHere {

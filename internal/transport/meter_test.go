@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
@@ -91,6 +92,29 @@ func TestALargeFrameWaitsForRoomInItsAccount(t *testing.T) {
 	<-got
 	if !account.TryReserve(room - 1) {
 		t.Error("a frame that was finished, or one that never was, still counts")
+	}
+}
+
+// Its client's pings wait behind it, so the connection goes stale. The call is then in doubt, and its body is sent again.
+func TestALargeCallThatANodeHasNoRoomToReadIsRefused(t *testing.T) {
+	knownbug.Expect(t, "large-calls-crowd-out-work")
+	const room = 4 << 20
+	account := limit.NewAccount(limit.NewPool(room), limit.NewBudget(1))
+	account.TryReserve(room) // for other clients' calls
+	client := listen(t, func(c *Conn, _ *wire.Hello) {
+		c.ChargeTo(account)
+		_ = c.Run(ignore) // the client sees how it ends
+	}).dial(t)
+	defer time.AfterFunc(wire.MaxTimeout, client.Close).Stop()
+	client.Send(request(1, 512<<10))
+	refused := false
+	err := client.Run(func(f wire.Frame) {
+		reply, _ := f.Body.(*wire.Reply)
+		refused = reply.GetError().GetCode() == wire.CodeOverloaded
+		client.Close()
+	})
+	if !refused {
+		t.Errorf("the call was not refused, and its connection ended with: %v", err)
 	}
 }
 

@@ -1,6 +1,9 @@
-package throttle
+package valve
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A machine that is short of processors can still serve this much well within a call's deadline.
@@ -11,13 +14,16 @@ const (
 	maxLag = 100 * time.Millisecond
 )
 
-// LargeLimit bounds the bytes of one client's large calls. A Window has no limit until a reply warns it, and by then
+// LargeLimit bounds the bytes of large calls, for a client or a gateway. A Valve limits nothing until replies have come, and by then
 // a crowd of large calls is more than a slow machine can carry before their deadlines: each would time out, in doubt.
 //
 // Calls that wait for slow handlers, or for another datacenter, burden nobody. So the limit doubles after each round in which
-// it was reached and the nodes echoed pings promptly. After a round in which they did not, or it was half unused, it halves.
+// it was reached and nothing lagged. After a round with lag, or in which it was half unused, it halves.
 // The zero value is ready to use. It is not safe for concurrent use.
 type LargeLimit struct {
+	// Least is where the limit starts, and the lowest that it falls. 0 picks what suits a client.
+	Least int
+
 	load      int
 	doublings int
 	lagged    bool // in the round before this one
@@ -27,7 +33,7 @@ type LargeLimit struct {
 	lag   time.Duration // the worst in it
 }
 
-func (l *LargeLimit) limit() int { return minLargeLimit << l.doublings }
+func (l *LargeLimit) limit() int { return cmp.Or(l.Least, minLargeLimit) << l.doublings }
 
 // Take reports whether there is room for a call, and if so counts it until Release.
 func (l *LargeLimit) Take(now time.Duration, bodyBytes int) bool {
@@ -45,7 +51,7 @@ func (l *LargeLimit) Take(now time.Duration, bodyBytes int) bool {
 // Release takes a call that has ended out of the load.
 func (l *LargeLimit) Release(bodyBytes int) { l.load -= bodyBytes }
 
-// Review is called many times in a round, with the longest that any node has lately kept a ping waiting.
+// Review is called many times in a round, with the lag: how long a ping or a call has lately waited in queues on its way.
 func (l *LargeLimit) Review(now, lag time.Duration) {
 	l.lag = max(l.lag, lag)
 	if now-l.began < largeRound {

@@ -1,4 +1,4 @@
-package throttle
+package valve
 
 import (
 	"testing"

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+func largeCallOf(actor int) *wire.Request {
+	m := callOf(actor)
+	m.Body = make([]byte, 512<<10)
+	return m
+}
+
+// fillRoom sends as many large calls as there is room for at first, and returns their frames.
+func (c crowd) fillRoom() []wire.Frame {
+	c.submit(largeCallOf(0))
+	c.submit(largeCallOf(1))
+	return c.take()
+}
+
+func TestLargeCallsTakeTurnsAndGiveBackTheirRoom(t *testing.T) {
+	c := newCrowd(t)
+	sent := c.fillRoom()
+	for actor := 2; actor < 10; actor++ {
+		c.submit(largeCallOf(actor))
+	}
+	for actor := 2; actor < 10; actor++ {
+		c.answer(sent[:1], new(wire.Reply))
+		if sent = append(sent[1:], c.take()...); len(sent) != 2 || sent[1].Body.(*wire.Request).Key != callOf(actor).Key {
+			t.Fatalf("%d are under way at the turn of actor %d", len(sent), actor)
+		}
+	}
+	c.answer(sent, new(wire.Reply))
+	if len(c.replies) != 10 || c.g.usage != (usage{}) || len(c.fillRoom()) != 2 {
+		t.Errorf("%d were answered, and %+v is left", len(c.replies), c.g.usage)
+	}
+}
+
+func TestLargeCallsToSlowHandlersAreAllSent(t *testing.T) {
+	c := newCrowd(t)
+	for actor := range 16 {
+		c.submit(largeCallOf(actor))
+	}
+	called := map[string]bool{}
+	for range 40 {
+		c.wait(50 * ms)
+		for _, f := range c.take() {
+			if m, ok := f.Body.(*wire.Request); ok {
+				called[m.Key] = true
+			}
+		}
+	}
+	if len(called) != 16 || len(c.replies) != 0 {
+		t.Errorf("in two seconds, %d were sent and %d refused", len(called), len(c.replies))
+	}
+}
+
+func TestALargeCallIsRefusedForCertainOnceHalfOfItsTimeIsSpent(t *testing.T) {
+	for _, unread := range []time.Duration{0, 4 * time.Second} {
+		c := newCrowd(t)
+		c.wait(5 * time.Second)
+		c.g.RunWait = func(time.Duration) time.Duration { return 30 * ms } // so the room does not grow
+		c.fillRoom()
+		m := largeCallOf(2)
+		m.TimeoutFrom = int64(c.now - unread)
+		c.submit(m)
+		for len(c.replies) == 0 {
+			c.wait(50 * ms)
+		}
+		spent, err := c.now-time.Duration(m.TimeoutFrom), c.replies[0].Error
+		if err.GetCode() != wire.CodeOverloaded || err.Maybe || spent < 4*time.Second || spent > 5*time.Second || len(c.g.awaitingRoom) > 0 {
+			t.Errorf("read after %v, it ended after %v with %v", unread, spent, err)
+		}
+	}
+}
+
+func TestOnlyANamespacesOwnLargeCallsWaitForItsRoom(t *testing.T) {
+	c := newCrowd(t)
+	c.fillRoom()
+	c.submit(largeCallOf(2))
+
+	c.submit(callOf(3))
+	takeSent[*wire.Request](c.stage, host2)
+
+	byActor := largeCallOf(4)
+	byActor.Chain = []string{x}
+	c.submit(byActor)
+	takeSent[*wire.Request](c.stage, host1)
+
+	others := largeCallOf(5)
+	others.Key = "other" + others.Key
+	c.submit(others)
+	c.leaderAnswers(runs(x, host1, 1))
+	takeSent[*wire.Request](c.stage, host1)
+
+	c.mesh.Heard(c.now, nodeThere, &wire.Status{Hears: []uint32{uint32(self)}, Leads: []uint64{1}})
+	c.wait(0)
+	c.submit(largeCallOf(crowdSize))
+	abroad := runs(x, 0, 0)
+	abroad.Binding.Home = there
+	c.leaderAnswers(abroad)
+	takeSent[*wire.Request](c.stage, nodeThere)
+}
