@@ -52,7 +52,37 @@ In the surge the generator itself ran up to 3.7 s late, and that counts in each 
 A second run of `agents.json`, at scale 0.085, was past it, and **422,131 of its 2.3 million timed operations timed out,** while 45,410 were refused. Nothing hung, the promises held, the sweep had no failure, and no node took more than 576 MiB.
 The generator shared the five cores and fell the whole 10 s behind, so it sent many operations with little or no time left. The run therefore cannot show whether the nodes would have refused them in time. That needs a generator with cores of its own.
 
-[A crowd of large calls on a starved machine](bug-large-calls-crowd-out-work.md) still times out, if it comes from many clients.
+### With a generator on cores of its own
+
+The cluster had three cores and 1 GiB for each node, and the generator had two to six others. In `surge.json` the surging datacenter's nodes shared a fourth. Other work kept the machine busy, and some of it ran on those cores.
+Each row is one run, and "short" is `agents.json` with 15% of its population and 80 s of load, followed by 25 s of less. The three fixes are described below.
+
+| Run | Fixes | Sent, answered a second | Generator late, p99 | Refused | Timed out | Largest node, MiB |
+|---|---|---|---|---|---|---|
+| Short, scale 0.085 | None | 9,600, 6,174 | 16 ms | 255,716 | 3 | 422 |
+| `agents.json --scale 0.085` | None | 9,600, 5,786 | 73 ms | 962,402 | 3 | 592 |
+| Short, scale 0.17 | Two | 19,100, 5,725 | 1.8 s | 1,046,000 | 4 | 526 |
+| Short, scale 0.17 | All | 19,100, 4,992 | 66 ms | 1,116,784 | 0 | 499 |
+| `surge.json --http --scale 0.016` | None | 7,600, 2,535 | 2.3 s | 298,177 | 7,571, all at the frozen node | 508 |
+| `surge.json --http --scale 0.02` | Two | 9,500, 2,587 | 0.3 s | 413,493 | 3,539, all at the frozen node | 622 |
+
+So the 422,131 timeouts did not recur. Nothing hung, all promises held, and no sweep had a failure. The surges' requests were not under TLS, and none failed later than 5 s after the surge.
+When the first run's load fell to 2,400 a second, nothing failed after 5 s. In the fourth, 1,666 more were refused, and the last 20 came 15 to 20 s later; we did not find out why.
+The third fell only to 4,800 a second, which is close to what the cores could do, and 9% were still refused.
+
+The experiment traced the few calls that ended in doubt, there and in [a crowd of large calls](bug-large-calls-crowd-out-work.md#many-callers), and found three more causes.
+
+**A client repeated a refused request until its time was nearly up.** The last attempt was then admitted, or not yet read, with too little time to be answered, which turned a sure "no" into a timeout.
+Both SDKs now repeat it only in the first half of its time, unless it is in doubt. With 600 clients of large calls, that alone cut the calls that timed out or ended in doubt from 1,201 to 363.
+`TestOverloadIsRetriedLateOnlyToSettleADoubt` and a test in `client.test.ts` show it. The cost is that a request is no longer served if an overload ends in the second half of its time.
+
+**A client's own window held back a call in doubt.** It took any `overloaded` for a call that was never admitted, even one that said "maybe". Such a call was not sent again for 6 s, and ended in doubt.
+It now counts as admitted. `TestACallThatOverloadLeftInDoubtCountsAsAdmitted` shows it, and `TestTypeScriptPlan` holds the other SDK to it.
+
+**A home abroad took each repeat for a new call.** A gateway keeps extra room for requests that were admitted before, but that mark was not passed on. So a call that had gone unanswered for 2.5 s had its repeats refused, and stayed in doubt.
+`TestAHomeAbroadIsToldThatACallWasAdmittedBefore` shows it. The extra room is bounded, so this makes such an end rarer, and not impossible. One run with none in place of five is weak evidence.
+
+Each of the three has a mutant. No format changed.
 
 ## What a second check found
 
