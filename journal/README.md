@@ -111,7 +111,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
-- [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
+- [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -188,6 +188,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [inner-call-wrong-receipt](bug-inner-call-wrong-receipt.md): A call by an actor succeeded on the receipt of another body
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
+- [key-cycle-ends-host](bug-key-cycle-ends-host.md): In Go, a write to a set of pointers that refer back to it ended the host
 - [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
 - [large-frame-never-leaves](bug-large-frame-never-leaves.md): A small node never sent a snapshot that had a value near 8 MiB
 - [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that was tried again could wait behind another namespace's backlog
@@ -201,8 +202,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
 - [lost-home-frees-file](bug-lost-home-frees-file.md): The release of a lost datacenter freed a file that an earlier loss needed
+- [many-pauses-skip-destroy-hook](bug-many-pauses-skip-destroy-hook.md): Many short pauses of a TypeScript host skipped the hook for a destroy
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
+- [moved-pointer-is-lost](bug-moved-pointer-is-lost.md): In Go, a pointer that was moved to an equal value was not saved
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
 - [new-subject-saves-twice](bug-new-subject-saves-twice.md): A client's own retry saved a call twice when its token changed subject
