@@ -284,8 +284,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
-- [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
 - [suspension-skips-destroy-hook](bug-suspension-skips-destroy-hook.md): A destroy in a suspended namespace skipped its hook
+- [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor
@@ -296,6 +296,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
+- [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
 - [write-just-after-return](bug-write-just-after-return.md): A write just after its handler had returned was saved, in part
