@@ -264,6 +264,53 @@ func destroyHooks(r *run, _ T) {
 	r.heal("pauses", "R8", nil)
 }
 
+// slowHooks has work that needs most of its limit of 10 s: calls between actors that only read, and hooks for waking before a destroy.
+// The second round of destroys meets pauses of the hosts, which take the hooks past 10 s and must be given back.
+func slowHooks(r *run, _ T) {
+	r.probes()
+	dc, all := r.shuffled()[0], upTo(12)
+	r.phase(Phase{Name: "slow calls between actors"}, 0, nil)
+	each(all, func(i int) {
+		inner := Attempt{Kind: "add", Class: "slow", Key: fmt.Sprint("a/inner-", i), DC: dc}
+		outer := Attempt{Kind: "add", Class: "slow", Key: fmt.Sprint("a/outer-", i), DC: dc}
+		r.insist("R8", patience, inner)
+		r.insist("R8", patience, outer)
+		outer.Kind, outer.Relation, outer.In = "relay", inner.Key, 8500*ms
+		if a := r.send(outer); !a.ok() {
+			r.saw("R8", "with no fault, a call between actors failed though it had the time: %v", a)
+		}
+	})
+	for _, pauses := range []int{0, 6} {
+		of := func(kind string, i int) Attempt {
+			return Attempt{Kind: kind, Class: "hooks", Key: fmt.Sprint("z/slow-", pauses, "-", i), DC: dc}
+		}
+		each(all, func(i int) { r.insist("R8", patience, of("add", i)) })
+		r.phase(Phase{Name: fmt.Sprint("destroys of actors that wake slowly, in ", pauses, " pauses")}, 2*sec, nil)
+		var destroys sync.WaitGroup
+		for _, i := range all {
+			destroys.Go(func() {
+				a := of("destroy", i)
+				a.Keyed, a.Op, a.Pin = true, r.ops.Add(1), r.idOf(a.Key)
+				r.insist("R8", 4*patience, a)
+			})
+		}
+		for range pauses {
+			time.Sleep(700 * ms)
+			r.do("pause", hostsOf(dc)...)
+			time.Sleep(800 * ms)
+			r.do("resume", hostsOf(dc)...)
+		}
+		destroys.Wait()
+		hooks := groupBy(r.execs(), func(e *Exec) (string, bool) { return e.Key, e.What == "destroy" })
+		for _, i := range all {
+			if key := of("", i).Key; hooks[key] == nil {
+				r.saw("H2", "%s was destroyed without its hook, though its hook for waking kept to its limit", key)
+			}
+		}
+	}
+	r.heal("pauses", "R8", nil)
+}
+
 // poisonStream opens a stream that kills its host after a part, again and again. A supervisor starts each host again.
 func poisonStream(r *run, _ T) {
 	dc, dead := r.begin(1)[0], 0

@@ -68,7 +68,10 @@ func main() {
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")
 	}
-	if *scenario == "rebuild" { // dead nodes' replicas move within seconds
+	if *scenario == "slowhooks" {
+		os.Setenv("AUDIT_LIMIT_MS", "10000")
+	}
+	if *scenario == "rebuild" || *scenario == "leftover" { // dead nodes' replicas move within seconds
 		nodesPerDC, rebuildAfter = 4, "2s"
 	}
 	if *scenario == "deposed" { // so that the first node leads, and the second follows it

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -135,12 +136,74 @@ func (r *run) replaceFounders() {
 	removed[dc] = nodesPerDC
 }
 
+// keeps runs a scheduled backup, which must leave the file as it is and fail. A backup that fails for another reason leaves the file too,
+// and shows nothing. So it must have written the new backup beside the file, or have found that the file is another datacenter's.
+func (r *run) keeps(promise, why, file string, args ...string) {
+	good, err := os.ReadFile(file)
+	must(err)
+	before, _ := filepath.Glob(file + ".*")
+	out, err := r.cli(append([]string{"backup", "take", file}, args...)...)
+	beside, _ := filepath.Glob(file + ".*")
+	switch after, _ := os.ReadFile(file); {
+	case err == nil || !bytes.Equal(after, good):
+		r.saw(promise, "a backup succeeded, or replaced the file, though %s: %v: %s", why, err, out)
+		must(os.WriteFile(file, good, 0o600)) // so that the rest of the run shows something else
+	case len(beside) == len(before) && !strings.Contains(out, "is kept, since it is a backup of"):
+		r.saw("B3", "a backup failed, and wrote none of the actors that it could read: %v", err)
+	}
+}
+
+// replaces is the control for keeps: once no actor needs the file, the same command must replace it.
+func (r *run) replaces(file string, args ...string) {
+	before, err := os.ReadFile(file)
+	must(err)
+	r.command("B2", append([]string{"backup", "take", file}, args...)...)
+	if after, _ := os.ReadFile(file); bytes.Equal(after, before) {
+		r.saw("B2", "%s was not replaced, though every loss had been released", filepath.Base(file))
+	}
+}
+
+// moveReplicasOff kills a node, and waits until its replicas have been rebuilt on the others. It keeps its copies while it is down.
+func (r *run) moveReplicasOff(dc, node string) {
+	replicas := func() (all, its int) {
+		var status struct {
+			Shards []struct {
+				DC, Learner string
+				Replicas    []string
+			}
+		}
+		_ = r.fetch(dc, "/v1/admin/status", &status)
+		for _, s := range status.Shards {
+			if s.DC == dc && s.Learner == "" && len(s.Replicas) == 3 {
+				all++
+			}
+			if s.DC == dc && slices.Contains(s.Replicas, node) {
+				its++
+			}
+		}
+		return all, its
+	}
+	if _, its := replicas(); its == 0 {
+		must(fmt.Errorf("%s has no replica", node))
+	}
+	r.phase(Phase{Name: "the replicas of " + node + " move"}, 0, func() { r.do("kill", node) })
+	if !within(60*sec, func() bool { all, its := replicas(); return all == r.shards && its == 0 }) {
+		r.saw("R1", "the replicas of %s were not rebuilt: %q", node, r.problems(dc))
+	}
+	time.Sleep(2 * sec)
+}
+
 // unheld loses a datacenter's state when no operator has set a hold. Callers go on, and so does the schedule of backups. Only then comes the restore.
 func unheld(r *run, d T) {
 	how := r.variant("all disks emptied", "lost and declared lost", "all disks emptied, under a hold")
 	o := r.begin(1)
 	dc, into := o[0], o[0]
 	file := func(of string) string { return r.dir + "/" + of + ".backup" }
+	emptied := nodesOf(dc)
+	if r.rec.Scenario == "leftover" {
+		r.moveReplicasOff(dc, emptied[0])
+		emptied = emptied[1:]
+	}
 	doomed := func(kind string, i int) Attempt {
 		return Attempt{Kind: kind, Class: "held", Key: fmt.Sprint("h/doomed-", i), DC: dc}
 	}
@@ -151,15 +214,6 @@ func unheld(r *run, d T) {
 		r.command("B2", "backup", "take", file(of), "--dc", of)
 	}
 	r.rec.Round = [2]T{start, now()}
-	good, err := os.ReadFile(file(dc))
-	must(err)
-	scheduled := func(args ...string) {
-		out, err := r.cli(append([]string{"backup", "take", file(dc)}, args...)...)
-		if after, _ := os.ReadFile(file(dc)); err == nil || !bytes.Equal(after, good) {
-			r.saw("B8", "a backup after the loss succeeded, or replaced the good file: %v: %s", err, out)
-			must(os.WriteFile(file(dc), good, 0o600)) // so that the rest of the run shows something else
-		}
-	}
 	if strings.HasSuffix(how, "hold") {
 		r.command("B6", "restore", "hold", "--dc", o[1])
 	}
@@ -173,7 +227,7 @@ func unheld(r *run, d T) {
 	} else {
 		r.lost(dc)
 		r.power("kill", dc)
-		r.do("wipe", nodesOf(dc)...)
+		r.do("wipe", emptied...)
 		r.power("start", dc)
 	}
 	r.expectHeld(dc, o[1])
@@ -188,7 +242,7 @@ func unheld(r *run, d T) {
 		})
 	}
 	time.Sleep(d)
-	scheduled("--dc", into) // if that is another, it is as when a list of nodes fails over
+	r.keeps("B8", "its actors wait for a restore", file(dc), "--dc", into) // if that is another, it is as when a list of nodes fails over
 	r.phase(Phase{Name: "restoring"}, 0, nil)
 	for _, of := range slices.Backward(o) {
 		restore := []string{"restore", "from", file(of), "--dc", into}
@@ -215,9 +269,8 @@ func movedBackup(r *run, _ T) {
 	o := r.shuffled()
 	dc, from, into, all := o[0], o[1], o[0], upTo(20)
 	file := func(of string) string { return r.dir + "/" + of + ".backup" }
-	take := func(of string) []string {
-		return []string{"backup", "take", file(of), "--dc", of, "--round", round.String()}
-	}
+	schedule := func(of string) []string { return []string{"--dc", of, "--round", round.String()} }
+	take := func(of string) []string { return append([]string{"backup", "take", file(of)}, schedule(of)...) }
 	moved := func(kind string, i int) Attempt {
 		return Attempt{Kind: kind, Class: "moved", Key: fmt.Sprint("a/moved-", i), DC: from, To: dc}
 	}
@@ -237,12 +290,7 @@ func movedBackup(r *run, _ T) {
 		r.expectHeld(dc, from)
 	}
 	time.Sleep(2 * round)
-	good, err := os.ReadFile(file(from))
-	must(err)
-	out, _ := r.cli(take(from)...)
-	if after, _ := os.ReadFile(file(from)); !bytes.Equal(after, good) {
-		r.saw("B8", "the only file with actors that had moved to %s was replaced: %s", dc, out)
-	}
+	r.keeps("B8", "it alone has actors that moved to "+dc, file(from), schedule(from)...)
 	if down {
 		r.declare(o[:1], o[1:])
 		r.expectHeld(dc, from)
@@ -262,6 +310,66 @@ func movedBackup(r *run, _ T) {
 			within(40*sec, func() bool { return r.allReady(dc) })
 		}
 	})
+	r.replaces(file(from), schedule(from)...)
+}
+
+// twoLosses has actors whose last write is only in the file of their first home, a. They lose it in b, are restored from an older file, and move to c.
+// Whatever then befalls c, and although that is released, the file must be kept until b is released too.
+func twoLosses(r *run, _ T) {
+	const round = 4 * sec
+	how := r.variant("loses nothing", "has its disks put back", "is declared lost")
+	r.probes()
+	o := r.shuffled()
+	a, b, c, all := o[0], o[1], o[2], upTo(20)
+	older, newer, schedule := r.dir+"/older.backup", r.dir+"/newer.backup", []string{"--dc", a, "--round", round.String()}
+	ask := func(kind, to string) {
+		each(all, func(i int) {
+			r.insist("R8", patience, Attempt{Kind: kind, Class: "moved", Key: fmt.Sprint("a/moved-", i), DC: a, To: to})
+		})
+	}
+	copyDisks := func(dc string) { r.together(nodesOf(dc)...); r.do("resume", nodesOf(dc)...) }
+	putBack := func(dc string) {
+		time.Sleep(3 * sec) // so that the other datacenters are witnesses
+		r.phase(Phase{Name: "the disks of " + dc + " go back"}, 0, nil)
+		r.lost(dc)
+		r.power("kill", dc)
+		r.do("rollback", nodesOf(dc)...)
+		r.power("start", dc)
+		within(40*sec, func() bool { return r.allReady(dc) })
+	}
+	keeps := func() {
+		time.Sleep(2 * round)
+		r.keeps("B10", "it alone has writes that "+b+" lost, and that has not been released", newer, schedule...)
+	}
+	r.phase(Phase{Name: "backups, and a move between them"}, 0, nil)
+	ask("add", "")
+	r.command("B2", "backup", "take", older, "--dc", a)
+	copyDisks(b)
+	ask("move", b)
+	ask("add", "")
+	r.command("B2", "backup", "take", newer, "--dc", a)
+	putBack(b)
+	r.command("B3", "restore", "from", older, "--dc", b)
+	ask("move", c)
+	keeps()
+	if r.phase(Phase{Name: c + " " + how}, 0, nil); how == "has its disks put back" {
+		copyDisks(c)
+		ask("add", "")
+		putBack(c)
+		ask("get", "")
+		r.command("B6", "restore", "release", c, "--dc", a)
+	} else if how == "is declared lost" {
+		r.destroyAll(o[2:3])
+		time.Sleep(4 * sec)
+		r.declare(o[2:3], o[:2])
+		r.replace(o[2:3])
+		within(40*sec, func() bool { return r.allReady(c) })
+		r.command("B6", "restore", "release", c, "--dc", a)
+	}
+	keeps()
+	r.command("B6", "restore", "release", b, "--dc", a)
+	r.heal("released", "R8", nil)
+	r.replaces(newer, schedule...)
 }
 
 // afresh loses the state of actors that nobody calls, and their alarms with it, and releases them with --afresh while a node is upset.

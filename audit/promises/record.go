@@ -32,7 +32,7 @@ func now() T {
 type Order struct {
 	Op             int64  `json:",omitempty"`
 	Pad, Fat, Seq  int    `json:",omitempty"` // bytes to add to the reply, and to the state; a message's number, or a stream's parts
-	Work, In       T      `json:",omitempty"` // how long the handler takes; when an alarm is due
+	Work, In       T      `json:",omitempty"` // how long the handler takes; when an alarm is due, or how long a relay's inner call reads
 	Name, Relation string `json:",omitempty"` // an alarm's or a socket's; the key that a relay calls, or those that a chain calls in turn
 	Noise          int    `json:",omitempty"` // random bytes to keep in the state
 	Fails          bool   `json:",omitempty"` // the hook fails for this message, or this stream kills its host
@@ -132,7 +132,7 @@ type Record struct {
 	Seed       uint64
 	TypeScript bool                      // of the hosts, and of the client that is called "sdk"
 	Stalls     [][2]T                    // when the machine itself held everything up
-	Lags       [][2]T                    // when the event loop of a process with TypeScript clients did not turn
+	Lags       [][4]T                    // from when to when the event loop of a process with TypeScript clients did not turn, how long it ran, and how long it waited for a core
 	Load       []float64                 // the machine's load average, every 5 s
 	RTT        map[string]map[string]int // ms
 	Attempts   []*Attempt

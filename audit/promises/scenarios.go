@@ -34,7 +34,9 @@ var scenarios = map[string]struct {
 	"fulllocks": {fullLocks, sec}, "revoked": {revoked, 6 * sec}, "afresh": {afresh, 30 * sec}, "failures": {failures, sec},
 	"browser": {browser, 25 * sec}, "lostfences": {lostFences, sec}, "oldhosts": {oldHosts, sec}, "backups": {backupsAtOnce, sec},
 	"poisonstream": {poisonStream, sec}, "fullwake": {fullWake, sec},
-	"founders":    {unheld, 5 * sec}, // on nodes that have replaced the first
+	"founders":  {unheld, 5 * sec}, // on nodes that have replaced the first
+	"leftover":  {unheld, 5 * sec}, // beside a fourth node, which has the copies of former replicas
+	"twolosses": {twoLosses, sec}, "slowhooks": {slowHooks, sec},
 	"movedbackup": {movedBackup, sec}, "destroyhooks": {destroyHooks, sec}, "subjects": {subjects, sec},
 }
 

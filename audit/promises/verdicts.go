@@ -26,8 +26,8 @@ func promises() (ids []string) {
 
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
-	withBackups = "backup unheld founders movedbackup"
-	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders"
+	withBackups = "backup unheld founders movedbackup leftover twolosses"
+	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses"
 )
 
 // testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
@@ -39,8 +39,8 @@ var testedBy = map[string]string{
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
 	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
-	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": withBackups,
-	"B7": "unheld founders oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup", "B9": "afresh",
+	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
+	"B7": "unheld founders leftover oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup leftover", "B9": "afresh", "B10": "twolosses",
 	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",
 	"S1": "tenants", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 }

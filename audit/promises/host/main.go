@@ -213,8 +213,9 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					}
 				case "relay":
 					name, key, _ := strings.Cut(o.Relation, "/")
+					method := map[bool]string{true: "get", false: "add"}[o.In > 0]
 					var reply []byte
-					if reply, err = c.Call(name, key, "add", fmt.Appendf(nil, `{"Op":%d}`, -o.Op)); err == nil {
+					if reply, err = c.Call(name, key, method, fmt.Appendf(nil, `{"Op":%d,"Work":%d}`, -o.Op, o.In)); err == nil {
 						err = json.Unmarshal(reply, &e.Inner)
 					}
 				}
@@ -276,6 +277,14 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 	case "v":
 		k.OnWake = func(c *actor.Context, s *state) error {
 			step(kind, c, s, "wake", order{Noise: 512 << 10}, nil)
+			return nil
+		}
+	case "z":
+		k.OnDestroy = hook("destroy")
+		k.OnWake = func(*actor.Context, *state) error {
+			for range 60 { // in steps, so that a pause delays it
+				time.Sleep(100 * time.Millisecond)
+			}
 			return nil
 		}
 	case "n":
@@ -418,7 +427,7 @@ func main() {
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
 		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second),
-		spec("v", time.Second)}
+		spec("v", time.Second), spec("z", 300*time.Millisecond)}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}
