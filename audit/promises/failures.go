@@ -210,19 +210,23 @@ func oldHosts(r *run, _ T) {
 	each(all, func(i int) { r.insist("R8", patience, of("add", i)) })
 	time.Sleep(2 * sec) // they fall asleep
 	deploy(1)
-	destroyed := make([]bool, len(all))
+	first := make([]*Attempt, len(all))
 	each(all, func(i int) {
 		if i%2 == 0 {
 			r.send(of("add", i))
 		}
 		a := of("destroy", i)
 		a.DC, a.Pin, a.Node = o[i%len(o)], r.idOf(a.Key), viaSDK(0.5)
-		destroyed[i] = r.send(a).ok()
+		first[i] = r.send(a)
 	})
 	deploy(2)
 	each(all, func(i int) {
-		if !destroyed[i] {
-			r.insist("R8", patience, of("destroy", i))
+		got := first[i] // one that was left in doubt may take effect once a new host is there, and the key then has no actor
+		if !got.ok() && !within(patience, func() bool {
+			got = r.send(of("destroy", i))
+			return got.ok() || got.Code == "not_found" && first[i].Outcome == "maybe"
+		}) {
+			r.saw("R8", "for %v this was not served: %v", patience, got)
 		}
 		if key := of("", i).Key; r.ran(key, "destroy") == nil {
 			r.saw("H2", "%s was destroyed without its hook, though hosts were alive", key)
