@@ -1,10 +1,13 @@
 package actor
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
+	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -42,24 +45,110 @@ type stateCopy[S any] struct {
 	// partial means that the two still have memory in common, so they may be equal after the handler has made a change.
 	partial bool
 	keys    []copiedKey
-	// encoded is the encoding of what the handler was given. It is set only if the copy cannot show that nothing has changed.
+	// reached pairs what the state refers to with its copy, except for what it has only through a key or an atomic pointer.
+	reached map[referencePair]bool
+	// paired does so for all of it, as it was before the handler ran.
+	paired map[referencePair]bool
+
+	hasNaN, hasAtomic bool
+	// encoded is the encoding of what the handler was given. It is set only if the copy may be unable to show that nothing has changed.
 	encoded []byte
 }
 
-// copiedKey is a map's key that has pointers, and a copy of all that it refers to.
-// The map's copy keeps the key itself, since with other pointers it would be another key.
-type copiedKey struct{ key, was any }
+// copiedKey is a map's key that has pointers, or what an atomic.Pointer holds, and a copy of all that it refers to.
+// The state's copy keeps the key itself, since with other pointers it would not be equal.
+type copiedKey struct {
+	key, was any
+	in       reflect.Value // the map's copy, if it is a map's key
+}
 
 // provesUnchanged reports whether a state is surely as it was when it was copied.
+// A pointer that now leads to another value is a change even if that value is equal, since a type's own encoding may say which it is.
 func (g *stateCopy[S]) provesUnchanged(state *S) bool {
-	return !g.partial && reflect.DeepEqual(state, g.state) &&
-		!slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !reflect.DeepEqual(k.key, k.was) })
+	compared, same := g.compare(state)
+	return same && !slices.ContainsFunc(compared.order, func(pair referencePair) bool {
+		return pair.left.to.Kind() == reflect.Pointer && !g.paired[pair]
+	})
+}
+
+// pairWith notes where a state's pointers lead before its handler runs, and reports whether the copy can show that it is unchanged.
+func (g *stateCopy[S]) pairWith(state *S) bool {
+	compared, same := g.compare(state)
+	g.paired = compared.seen
+	return same
+}
+
+// compare uses one comparison for all, since each key may lead to the whole state.
+func (g *stateCopy[S]) compare(state *S) (compared *comparison, same bool) {
+	compared = new(comparison)
+	equal := func(a, b any) bool { return compared.identical(reflect.ValueOf(a), reflect.ValueOf(b)) }
+	return compared, !g.partial && equal(state, g.state) && !slices.ContainsFunc(g.keys, func(k copiedKey) bool { return !equal(k.key, k.was) })
+}
+
+// identical is reflect.DeepEqual, except that it compares floats by their bits, so that a NaN equals itself.
+func (c *comparison) identical(a, b reflect.Value) bool {
+	if !a.IsValid() || !b.IsValid() || a.Type() != b.Type() {
+		return !a.IsValid() && !b.IsValid()
+	}
+	if kind := a.Kind(); kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map {
+		if a.IsNil() != b.IsNil() || kind != reflect.Pointer && a.Len() != b.Len() {
+			return false
+		}
+		if c.repeats(a, b, extentOf(a).length) {
+			return true
+		}
+	}
+	same := true
+	switch a.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		same = c.identical(a.Elem(), b.Elem())
+	case reflect.Slice, reflect.Array:
+		if a.Kind() == reflect.Slice && a.Type().Elem().Kind() == reflect.Uint8 {
+			return bytes.Equal(a.Bytes(), b.Bytes())
+		}
+		for i := range a.Len() {
+			same = same && c.identical(a.Index(i), b.Index(i))
+		}
+	case reflect.Map:
+		for key, value := range a.Seq2() {
+			same = same && c.identical(value, b.MapIndex(key))
+		}
+	case reflect.Struct:
+		for i := range a.NumField() {
+			same = same && c.identical(a.Field(i), b.Field(i))
+		}
+	case reflect.Func:
+		same = a.IsNil() && b.IsNil()
+	case reflect.Float32, reflect.Float64:
+		same = math.Float64bits(a.Float()) == math.Float64bits(b.Float())
+	default:
+		same = a.Equal(b)
+	}
+	return same
+}
+
+// noteChangedKeys makes a map's copy differ from the map if the handler has changed what only its keys refer to.
+// The map would otherwise pass for unchanged, and its encoding could alter that value with no error.
+// A value that the state also has elsewhere is checked there, so that a decoder may rebuild an index of such pointers.
+func (g *stateCopy[S]) noteChangedKeys() {
+	compared := comparison{seen: g.reached}
+	noted := map[uintptr]bool{}
+	for _, k := range slices.Backward(g.keys) { // a map that is behind a key comes before that key
+		if !k.in.IsValid() || noted[k.in.Pointer()] {
+			continue
+		}
+		was := reflect.ValueOf(k.was)
+		if compared.differs(was, reflect.ValueOf(k.key), was) {
+			k.in.SetMapIndex(was, reflect.Zero(k.in.Type().Elem()))
+			noted[k.in.Pointer()] = true
+		}
+	}
 }
 
 // looksUnchanged compares only what reflection can see, and passes over functions, channels and what need not be saved.
 func (g *stateCopy[S]) looksUnchanged(state *S) bool {
 	old := reflect.ValueOf(g.state)
-	_, differs := comparison{}.altered(old, reflect.ValueOf(state), old)
+	_, differs := new(comparison).altered(old, reflect.ValueOf(state), old)
 	return !differs
 }
 
@@ -67,11 +156,14 @@ func (g *stateCopy[S]) looksUnchanged(state *S) bool {
 func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 	again := new(S)
 	if decodeState(saved, again) == nil && reflect.DeepEqual(state, again) {
-		return &stateCopy[S]{state: again}
+		given := &stateCopy[S]{state: again}
+		given.pairWith(state)
+		return given
 	}
 	shared := sharedBy(reflect.ValueOf(state), reflect.ValueOf(again))
 	given := copyState(state, shared)
-	if given.provesUnchanged(state) {
+	// A read may replace a NaN or an atomic pointer that is only a cache, and the copy would take that for a change.
+	if given.pairWith(state) && !given.hasNaN && !given.hasAtomic {
 		return given
 	}
 	// Without the encoding, even a read could fail. The encoder is tried on the spare first, since one that
@@ -86,7 +178,23 @@ func copyGiven[S any](state *S, saved []byte) *stateCopy[S] {
 func copyState[S any](state *S, shared map[extent]bool) *stateCopy[S] {
 	c := copier{made: map[extent]reflect.Value{}, shared: shared}
 	c.unshare(reflect.ValueOf(&state).Elem())
-	return &stateCopy[S]{state: state, partial: c.partial, keys: c.keys}
+	reached := map[referencePair]bool{}
+	if len(c.keys) > 0 {
+		for at, made := range c.made {
+			if made.Kind() == reflect.Map {
+				at.length = made.Len()
+			}
+			reached[referencePair{at.reference, reference{at.to, made.Pointer()}, at.length}] = true
+		}
+	}
+	var keys []copiedKey
+	for len(c.keys) > 0 { // each copy may list more
+		k := c.keys[0]
+		c.keys = c.keys[1:]
+		k.was = c.copyOf(reflect.ValueOf(k.key)).Interface()
+		keys = append(keys, k)
+	}
+	return &stateCopy[S]{state: state, partial: c.partial, keys: keys, reached: reached, hasNaN: c.hasNaN, hasAtomic: c.hasAtomic}
 }
 
 // extent names the memory that a reference leads to.
@@ -141,6 +249,10 @@ func eachReference(v reflect.Value, visit func(reflect.Value)) {
 		if isInstant(v.Type()) {
 			return
 		}
+		if pointer := atomicPointer(v); pointer.IsValid() {
+			eachReference(pointer, visit)
+			return
+		}
 		for i := range v.NumField() {
 			eachReference(v.Field(i), visit)
 		}
@@ -175,11 +287,31 @@ func eachTarget(v reflect.Value, visit func(reflect.Value)) {
 
 func isInstant(t reflect.Type) bool { return t.ConvertibleTo(reflect.TypeFor[time.Time]()) }
 
+// atomicPointer returns the pointer that a struct holds if it is an atomic.Pointer, and otherwise the zero Value.
+// It leaves out pointers to other modules' types: those in a sync.Map lead to more memory than their type says.
+func atomicPointer(v reflect.Value) reflect.Value {
+	t := v.Type()
+	if t.PkgPath() != "sync/atomic" || !strings.HasPrefix(t.Name(), "Pointer[") {
+		return reflect.Value{}
+	}
+	typed, address := t.Field(0).Type, v.FieldByName("v") // a [0]*T, and the pointer
+	if typed.Kind() != reflect.Array || typed.Elem().Kind() != reflect.Pointer || address.Kind() != reflect.UnsafePointer {
+		return reflect.Value{}
+	}
+	target := typed.Elem().Elem()
+	if target.PkgPath() != "" && !isOwnPackage(target.PkgPath()) {
+		return reflect.Value{}
+	}
+	return reflect.NewAt(target, address.UnsafePointer())
+}
+
 type copier struct {
 	made    map[extent]reflect.Value // since a type with its own encoding may have a cycle
 	shared  map[extent]bool
 	partial bool
 	keys    []copiedKey
+
+	hasNaN, hasAtomic bool
 }
 
 // unshare replaces all that a variable refers to with copies.
@@ -187,6 +319,11 @@ func (c *copier) unshare(v reflect.Value) {
 	switch v.Kind() {
 	case reflect.Struct:
 		if isInstant(v.Type()) {
+			return
+		}
+		if pointer := atomicPointer(v); pointer.IsValid() {
+			c.hasAtomic = c.hasAtomic || !pointer.IsNil()
+			c.listKey(pointer, reflect.Value{})
 			return
 		}
 		for i := range v.NumField() {
@@ -204,17 +341,19 @@ func (c *copier) unshare(v reflect.Value) {
 		}
 	case reflect.Chan, reflect.UnsafePointer:
 		c.partial = c.partial || !v.IsNil() && !c.shared[extentOf(v)]
+	case reflect.Float32, reflect.Float64:
+		c.hasNaN = c.hasNaN || math.IsNaN(v.Float())
 	case reflect.Uintptr: // it may be an address
 		c.partial = c.partial || !v.IsZero()
 	}
 }
 
-func (c *copier) copyKey(key reflect.Value) {
+// listKey leaves a key to be copied last, if it has references.
+func (c *copier) listKey(key, in reflect.Value) {
 	refers := false
 	eachReference(key, func(reflect.Value) { refers = true })
 	if refers {
-		was := c.copyOf(key) // first, since it may add keys
-		c.keys = append(c.keys, copiedKey{key.Interface(), was.Interface()})
+		c.keys = append(c.keys, copiedKey{key: key.Interface(), in: in})
 	}
 }
 
@@ -242,7 +381,7 @@ func (c *copier) copyTarget(v reflect.Value) reflect.Value {
 	default:
 		c.made[at] = reflect.MakeMapWithSize(v.Type(), v.Len())
 		for key, value := range v.Seq2() {
-			c.copyKey(key)
+			c.listKey(key, c.made[at])
 			c.made[at].SetMapIndex(key, c.copyOf(value))
 		}
 	}

@@ -100,6 +100,7 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
+- [clocks-order-backups](bug-clocks-order-backups.md): A clock that is wrong can have a backup replace newer state
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
@@ -110,8 +111,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
-- [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
-- [lost-home-frees-file](bug-lost-home-frees-file.md): The release of a lost datacenter frees a file that an earlier loss needs
+- [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -126,6 +126,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote
+- [array-subclass-is-saved](bug-array-subclass-is-saved.md): TypeScript saved two things that JSON does not keep
 - [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
 - [backup-undoes-overwrite](bug-backup-undoes-overwrite.md): An earlier backup brought back the state that an overwrite had discarded
@@ -136,6 +137,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [busy-replacement-unnoticed](bug-busy-replacement-unnoticed.md): A replaced machine opened its store if its replacement was slow to answer
 - [call-timeout-ignored](bug-call-timeout-ignored.md): A call timeout of over 10 s is ignored
 - [calls-repeated-for-nobody](bug-calls-repeated-for-nobody.md): The calls of clients that had hung up kept a host from answering others
+- [claim-case-saves-twice](bug-claim-case-saves-twice.md): A TypeScript client saved a call twice if its token spelt a claim in another case
 - [clean-close-hides-gap](bug-clean-close-hides-gap.md): An actor's clean close followed messages that had been withheld
 - [client-crashes-process](bug-client-crashes-process.md): A token function or a logger could end a Node.js process
 - [client-differs-from-documents](bug-client-differs-from-documents.md): The TypeScript client differed from its documents
@@ -172,6 +174,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
+- [half-closed-stream-succeeds](bug-half-closed-stream-succeeds.md): A stream that never ran was answered with an empty success
 - [held-requests-fill-node](bug-held-requests-fill-node.md): Requests that had expired behind a slow destroy filled a node's memory
 - [held-up-leader](bug-held-up-leader.md): A leader whose turn was held up read its successor's commits
 - [hold-comes-too-late](bug-hold-comes-too-late.md): The hold for a restore came too late
@@ -185,6 +188,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [inner-call-wrong-receipt](bug-inner-call-wrong-receipt.md): A call by an actor succeeded on the receipt of another body
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
+- [key-cycle-ends-host](bug-key-cycle-ends-host.md): In Go, a write to a set of pointers that refer back to it ended the host
 - [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
 - [large-frame-never-leaves](bug-large-frame-never-leaves.md): A small node never sent a snapshot that had a value near 8 MiB
 - [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that was tried again could wait behind another namespace's backlog
@@ -197,14 +201,18 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [local-holds-another](bug-local-holds-another.md): A local that held another kept a failed call's changes
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
+- [lost-home-frees-file](bug-lost-home-frees-file.md): The release of a lost datacenter freed a file that an earlier loss needed
+- [many-pauses-skip-destroy-hook](bug-many-pauses-skip-destroy-hook.md): Many short pauses of a TypeScript host skipped the hook for a destroy
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
+- [moved-pointer-is-lost](bug-moved-pointer-is-lost.md): In Go, a pointer that was moved to an equal value was not saved
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
 - [new-subject-saves-twice](bug-new-subject-saves-twice.md): A client's own retry saved a call twice when its token changed subject
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
+- [old-refusal-fails-calls](bug-old-refusal-fails-calls.md): A refusal of an old token failed calls after a good one had come
 - [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
 - [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
 - [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard took a datacenter out of its load balancer
@@ -253,6 +261,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
 - [salvage-ignores-move](bug-salvage-ignores-move.md): Salvage dated an actor too late if its home had missed the decision on its move
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file
+- [salvage-omits-arrival](bug-salvage-omits-arrival.md): Salvage left out an actor whose only copy was arriving in a move
 - [saved-parties-stop-node](bug-saved-parties-stop-node.md): A host's saved parties stopped a node
 - [sealed-state-throws](bug-sealed-state-throws.md): In TypeScript, a sealed state refused an assignment
 - [second-loss-frees-file](bug-second-loss-frees-file.md): The release of a second loss freed a file that the first needed
@@ -262,6 +271,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
+- [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
 - [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
@@ -274,8 +284,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
+- [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
+- [token-signed-by-withdrawn-key](bug-token-signed-by-withdrawn-key.md): `berth token` signed with a withdrawn key
 - [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current

@@ -11,13 +11,19 @@ Times are compared as instants. A type of another module that has an encoding, s
 
 That holds for a field that the handler has cleared, or left empty in a value that it has made: a flag with `omitempty` that a decoder sets by default is the usual case.
 It also holds for a map's key that has a pointer in it, which is matched with the decoded keys by its contents.
+If the handler changes what such a key points to, and the state has that value nowhere else, the map counts as changed (`actor/given.go: noteChangedKeys`).
+`TestAnEncodingThatAltersWhatAKeyPointsToIsRefused` failed before, and has a mutant. `TestADecoderMayRebuildAnIndexOfPointers` and `TestAKeyHasNotChangedBecauseItRefersBackToTheState` show what is still allowed.
+A review found that this took an encoder's marks on a key for the handler's change, and 23 s for a write to 20,000 small sets.
+`TestAKeyHasNotChangedBecauseTheEncoderMarksIt` and `TestTheWorkOnManyKeysGrowsInProportion` failed then.
+A key that points to a value of the program's is not read: `TestTheProgramsOwnValueIsNotReadBehindAKey`.
 
 **What is still open.** An encoding may still alter, with no error:
 
 - a value that the handler did not change, as one does that cuts `Used` down to a `Limit` that the handler has lowered. To refuse that would refuse every write of a type that stamps its version as it is encoded, or builds an index as it is decoded.
-  Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does;
-- what is inside a type of another module, whose fields the program can neither read nor tag;
-- what a map's key points to, if the handler has changed that in place, and nothing else in the map.
+  Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does.
+  Refusing was tried: it mended that case, and failed the writes of a stamped version, a count, a rebuilt index and a time of loading, in five tests.
+  No rule can do better. A type that cuts `Used` by mistake and one that does so on purpose are the same code, and a handler that sets `Used` to the value that it had leaves no trace;
+- what is inside a type of another module, whose fields the program can neither read nor tag. Comparing those fields was tried, and refused a `json.RawMessage` for its white space. Only the type knows which of its forms are one value.
 
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
 `TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused` is expected to fail.
@@ -37,8 +43,8 @@ They are now known by their addresses, wherever they are: `TestTheProgramsOwnVal
 Reads then failed again, if a decoder gave another order each time and the state also had a key with a pointer, an atomic pointer, a channel, a function or a NaN. No copy could show that such a state was unchanged.
 What keys point to is now copied and compared too. For the rest, the state is encoded before the handler runs, and is unchanged if both that encoding and all that reflection can see are the same afterwards.
 `TestRandomChangesOfAwkwardStatesAreKeptOrRefused` pairs ten such types. It failed before, for reads only: it found no lost write. See also `TestASetOfPointersCanBeReadThoughItsOrderChanges`.
-A read may still fail if the state has one of the last four, and an encoder that gives another order each time or changes the value itself: see [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md).
+A read may still fail if the state has a channel or a function, and an encoder that gives another order each time or changes the value itself: see [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md).
 
 **The cost.** A write compares the state once more, and walks it again unless it reads back exactly. If the type has a decoder of its own, every call compares once more, and a write decodes once more. If no copy can show that it is unchanged, every call also encodes it twice more.
 An encoding that sorts a slice, or keeps whole seconds of a time, fails a call whose handler has not done that itself. A call that changes a slice may fail if the decoder gives that in any order.
-A handler that makes a new value of a type which stamps a version or builds an index must set that field itself, unless it is tagged `json:"-"`.
+A handler that makes a new value of a type which stamps a version or builds an index, or changes one that only a map's key points to, must set that field itself, unless it is tagged `json:"-"`.
