@@ -279,6 +279,60 @@ Someone else read the four for checks that could never fail, and found none. But
 
 **At `1d468fcb`,** with later fixes, [eleven lines](results/promises-1d468fcb.txt) were run with `SEED=218700`, at a load average of up to 97. All passed. The whole plan was not run there.
 
+## At `7af3364f`: the whole plan, and three more scenarios
+
+Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=223695`, three or four clusters at once. It took 47 minutes.
+115 of the 125 runs passed, with 3,637,361 requests, 2,592,770 runs of handlers and 2,408 faults. There are [each run, with its seed](results/promises-7af3364f.txt), and [the verdict for each promise](results/promises-7af3364f-verdicts.txt).
+The clusters shared 22 of the 32 cores with other work. Each run met a load average of 61 to 218, and 144 on average. No check was changed for these runs, and they found no new bug in Berth.
+
+| Verdict | Promises |
+|---|---|
+| Held, 76 | K2, K3, K5 to K7, K9, A2 to A4, X1, X2, X5, D1 to D3, D5, D7 to D9, D11, D12, E1, E2, E4 to E9, E11 to E13, C3 to C6, R1, R5 to R7, R9, R10, L1, L3, L4, B1 to B9, T1 to T4, W1 to W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 9 | K1, K4, K8, A1, X3, X4, X6 to X8 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 10 | X9, D6, C1, C2, R2 to R4, L2, H1, H4 |
+| Failed, 7 | The next table has them. D4 is also given up in part. |
+
+| Failed | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The lost writes were acknowledged in a cut, between the copy of the disks and the death of every process. |
+| D4, and so D10 | `twodisks 2` | The same bug. 40 writes of 10 actors, all of one shard, were acknowledged in the last 280 ms before two nodes and every host died. The third node had been isolated just before them. |
+| H5 | `hostkills`, with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for two actors. Their hosts were killed 1.2 to 1.6 s apart. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 23 of 168 reads were refused. |
+| E3, E10 | `browser 0` and `1`, `afresh 1`, all with TypeScript | Probably [starved bridges](#a-starved-bridge-or-a-slow-client), at load averages of 155 to 197. |
+| R8 | `oldhosts`, with Go | The scenario was wrong. A destroy timed out with `"maybe"`. A new host then started, and the hook ran 9.8 s after the request, which took effect. The scenario required success of another destroy, and got `not_found`. |
+
+`oldhosts` now takes `not_found` for that second destroy, but only if the first was left in doubt. It still requires the hook: with `old-hosts-skip-destroy-hook` put back, it breaks H2 30 times. **That change has not been checked independently.**
+
+### A starved bridge, or a slow client?
+
+All 1,578 answers that broke E3 came through a bridge. In `browser`, requests waited up to 20 s before the client was given them. Counted from then, no handler of the three runs started later than 10 s.
+But 71 calls spent over 10.5 s in the client, and the longest 11.96 s. Some bridge's event loop was lagging for the whole of each one's time past 10 s.
+
+**Those logs could not say why a loop lagged.** A client that kept the thread busy would have looked the same. A bridge now logs how long its thread ran in each lag, and how long it waited for a core. Given a busy loop, it ran for over 99% of the lag.
+The three seeds were run again with that log, `browser 0` twice, at load averages of 140 to 199. All four runs passed, which clears none of the failures. In their lags the threads waited for a core three to five times as long as they ran.
+In one, the two busiest bridges ran for about 25% of the time and waited for over 60%, so they had little to spare. That supports starvation, and does not prove it of the runs that failed. The log excuses nothing.
+
+### Checks that might never have failed
+
+- **`movedbackup` passed B8 on any failed backup,** and so did `unheld` and `founders`. A backup must now have written its new file beside the kept one, or have found that to be another datacenter's.
+  At the end of `movedbackup`, the same command must replace the file. Those lines pass, but `founders 0` was not run again. `movedbackup` and `founders`, which set no hold in the plan, no longer count as tests of B6.
+- **`movedbackup 1` can fail.** At `e1d440e6` it breaks B8 once and B2 20 times.
+- **`founders 0` can fail.** At `e1d440e6` it breaks B7 238 times, and B2, B3 and B6. That run needed several minutes, near `run-all`'s limit of 420 s. A run that passes the limit counts as not made, and never as passed.
+
+### What was added
+
+B10 is new. These lines ran beside the plan, and are not in its figures. Each ran with one seed at `7af3364f`, and with the bug put back by its mutant.
+
+| Line | Bug | With the bug | At `7af3364f` |
+|---|---|---|---|
+| `leftover` | [`leftover-copy-prevents-hold`](bug-leftover-copy-prevents-hold.md) | B7 96, B2 44, and more | passes |
+| `twolosses 0` | [`restore-frees-newer-file`](bug-restore-frees-newer-file.md) | B10 2 | passes |
+| `twolosses 1` | [`second-loss-frees-file`](bug-second-loss-frees-file.md) | B10 1 | passes |
+| `twolosses 2` | [`lost-home-frees-file`](bug-lost-home-frees-file.md) | It was still open. | **B10 1** |
+| `slowhooks` | [`pause-cuts-wake-before-destroy`](bug-pause-cuts-wake-before-destroy.md), [`slow-inner-call-times-out`](bug-slow-inner-call-times-out.md) | H2 12, R8 12, with Go | passes, in both SDKs |
+
+**At `7f1bbda1`,** with the fix of `lost-home-frees-file` and others, [thirteen lines](results/promises-7f1bbda1.txt) were run with `SEED=226587`, at a load average of up to 95. They include all the new ones, and all passed. The whole plan was not run there.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
