@@ -122,6 +122,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 **Bugs that are fixed**
 
+- [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state

@@ -1,11 +1,12 @@
 # An alarm could ring before its setting was saved
 
-**How it showed.** A tester of the core found it in the code, and showed it with a unit test. Its runs on separate processes, with paused followers and with power cuts, did not hit it.
-If the host then died, the hook had acted outside Berth for a write that never existed, which breaks T3.
+**How it showed.** A tester of the core showed it on separate processes. A saved alarm fell due while both followers were paused for 0.6 s, a call set another for now, and the host was killed.
+On 12 of 12 actors, in each SDK, the second alarm's hook acted outside Berth for a write that was never saved, which breaks T3.
 
 **Cause.** A `Ring` runs the actor's earliest alarm, and a host chose that among all finished calls' writes, saved or not. So a `Ring` for a saved alarm could run another, or a replacement, that was still on its way to disk.
 
 **Fix.** A `Ring` waits at the head of the queue until all the actor's writes are saved, as a stream's parts and calls to other actors do. Both SDKs do so, and the host protocol says it. The hook therefore also sees only saved state.
+The same script then had no such ring, in either SDK.
 
 **Tests.** `TestAnAlarmDoesNotRingBeforeItsSettingIsSaved` in `internal/host`, with the mutant `host_rings_an_unsaved_alarm`, and "an alarm does not ring before its setting is saved" in `core.test.ts`.
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"berth.dev/berth/internal/cluster"
 )
@@ -54,6 +55,11 @@ func (a Addition) sibling(dir string) (Manifest, string, error) {
 
 // Write gives the node a folder in dir, with all but its certificate, and lists it in the manifest.
 func (a Addition) Write(dir string, c *cluster.Cluster) error {
+	unlock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	m, sibling, err := a.sibling(dir)
 	if err != nil {
 		return err
@@ -73,12 +79,31 @@ func (a Addition) Write(dir string, c *cluster.Cluster) error {
 // Unlist takes a node that is being removed out of the manifest in dir, so that no command asks it or copies its settings.
 // `berth dev` keeps its own.
 func Unlist(dir, node string) error {
+	unlock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	m, err := readManifest(filepath.Join(dir, ManifestFile))
 	if err != nil || m.Control != "" {
 		return err
 	}
 	m.Processes = slices.DeleteFunc(m.Processes, func(p Process) bool { return p.Name == node })
 	return m.Write(dir)
+}
+
+// lockFolder waits for any other command that is changing the manifest in dir. Otherwise one would write over the other's change.
+func lockFolder(dir string) (unlock func(), err error) {
+	folder, err := os.Open(filepath.Clean(dir))
+	if err != nil {
+		return nil, err
+	}
+	unlock = func() { _ = folder.Close() } // nothing was written to it
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
+		unlock()
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	return unlock, nil
 }
 
 // WriteConfigLike is WriteConfig for a node that has another's settings, and the same keys to check tokens with.

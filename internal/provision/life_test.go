@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"berth.dev/berth/internal/auth"
@@ -63,5 +64,25 @@ func TestANodeIsAddedOnceTheFirstHasGone(t *testing.T) {
 	}
 	if err := added.Check(dir); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestCommandsThatChangeTheManifestAtOnceLoseNoChange(t *testing.T) {
+	dir := newFolder(t)
+	m, err := readManifest(filepath.Join(dir, ManifestFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var all sync.WaitGroup
+	for _, p := range m.Processes {
+		all.Go(func() {
+			if err := Unlist(dir, p.Name); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if m, err = readManifest(filepath.Join(dir, ManifestFile)); err != nil || len(m.Processes) > 0 {
+		t.Errorf("%d nodes are still listed: %v", len(m.Processes), err)
 	}
 }
