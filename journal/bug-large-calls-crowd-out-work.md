@@ -70,6 +70,9 @@ No node took more than 650 MiB of 1 GiB, or 1,797 MiB of 4 GiB. The few timeouts
 **Cost.** Large calls to slow handlers on one shard start with 1 MiB under way, and have 16 MiB after two seconds. While work waits 100 ms or more, they are held to that 1 MiB at each node.
 A large call that has lost half of its time in another way, as in a long failover, is refused if it then finds no room.
 
+**Under faults.** `chaos-short.json` ran with payloads of 200 KB at the median. At 200 calls a second on eight cores, all promises held and every failure was excused.
+At 600 on four cores the cluster was overloaded, with or without these fixes, and no answer was wrong. But its refusals during a cut broke P5: 81 times with the fixes, and 8 without. With them, 5,848 operations failed in place of 4,533, and 176 timed out in place of 236. Each is one run.
+
 **Tests.** `TestMoreLargeCallsThanCanBeServedInTimeAreRefused` was expected to fail, and now passes. `gateway/room_test.go` has the rest. `TestLargeCallsAreRepeatedOnlyForAReason` needs 16 large calls at a host, so it now raises the limit first.
 With the limit, `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` no longer catches a gateway that repeats them every second, so that mutant names the other test.
 
