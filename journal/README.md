@@ -122,6 +122,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 **Bugs that are fixed**
 
+- [abandoned-copy-goes-first](bug-abandoned-copy-goes-first.md): The copy of a move that was given up was restored before a newer backup
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state

@@ -14,3 +14,7 @@ A copy that lacks a page is left out, since no move can have been proposed with 
 On separate processes, a datacenter was killed amid constant moves of 40 actors, salvaged and restored. Without the fix one actor was left with no state, and with it none was.
 
 **Cost.** About 12 bytes more in a move's first page and in its arrival. Both fields are optional, so no version changes. Salvage makes one more read for each actor of another datacenter.
+
+**Attacked.** A tester had the old home crash once 20 whole copies had arrived, let the actors write on, and then restored the salvaged copies with newer backups, on separate processes. No copy replaced newer state.
+But with callers, a copy [was restored first and shut the backup out](bug-abandoned-copy-goes-first.md). And for a copy that an older build had sent, salvage exited with success, and blamed a missing file.
+Both are fixed. `TestSalvageFailsIfItLeavesOutAnActor` in `internal/cli` shows the second, with a mutant.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -243,6 +244,49 @@ func TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten(t *test
 	wantNamed(t, s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}), notes, "3")
 	if !slices.Equal(order, []uint64{3, 2, 1}) {
 		t.Fatalf("restored in the order %v", order)
+	}
+}
+
+// The newest file is salvaged, and has the copies of two moves. One was given up before the other files were taken.
+func TestARestoreOffersEachActorsNewestStateFirst(t *testing.T) {
+	state := func(key string, writtenUntil uint64) *wire.ActorState {
+		a := smallActor(key)
+		a.Id, a.WrittenUntil = id[1:]+fmt.Sprint(len(key)), writtenUntil
+		return a
+	}
+	var paths []string
+	for taken, actors := range map[uint64][]*wire.ActorState{
+		90: {state("abandoned", 10), state("moved", 80), state("only", 10)},
+		70: {state("abandoned", 20), state("moved", 0)},
+		50: {state("abandoned", 0), state("moved", 0)},
+	} {
+		var file bytes.Buffer
+		w, err := backup.NewWriter(&file, &wire.BackupHeader{Shards: 1, Taken: taken})
+		err = errors.Join(err, w.Add(wire.Marshal(&wire.Bundle{Actors: actors})), w.End())
+		path := filepath.Join(t.TempDir(), "backup")
+		if err := errors.Join(err, os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, path)
+	}
+	got := map[string][]uint64{}
+	s, _ := sessionAt(t, func(body []byte) wire.Message {
+		var m wire.Restore
+		_ = m.UnmarshalVT(body)
+		answer := new(wire.Restored)
+		for _, p := range m.Pieces {
+			_, _, key := wire.SplitKey(p.Key)
+			got[key] = append(got[key], m.Backup.Taken)
+			answer.Verdicts = append(answer.Verdicts, &wire.Verdict{Kind: wire.Verdict_RESTORED})
+		}
+		return answer
+	})
+	if err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}); err != nil {
+		t.Fatal(err)
+	}
+	want := map[string][]uint64{"abandoned": {50, 90, 70}, "moved": {90, 70, 50}, "only": {90}}
+	if !maps.EqualFunc(got, want, slices.Equal) {
+		t.Fatalf("wrong order: the actors are offered from the files %v, not %v", got, want)
 	}
 }
 

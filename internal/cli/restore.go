@@ -82,14 +82,18 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 		if err != nil {
 			return fmt.Errorf("nothing was restored: %s: %w", path, err)
 		}
-		files = append(files, verified{file, contents})
+		files = append(files, verified{File: file, contents: contents})
 		if contents.Cluster != files[0].contents.Cluster {
 			return fmt.Errorf("nothing was restored: %s and %s are of different clusters", paths[0], path)
 		}
 	}
 	slices.SortStableFunc(files, func(a, b verified) int { return b.contents.Taken.Compare(a.contents.Taken) })
+	turns, err := outdatedLast(files)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
 	var failures error
-	for _, f := range files {
+	for _, f := range turns {
 		finished, err := s.restore(ctx, f, pace, nil)
 		if failures = errors.Join(failures, err); !finished {
 			return failures
@@ -104,13 +108,36 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 type verified struct {
 	*os.File
 	contents Contents
+	// skip, unless it is nil, picks the actors that are offered in the file's other turn.
+	skip func(*wire.ActorState) bool
+}
+
+// outdatedLast gives a file a second turn, after all the others, for the actors of which an older file has newer state.
+// If those went first, they would serve with the older state, and a write would shut the newer out.
+func outdatedLast(files []verified) ([]verified, error) {
+	var readers []io.ReadSeeker
+	for _, f := range files {
+		readers = append(readers, f.File)
+	}
+	outdated, err := backup.Outdated(readers)
+	turns := slices.Clone(files)
+	for i, ids := range outdated {
+		if len(ids) > 0 {
+			again := files[i]
+			again.contents.Failed = 0 // the first turn counts them
+			turns[i].skip = func(a *wire.ActorState) bool { return ids[a.Id] }
+			again.skip = func(a *wire.ActorState) bool { return !ids[a.Id] }
+			turns = append(turns, again)
+		}
+	}
+	return turns, err
 }
 
 // restore offers one file's actors, and reports whether it got to the last. See restorer for overwrite.
 func (s *Session) restore(ctx context.Context, f verified, pace Pace, overwrite map[string]bool) (finished bool, err error) {
 	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: f.contents}}
 	r.outcome.Failed, r.overwrite = f.contents.Failed, overwrite
-	err = r.run(ctx, f.File, pace)
+	err = r.run(ctx, f, pace)
 	finished = err == nil
 	o := r.outcome
 	switch {
@@ -164,7 +191,7 @@ type restorer struct {
 	outcome Outcome
 }
 
-func (r *restorer) run(ctx context.Context, file *os.File, pace Pace) error {
+func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
 	offers, ctx := errgroup.WithContext(ctx)
 	offers.SetLimit(MaxOffers)
 	room := semaphore.NewWeighted(maxOfferedBytes)
@@ -172,6 +199,9 @@ func (r *restorer) run(ctx context.Context, file *os.File, pace Pace) error {
 	err := backup.AwakeFirst(file, func(header *wire.BackupHeader, bundle *wire.Bundle) error {
 		backup.OmitUnrestorable(header, bundle) // these were named when the file was verified
 		r.keepNamed(bundle)
+		if file.skip != nil {
+			bundle.Actors = slices.DeleteFunc(bundle.Actors, file.skip)
+		}
 		size := backup.Size(bundle)
 		weight := int64(min(size, maxOfferedBytes))
 		if err := room.Acquire(ctx, weight); err != nil {

@@ -26,7 +26,7 @@ type Salvaged struct {
 func (s Salvaged) describe() string {
 	text := fmt.Sprintf("%s has %v.\n", s.File, s.Contents)
 	if s.Failed > 0 {
-		text += "  It lacks others, because a file is missing.\n"
+		text += "  It lacks others: see the lines that begin with `failed:`.\n"
 	}
 	if s.LostWrites != nil && len(s.LostWrites) == 0 {
 		text += "  None of them has a write that the shard went on without.\n"
@@ -48,7 +48,7 @@ func (s *Session) Salvage(folders []string, to string) error {
 	for _, folder := range folders {
 		err := store.Salvage(nil, folder, func(shard store.Salvaged) error {
 			file, err := s.salvageShard(shard, to)
-			if err == nil {
+			if file.File != "" {
 				files, text = append(files, file), text+file.describe()
 			}
 			return err
@@ -89,6 +89,9 @@ func (s *Session) salvageShard(shard store.Salvaged, to string) (Salvaged, error
 	stem := filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard))
 	path, err := writeFile(stem, func(out io.Writer) error { return writeSalvage(out, header, source, note) },
 		func() (string, error) { return unusedName(stem) })
+	if err == nil && tally.Failed > 0 {
+		err = fmt.Errorf("some actors could not be salvaged, and %q has all the others", path)
+	}
 	return Salvaged{path, contentsOf(header, tally), lost}, err
 }
 
