@@ -122,6 +122,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 
 **Bugs that are fixed**
 
+- [abandoned-copy-goes-first](bug-abandoned-copy-goes-first.md): The copy of a move that was given up was restored before a newer backup
 - [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
