@@ -100,7 +100,7 @@ func (o *Offer) Next() *wire.Restore {
 		}
 		piece := &wire.Piece{
 			Key: a.Key, Id: a.Id, HostVersion: a.HostVersion, Version: a.version, WrittenUntil: a.WrittenUntil, Stays: a.Stays,
-			SecondCopies: a.SecondCopies, Page: uint32(a.page), Last: a.page == len(a.pages)-1, Entries: entries,
+			SecondCopies: a.SecondCopies, Revision: a.Revision, Page: uint32(a.page), Last: a.page == len(a.pages)-1, Entries: entries,
 		}
 		if size > 0 && size+piece.RestoreSize() > wire.PageBytes {
 			return false

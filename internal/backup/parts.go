@@ -66,7 +66,7 @@ func (r *Reader) addPart(bundle *wire.Bundle, offset uint64) (*largeActor, error
 	if part.Part == 0 {
 		r.large[bundle.Shard] = &largeActor{state: &wire.ActorState{
 			Key: part.Key, Id: part.Id, HostVersion: part.HostVersion, Awake: part.Awake, WrittenUntil: part.WrittenUntil, Stays: part.Stays,
-			SecondCopies: part.SecondCopies,
+			SecondCopies: part.SecondCopies, Revision: part.Revision,
 		}}
 	}
 	large := r.large[bundle.Shard]

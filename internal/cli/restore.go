@@ -239,6 +239,9 @@ func (r *restorer) count(key string, v *wire.Verdict) {
 	case wire.Verdict_WRITTEN_SINCE:
 		o.WrittenSince++
 		r.nameFailure(key, "the backup has writes that it lost, but it has written since, and is left as it is")
+	case wire.Verdict_UNORDERED:
+		o.Failed++
+		r.nameFailure(key, "nothing shows whether the backup or its own state is the newer, so it is left as it is: --overwrite chooses the backup")
 	default:
 		o.Failed++
 		r.nameFailure(key, v.Error.GetDetail())

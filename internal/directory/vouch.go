@@ -22,6 +22,11 @@ const (
 	beatsPerVouchOffset = 256
 )
 
+// GivenOnAVouch reports whether a generation may have been given on an operator's word. It takes that of the actor's binding too.
+func GivenOnAVouch(generation, ofBinding uint64) bool {
+	return (generation-ofBinding)%generationsPerLife >= minVouchOffset
+}
+
 // Vouch records an operator's word that the disks have lost nothing. It holds until the rejoin ends or the shard is suspect
 // again. It does nothing unless the shard is rejoining, nor if the shard is empty or is known to have lost data.
 // Nor does it if the disks may lack commits for another reason than their age, since those may have ended bindings.

@@ -23,6 +23,8 @@ const (
 	maxReadings = 8
 	// A reading of which nobody asks for more is dropped after between one and two of these.
 	readingLife = wire.MaxTimeout
+	// An actor that saves all the time may hold up a backup for only so many tries at its cursor.
+	maxOpenings = 16
 )
 
 // reading is one actor's state on its way out. Readings are touched only aside.
@@ -261,9 +263,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 	}
 	loss := r.h.storedUnmarkedLoss(b)
 	read := &reading{number: r.number, state: &wire.ActorState{Key: b.Key, Id: b.Id}}
-	read.cursor, read.prefixLength = r.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
+	revision := r.open(read, b)
 	read.readPart(0)
 	state := read.state
+	state.Revision = revision
 	switch {
 	case state.Entries != nil && r.holds.CoverOlder(b) && (loss != nil || untoldOfLoss(state, &read.note)):
 		read.cursor.Close()
@@ -287,6 +290,19 @@ func (r *bundleReader) add(b *wire.Binding) {
 		}
 		held := everLostState(b, r.intactSince, r.losses) && r.holds.Cover(b) && !read.hasNothing()
 		r.omitIf(held || read.note.Replacing, b)
+	}
+}
+
+// open gives a reading its cursor, and returns the revision of what that sees. The number of the last Save is outside the
+// cursor's range, so it begins again if a Save has committed meanwhile. The state could otherwise pass for the one before it.
+func (r *bundleReader) open(read *reading, b *wire.Binding) *wire.Revision {
+	for tries := 1; ; tries++ {
+		last := r.h.storedLastSave(b.Id)
+		read.cursor, read.prefixLength = r.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
+		if tries == maxOpenings || r.h.storedLastSave(b.Id) == last {
+			return revisionOf(b, last) // at worst, it leaves out only Saves that came after the backup began
+		}
+		read.cursor.Close()
 	}
 }
 
@@ -314,7 +330,7 @@ func (r *bundleReader) date(state *wire.ActorState, note *wire.Restoration, loss
 		}
 	}
 	if unchanged(note) {
-		state.WrittenUntil = note.WrittenUntil
+		state.WrittenUntil, state.Revision = note.WrittenUntil, note.Revision
 	}
 	state.Entries = withMark(state.Entries, asOf)
 }

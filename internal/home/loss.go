@@ -194,7 +194,9 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(mark)))
 	// Even state from a backup is now what a loss left, since the actor may have gone on from it in the time that was lost.
 	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: livesOfLosses(h.losses, b)}
+	note.Revision = revisionOf(b, h.readLastSave(b.Id))
 	if was := h.restoration(b); unchanged(was) { // it is as old as it was
+		note.Revision = was.Revision
 		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(mark, was.AsOf), was.Afresh
 		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
 	}

@@ -21,7 +21,7 @@ func (h *Home) mayOverwrite(r *Restore) bool {
 // beginOverwrite belongs in the batch that erases the actor's state.
 func (h *Home) beginOverwrite(b *wire.Binding, in *incoming) {
 	h.t.Note("overwrote an actor's state on an operator's word")
-	in.partial.Replacing, in.partial.WrittenUntil = true, in.writtenUntil
+	in.partial.Replacing, in.partial.WrittenUntil, in.partial.Revision = true, in.offered.time, in.offered.revision
 	if !h.stateLost(b) && !h.losses.AnyOverwritten {
 		h.changeLosses(func(all *wire.Losses) { all.AnyOverwritten = true })
 	}

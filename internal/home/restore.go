@@ -40,12 +40,12 @@ func (r *Restore) asOf() uint64 {
 	return r.Taken
 }
 
-// writtenUntil orders the offered state among the actor's others.
-func (r *Restore) writtenUntil() uint64 {
+// offered orders the offered state among the actor's others.
+func (r *Restore) offered() dated {
 	if r.WrittenUntil != 0 {
-		return min(r.Taken, r.WrittenUntil)
+		return dated{r.Revision, min(r.Taken, r.WrittenUntil)}
 	}
-	return r.asOf()
+	return dated{r.Revision, r.asOf()}
 }
 
 // incoming is a restore's part of a change.
@@ -55,8 +55,9 @@ type incoming struct {
 	size    wire.Size // of those
 	due     []*wire.Entry
 
-	asOf, writtenUntil uint64            // of the backup's state: see wire.Restoration
-	partial            *wire.Restoration // the note until the last page
+	asOf    uint64            // of the backup's state: see wire.Restoration
+	offered dated             // likewise
+	partial *wire.Restoration // the note until the last page
 }
 
 const startAgain = wire.Verdict_KIND_UNSPECIFIED
@@ -76,8 +77,8 @@ func (h *Home) Restore(r Restore) {
 	case !h.stateLost(r.Binding) && !h.mayOverwrite(&r):
 		h.t.Note("did not restore over intact state")
 		r.Done(wire.Verdict_INTACT)
-	case !h.restorable(r.Binding, r.writtenUntil()) && !h.mayOverwrite(&r):
-		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.writtenUntil()))
+	case !h.restorable(r.Binding, r.offered()) && !h.mayOverwrite(&r):
+		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.offered()))
 	case r.Page > 0 || !h.changing.Admits(wire.NamespaceOf(r.Key), maxChanges/2): // the other half is for callers
 		r.Done(startAgain)
 	default:
@@ -86,7 +87,7 @@ func (h *Home) Restore(r Restore) {
 }
 
 func (h *Home) startRestore(r Restore) {
-	in := &incoming{waiting: &r, asOf: max(1, r.asOf()), writtenUntil: r.writtenUntil()}
+	in := &incoming{waiting: &r, asOf: max(1, r.asOf()), offered: r.offered()}
 	// A loss that showed only after the backup has left a gap in its state, of which the file knows nothing.
 	asBackedUp := &wire.Binding{Id: r.Binding.Id, LeftAt: r.Binding.LeftAt, Stays: r.Stays, SecondCopies: r.SecondCopies}
 	if loss := lateLoss(h.losses.Late, asBackedUp); loss != nil {
@@ -107,21 +108,28 @@ func (in *incoming) answer(verdict wire.Verdict_Kind) {
 	}
 }
 
-// restorable reports whether state that was written until a time may replace all that an actor has.
-func (h *Home) restorable(b *wire.Binding, writtenUntil uint64) bool {
+// restorable reports whether the offered state may replace all that an actor has.
+func (h *Home) restorable(b *wire.Binding, offered dated) bool {
 	note := h.restoration(b)
+	order := compare(offered, dated{note.Revision, note.WrittenUntil})
 	if note.Replacing {
-		return writtenUntil >= note.WrittenUntil // the state that was erased may come back
+		return order == after || order == same // the state that was erased may come back
 	}
-	return h.blank(b) || unchanged(note) && writtenUntil > note.WrittenUntil
+	// A later backup of the same state has no other writes, but shows that it is complete up to a later time.
+	newer := order == after || order == same && offered.time > note.WrittenUntil
+	return h.blank(b) || unchanged(note) && newer
 }
 
-func (h *Home) whyNotRestorable(b *wire.Binding, token, writtenUntil uint64) wire.Verdict_Kind {
+func (h *Home) whyNotRestorable(b *wire.Binding, token uint64, offered dated) wire.Verdict_Kind {
 	note := h.restoration(b)
+	order := compare(offered, dated{note.Revision, note.WrittenUntil})
+	toChange := compare(offered, dated{note.ChangedIn, note.ChangedAt})
 	switch {
 	case note.Token == token && !note.Partial: // a repeat of a later page does not say how old the state is
 		return wire.Verdict_RESTORED
-	case note.WrittenUntil < writtenUntil && writtenUntil < note.ChangedAt:
+	case order == unordered || order == after && toChange == unordered:
+		return wire.Verdict_UNORDERED
+	case order == after && toChange == before:
 		h.t.Note("did not restore over newer state")
 		return wire.Verdict_WRITTEN_SINCE
 	case note.Token == 0 || note.Partial:
@@ -148,7 +156,7 @@ func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 	}
 	changes := unchanged(note) && slices.ContainsFunc(entries, isWrite)
 	if changes {
-		note.AsOf, note.ChangedAt = 0, wire.Millis(h.t.Wall())
+		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), revisionOf(b, h.lastSave(a))
 	}
 	if blank || changes {
 		h.t.Put(lead.States, restorationKey(b), note)
@@ -179,8 +187,8 @@ func (h *Home) afterWrites(c *change, fn func()) {
 func (h *Home) startFilling(c *change) {
 	h.afterWrites(c, func() {
 		h.markIfOlder(c.Binding) // an actor that was running could not be marked
-		if !h.restorable(c.Binding, c.restore.writtenUntil) && !h.mayOverwrite(c.restore.waiting) {
-			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token, c.restore.writtenUntil)) })
+		if !h.restorable(c.Binding, c.restore.offered) && !h.mayOverwrite(c.restore.waiting) {
+			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token, c.restore.offered)) })
 			return
 		}
 		h.enter(c, filling)
@@ -201,7 +209,8 @@ func (h *Home) fill(c *change) {
 		in.partial = &wire.Restoration{Token: r.Token, Partial: true}
 		if was := h.restoration(b); was.Replacing || !h.blank(b) && !was.Afresh {
 			h.t.Note("let a restore replace older state")
-			in.partial.Replacing, in.partial.WrittenUntil = true, was.WrittenUntil // or an older backup could finish the job
+			in.partial.Replacing = true
+			in.partial.WrittenUntil, in.partial.Revision = was.WrittenUntil, was.Revision // or an older backup could finish the job
 		}
 		if r.Overwrite {
 			h.beginOverwrite(b, in)
@@ -214,9 +223,9 @@ func (h *Home) fill(c *change) {
 	in.pages++
 	note := in.partial
 	if r.Last {
-		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.writtenUntil, AsOf: in.asOf, Accepted: true}
+		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.offered.time, Revision: in.offered.revision, AsOf: in.asOf, Accepted: true}
 		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
-			note.WrittenUntil = max(note.WrittenUntil, wire.Millis(h.t.Wall()))
+			note.WrittenUntil, note.Revision = max(note.WrittenUntil, wire.Millis(h.t.Wall())), h.overwriteRevision(b)
 		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
 			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
 		}

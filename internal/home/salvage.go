@@ -48,7 +48,7 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 		lead.Decode(value, &r)
 		if b := r.Binding; b.Live() && b.Home == s.dc {
 			b.Key = string(key)
-			err = s.read(b, nil, add)
+			err = s.read(b, s.revision(b), nil, add)
 		} else if b.Live() {
 			b.Key = string(key)
 			err = s.readArrival(b, add)
@@ -68,11 +68,22 @@ func (s *Salvage) readArrival(b *wire.Binding, add func(*wire.Bundle) error) err
 	if arrival.Origin == nil {
 		return add(s.omission(b.Key, "it was arriving from a datacenter with an older build, which did not say how old the copy is"))
 	}
-	return s.read(&wire.Binding{Key: b.Key, Id: arrival.Id, Generation: arrival.Generation}, arrival.Origin, add)
+	// It ranks as the old home's last state, since a move that is given up begins no new stay.
+	revision := revisionOf(b, saveNumber{generation: arrival.Generation})
+	return s.read(&wire.Binding{Key: b.Key, Id: arrival.Id, Generation: arrival.Generation}, revision, arrival.Origin, add)
 }
 
 func (s *Salvage) doubts(table lead.Table) bool {
 	return s.doubtful([]byte{byte(table)}, []byte{byte(table) + 1})
+}
+
+// revision returns nil if the record of the actor's last Save may be missing, or out of date.
+func (s *Salvage) revision(b *wire.Binding) *wire.Revision {
+	key := append([]byte{byte(lead.LastSaves)}, b.Id...)
+	if s.doubtful(key, kv.PrefixEnd(key)) {
+		return nil
+	}
+	return revisionOf(b, s.h.storedLastSave(b.Id))
 }
 
 func (s *Salvage) omission(key, reason string) *wire.Bundle {
@@ -80,7 +91,7 @@ func (s *Salvage) omission(key, reason string) *wire.Bundle {
 }
 
 // read is given an origin only for an actor that was arriving.
-func (s *Salvage) read(b *wire.Binding, origin *wire.CopyOrigin, add func(*wire.Bundle) error) error {
+func (s *Salvage) read(b *wire.Binding, revision *wire.Revision, origin *wire.CopyOrigin, add func(*wire.Bundle) error) error {
 	start := func(generation uint64) []byte {
 		return append([]byte{byte(lead.States)}, statePrefix(b.Id, generation)...)
 	}
@@ -96,6 +107,7 @@ func (s *Salvage) read(b *wire.Binding, origin *wire.CopyOrigin, add func(*wire.
 	if r.state.Entries == nil {
 		return nil
 	}
+	r.state.Revision = revision
 	if origin != nil {
 		r.setDate(origin.BeganAt, origin.BeganAt)
 		r.state.Stays, r.state.SecondCopies = origin.Stays, origin.SecondCopies
@@ -138,7 +150,7 @@ func (s *Salvage) date(b *wire.Binding, r *reading) {
 // setDate marks salvaged state with the given times, unless its note says that it is older.
 func (r *reading) setDate(asOf, writtenUntil uint64) {
 	if unchanged(&r.note) {
-		asOf, writtenUntil = min(asOf, r.note.AsOf), r.note.WrittenUntil
+		asOf, writtenUntil, r.state.Revision = min(asOf, r.note.AsOf), r.note.WrittenUntil, r.note.Revision
 	}
 	r.state.Entries, r.state.WrittenUntil = withMark(r.state.Entries, max(1, asOf)), writtenUntil
 }

@@ -64,6 +64,12 @@ func (h *Home) readLastSave(id string) saveNumber {
 	return parseSaveNumber(value)
 }
 
+// storedLastSave is readLastSave for work that runs aside.
+func (h *Home) storedLastSave(id string) saveNumber {
+	value, _ := h.t.StoredValue(lead.LastSaves, id)
+	return parseSaveNumber(value)
+}
+
 // follows reports whether a Save comes straight after the last, or repeats that. A host that gives no name is held only to
 // the numbers of its own generation.
 func follows(m *wire.Save, last saveNumber) bool {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -67,7 +66,6 @@ func TestTheOperatorsClockOrdersNoBackup(t *testing.T) {
 
 // The clocks are an hour ahead for the backup, and are then put right.
 func TestTheNodesClocksOrderNoBackup(t *testing.T) {
-	knownbug.Expect(t, "clocks-order-backups")
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
 	right := s.leaders[dcA].t.Wall

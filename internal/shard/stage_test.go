@@ -34,6 +34,7 @@ type stage struct {
 	leaders    []*Leader
 	hosts      map[wire.Addr]*host
 	cut        []bool
+	wallError  time.Duration // of every leader's clock
 	transcript transcript
 	onRing     func(*host, *wire.Ring)
 	onAnswer   func(wire.Message) // gets what is sent to a gateway
@@ -114,7 +115,7 @@ func (s *stage) leadOn(t *testing.T, dc wire.DC, disk memory, suspect bool) {
 			}
 			s.send(f)
 		},
-		Wall:   func() time.Time { return time.UnixMilli(0).Add(s.now - prologue) },
+		Wall:   func() time.Time { return time.UnixMilli(0).Add(s.now - prologue + s.wallError) },
 		Aside:  func(work func()) { s.after(tick, work) },
 		Random: rand.NewPCG(uint64(dc), uint64(s.now)).Uint64,
 		Note:   func(event string) { s.transcript.note(s.now-prologue, dc, event) },

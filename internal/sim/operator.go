@@ -30,6 +30,12 @@ type operator struct {
 	restored map[string]bool // by ID
 	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
 	lossTimes map[int64]bool
+
+	// These are true times, which no wall clock can put out of order.
+	ended    []time.Duration          // when each of the files was finished
+	restores map[uint64]time.Duration // by token: the same, for the restore's file
+	written  map[string]time.Duration // by ID and count's value: when a handler first wrote that
+	erased   map[string]time.Duration // by prefix: the same, for the state that a restore has just erased
 }
 
 // admin is what every run needs of an operator, since a loss holds actors until somebody releases them.
@@ -74,7 +80,8 @@ func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[i
 
 func (w *world) hireOperator() {
 	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}}
-	w.operator.lossTimes = map[int64]bool{}
+	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
+	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
 	p := &w.plan
 	p.faults = append(p.faults[:min(2, len(p.faults))], named(pick(w, "wipe", "lose"), pick(w, "wipe", "lose", "roll back", "depose"))...)
 	p.length, p.keys, p.bigState, p.hostsWitness = p.length+8*time.Second, p.keys+2, w.oneIn(3), false
@@ -155,7 +162,7 @@ func (w *world) backUp(dc *datacenter) {
 	step = func(m *wire.Backup, tries int) {
 		switch {
 		case m == nil && taker.Actors > 0:
-			w.operator.files = append(w.operator.files, file.Bytes())
+			w.operator.files, w.operator.ended = append(w.operator.files, file.Bytes()), append(w.operator.ended, w.now)
 			fallthrough
 		case m == nil:
 			inspect(w.readFile(file.Bytes()))
@@ -193,6 +200,7 @@ func (w *world) readFile(file []byte) (_ *wire.BackupHeader, bundles []*wire.Bun
 func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done func(ok bool)) {
 	header, bundles := w.readFile(file)
 	token := w.Uint64() | 1
+	w.operator.restores[token] = w.operator.ended[slices.IndexFunc(w.operator.files, func(f []byte) bool { return bytes.Equal(f, file) })]
 	w.logf("the operator restores the backup of %v in %s", time.UnixMilli(int64(header.Taken)).Sub(genesis), dc.name)
 	var step func(*backup.Offer)
 	next := func() {

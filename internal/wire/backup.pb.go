@@ -43,6 +43,8 @@ const (
 	Verdict_DESTROYED Verdict_Kind = 7
 	// The backup has writes that the actor lost, but the actor has gone on without them, and has written since.
 	Verdict_WRITTEN_SINCE Verdict_Kind = 8
+	// Nothing shows whether the backup or what the actor has is the newer, so the actor is left as it is.
+	Verdict_UNORDERED Verdict_Kind = 9
 )
 
 // Enum value maps for Verdict_Kind.
@@ -57,6 +59,7 @@ var (
 		6: "NEWER",
 		7: "DESTROYED",
 		8: "WRITTEN_SINCE",
+		9: "UNORDERED",
 	}
 	Verdict_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -68,6 +71,7 @@ var (
 		"NEWER":            6,
 		"DESTROYED":        7,
 		"WRITTEN_SINCE":    8,
+		"UNORDERED":        9,
 	}
 )
 
@@ -95,7 +99,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11, 0}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // BackupHeader is the first record of a backup's file.
@@ -404,6 +408,8 @@ type ActorState struct {
 	Stays []*Stay `protobuf:"bytes,7,rep,name=stays,proto3" json:"stays,omitempty"`
 	// As in Binding, and for the same reason: the losses of second copies that the state has been marked for.
 	SecondCopies []uint64 `protobuf:"varint,8,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
+	// Older builds give none.
+	Revision *Revision `protobuf:"bytes,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// A state of more than a page comes in parts, numbered from 0. In a file they are consecutive among their shard's records.
 	// Parts that break off before the last count for nothing: the leader lost its reading, and the backup began the actor again.
 	Part uint32 `protobuf:"varint,130,opt,name=part,proto3" json:"part,omitempty"`
@@ -501,6 +507,13 @@ func (x *ActorState) GetSecondCopies() []uint64 {
 	return nil
 }
 
+func (x *ActorState) GetRevision() *Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 func (x *ActorState) GetPart() uint32 {
 	if x != nil {
 		return x.Part
@@ -525,6 +538,69 @@ func (x *ActorState) GetPartOffsets() []uint64 {
 func (x *ActorState) GetPartBytes() uint64 {
 	if x != nil {
 		return x.PartBytes
+	}
+	return 0
+}
+
+// Revision orders one actor's states with no clock. Its fields are compared in turn. See internal/home/revision.go.
+type Revision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation in the actor's binding, which each move and adoption raises.
+	Arrival uint64 `protobuf:"varint,1,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	// Of the Save that made the state.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Seq           uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revision) Reset() {
+	*x = Revision{}
+	mi := &file_berth_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revision) ProtoMessage() {}
+
+func (x *Revision) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revision.ProtoReflect.Descriptor instead.
+func (*Revision) Descriptor() ([]byte, []int) {
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Revision) GetArrival() uint64 {
+	if x != nil {
+		return x.Arrival
+	}
+	return 0
+}
+
+func (x *Revision) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Revision) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
 	}
 	return 0
 }
@@ -555,7 +631,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_berth_v1_backup_proto_msgTypes[5]
+	mi := &file_berth_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +643,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[5]
+	mi := &file_berth_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +656,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Backup) GetSeq() uint64 {
@@ -667,7 +743,7 @@ type EarlierBundle struct {
 
 func (x *EarlierBundle) Reset() {
 	*x = EarlierBundle{}
-	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	mi := &file_berth_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +755,7 @@ func (x *EarlierBundle) String() string {
 func (*EarlierBundle) ProtoMessage() {}
 
 func (x *EarlierBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[6]
+	mi := &file_berth_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +768,7 @@ func (x *EarlierBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierBundle.ProtoReflect.Descriptor instead.
 func (*EarlierBundle) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EarlierBundle) GetHome() string {
@@ -742,7 +818,7 @@ type BackedUp struct {
 
 func (x *BackedUp) Reset() {
 	*x = BackedUp{}
-	mi := &file_berth_v1_backup_proto_msgTypes[7]
+	mi := &file_berth_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +830,7 @@ func (x *BackedUp) String() string {
 func (*BackedUp) ProtoMessage() {}
 
 func (x *BackedUp) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[7]
+	mi := &file_berth_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +843,7 @@ func (x *BackedUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackedUp.ProtoReflect.Descriptor instead.
 func (*BackedUp) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackedUp) GetSeq() uint64 {
@@ -873,7 +949,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_berth_v1_backup_proto_msgTypes[8]
+	mi := &file_berth_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +961,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[8]
+	mi := &file_berth_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +974,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restore) GetSeq() uint64 {
@@ -962,17 +1038,18 @@ type Piece struct {
 	Last    bool     `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ActorState.
-	HostVersion   uint64   `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
-	WrittenUntil  uint64   `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
-	Stays         []*Stay  `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
-	SecondCopies  []uint64 `protobuf:"varint,10,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
+	HostVersion   uint64    `protobuf:"varint,7,opt,name=host_version,json=hostVersion,proto3" json:"host_version,omitempty"`
+	WrittenUntil  uint64    `protobuf:"varint,8,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
+	Stays         []*Stay   `protobuf:"bytes,9,rep,name=stays,proto3" json:"stays,omitempty"`
+	SecondCopies  []uint64  `protobuf:"varint,10,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
+	Revision      *Revision `protobuf:"bytes,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_berth_v1_backup_proto_msgTypes[9]
+	mi := &file_berth_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1061,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[9]
+	mi := &file_berth_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1074,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Piece) GetKey() string {
@@ -1070,6 +1147,13 @@ func (x *Piece) GetSecondCopies() []uint64 {
 	return nil
 }
 
+func (x *Piece) GetRevision() *Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
 type Restored struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -1082,7 +1166,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_berth_v1_backup_proto_msgTypes[10]
+	mi := &file_berth_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1178,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[10]
+	mi := &file_berth_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1191,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restored) GetSeq() uint64 {
@@ -1144,7 +1228,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_berth_v1_backup_proto_msgTypes[11]
+	mi := &file_berth_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1240,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[11]
+	mi := &file_berth_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1253,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -1221,14 +1305,17 @@ type Restoration struct {
 	// Of restored state: the losses that came before. Until their release, other backups of the actor are kept.
 	LostLives []uint32 `protobuf:"varint,45,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
 	// A host has been told that an operator accepts the state.
-	Accepted      bool `protobuf:"varint,46,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted bool `protobuf:"varint,46,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// The revisions that go with written_until and changed_at, if they are known. They count for more than those times.
+	Revision      *Revision `protobuf:"bytes,47,opt,name=revision,proto3" json:"revision,omitempty"`
+	ChangedIn     *Revision `protobuf:"bytes,48,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_berth_v1_backup_proto_msgTypes[12]
+	mi := &file_berth_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1327,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[12]
+	mi := &file_berth_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1340,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restoration) GetToken() uint64 {
@@ -1319,6 +1406,20 @@ func (x *Restoration) GetAccepted() bool {
 	return false
 }
 
+func (x *Restoration) GetRevision() *Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *Restoration) GetChangedIn() *Revision {
+	if x != nil {
+		return x.ChangedIn
+	}
+	return nil
+}
+
 // Hold asks a leader to have the datacenters decide on a hold, or on a release.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1338,7 +1439,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_berth_v1_backup_proto_msgTypes[13]
+	mi := &file_berth_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1451,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[13]
+	mi := &file_berth_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1464,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetSeq() uint64 {
@@ -1422,7 +1523,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_berth_v1_backup_proto_msgTypes[14]
+	mi := &file_berth_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1535,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_backup_proto_msgTypes[14]
+	mi := &file_berth_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1548,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_berth_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Held) GetSeq() uint64 {
@@ -1505,7 +1606,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04home\x18\x04 \x01(\tR\x04home\x12$\n" +
-	"\x05stays\x18\x05 \x03(\v2\x0e.berth.v1.StayR\x05stays\"\xf0\x02\n" +
+	"\x05stays\x18\x05 \x03(\v2\x0e.berth.v1.StayR\x05stays\"\xa0\x03\n" +
 	"\n" +
 	"ActorState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -1515,12 +1616,19 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05awake\x18\x05 \x01(\bR\x05awake\x12#\n" +
 	"\rwritten_until\x18\x06 \x01(\x04R\fwrittenUntil\x12$\n" +
 	"\x05stays\x18\a \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
-	"\rsecond_copies\x18\b \x03(\x04R\fsecondCopies\x12\x13\n" +
+	"\rsecond_copies\x18\b \x03(\x04R\fsecondCopies\x12.\n" +
+	"\brevision\x18\t \x01(\v2\x12.berth.v1.RevisionR\brevision\x12\x13\n" +
 	"\x04part\x18\x82\x01 \x01(\rR\x04part\x12\x13\n" +
 	"\x04more\x18\x83\x01 \x01(\bR\x04more\x12\"\n" +
 	"\fpart_offsets\x18\x84\x01 \x03(\x04R\vpartOffsets\x12\x1e\n" +
 	"\n" +
-	"part_bytes\x18\x85\x01 \x01(\x04R\tpartBytes\"\xbd\x02\n" +
+	"part_bytes\x18\x85\x01 \x01(\x04R\tpartBytes\"V\n" +
+	"\bRevision\x12\x18\n" +
+	"\aarrival\x18\x01 \x01(\x04R\aarrival\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xbd\x02\n" +
 	"\x06Backup\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1e\n" +
 	"\n" +
@@ -1565,7 +1673,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x04 \x01(\v2\x16.berth.v1.BackupHeaderR\x06backup\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12'\n" +
 	"\x06pieces\x18\x06 \x03(\v2\x0f.berth.v1.PieceR\x06pieces\x12\x1c\n" +
-	"\toverwrite\x18\x14 \x01(\bR\toverwrite\"\xa9\x02\n" +
+	"\toverwrite\x18\x14 \x01(\bR\toverwrite\"\xd9\x02\n" +
 	"\x05Piece\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -1577,16 +1685,17 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\rwritten_until\x18\b \x01(\x04R\fwrittenUntil\x12$\n" +
 	"\x05stays\x18\t \x03(\v2\x0e.berth.v1.StayR\x05stays\x12#\n" +
 	"\rsecond_copies\x18\n" +
-	" \x03(\x04R\fsecondCopies\"r\n" +
+	" \x03(\x04R\fsecondCopies\x12.\n" +
+	"\brevision\x18\v \x01(\v2\x12.berth.v1.RevisionR\brevision\"r\n" +
 	"\bRestored\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12-\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\"\x9e\x02\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x11.berth.v1.VerdictR\bverdicts\"\xad\x02\n" +
 	"\aVerdict\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.berth.v1.Verdict.KindR\x04kind\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\x91\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa0\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\r\n" +
@@ -1597,7 +1706,8 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06INTACT\x10\x05\x12\t\n" +
 	"\x05NEWER\x10\x06\x12\r\n" +
 	"\tDESTROYED\x10\a\x12\x11\n" +
-	"\rWRITTEN_SINCE\x10\b\"\x87\x02\n" +
+	"\rWRITTEN_SINCE\x10\b\x12\r\n" +
+	"\tUNORDERED\x10\t\"\xea\x02\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1609,7 +1719,10 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x06afresh\x18, \x01(\bR\x06afresh\x12\x1d\n" +
 	"\n" +
 	"lost_lives\x18- \x03(\rR\tlostLives\x12\x1a\n" +
-	"\baccepted\x18. \x01(\bR\baccepted\"\x9d\x01\n" +
+	"\baccepted\x18. \x01(\bR\baccepted\x12.\n" +
+	"\brevision\x18/ \x01(\v2\x12.berth.v1.RevisionR\brevision\x121\n" +
+	"\n" +
+	"changed_in\x180 \x01(\v2\x12.berth.v1.RevisionR\tchangedIn\"\x9d\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +
@@ -1636,7 +1749,7 @@ func file_berth_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_berth_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_berth_v1_backup_proto_goTypes = []any{
 	(Verdict_Kind)(0),     // 0: berth.v1.Verdict.Kind
 	(*BackupHeader)(nil),  // 1: berth.v1.BackupHeader
@@ -1644,49 +1757,54 @@ var file_berth_v1_backup_proto_goTypes = []any{
 	(*Omission)(nil),      // 3: berth.v1.Omission
 	(*Location)(nil),      // 4: berth.v1.Location
 	(*ActorState)(nil),    // 5: berth.v1.ActorState
-	(*Backup)(nil),        // 6: berth.v1.Backup
-	(*EarlierBundle)(nil), // 7: berth.v1.EarlierBundle
-	(*BackedUp)(nil),      // 8: berth.v1.BackedUp
-	(*Restore)(nil),       // 9: berth.v1.Restore
-	(*Piece)(nil),         // 10: berth.v1.Piece
-	(*Restored)(nil),      // 11: berth.v1.Restored
-	(*Verdict)(nil),       // 12: berth.v1.Verdict
-	(*Restoration)(nil),   // 13: berth.v1.Restoration
-	(*Hold)(nil),          // 14: berth.v1.Hold
-	(*Held)(nil),          // 15: berth.v1.Held
-	(*Stay)(nil),          // 16: berth.v1.Stay
-	(*Entry)(nil),         // 17: berth.v1.Entry
-	(*Error)(nil),         // 18: berth.v1.Error
-	(*SkippedBeats)(nil),  // 19: berth.v1.SkippedBeats
-	(*Binding)(nil),       // 20: berth.v1.Binding
+	(*Revision)(nil),      // 6: berth.v1.Revision
+	(*Backup)(nil),        // 7: berth.v1.Backup
+	(*EarlierBundle)(nil), // 8: berth.v1.EarlierBundle
+	(*BackedUp)(nil),      // 9: berth.v1.BackedUp
+	(*Restore)(nil),       // 10: berth.v1.Restore
+	(*Piece)(nil),         // 11: berth.v1.Piece
+	(*Restored)(nil),      // 12: berth.v1.Restored
+	(*Verdict)(nil),       // 13: berth.v1.Verdict
+	(*Restoration)(nil),   // 14: berth.v1.Restoration
+	(*Hold)(nil),          // 15: berth.v1.Hold
+	(*Held)(nil),          // 16: berth.v1.Held
+	(*Stay)(nil),          // 17: berth.v1.Stay
+	(*Entry)(nil),         // 18: berth.v1.Entry
+	(*Error)(nil),         // 19: berth.v1.Error
+	(*SkippedBeats)(nil),  // 20: berth.v1.SkippedBeats
+	(*Binding)(nil),       // 21: berth.v1.Binding
 }
 var file_berth_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: berth.v1.Bundle.actors:type_name -> berth.v1.ActorState
 	3,  // 1: berth.v1.Bundle.omitted:type_name -> berth.v1.Omission
 	4,  // 2: berth.v1.Bundle.elsewhere:type_name -> berth.v1.Location
-	16, // 3: berth.v1.Location.stays:type_name -> berth.v1.Stay
-	17, // 4: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
-	16, // 5: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
-	4,  // 6: berth.v1.Backup.wanted:type_name -> berth.v1.Location
-	7,  // 7: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
-	18, // 8: berth.v1.BackedUp.error:type_name -> berth.v1.Error
-	19, // 9: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
-	1,  // 10: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
-	10, // 11: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
-	17, // 12: berth.v1.Piece.entries:type_name -> berth.v1.Entry
-	16, // 13: berth.v1.Piece.stays:type_name -> berth.v1.Stay
-	18, // 14: berth.v1.Restored.error:type_name -> berth.v1.Error
-	12, // 15: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
-	0,  // 16: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
-	18, // 17: berth.v1.Verdict.error:type_name -> berth.v1.Error
-	20, // 18: berth.v1.Hold.decided:type_name -> berth.v1.Binding
-	18, // 19: berth.v1.Held.error:type_name -> berth.v1.Error
-	20, // 20: berth.v1.Held.decided:type_name -> berth.v1.Binding
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 3: berth.v1.Location.stays:type_name -> berth.v1.Stay
+	18, // 4: berth.v1.ActorState.entries:type_name -> berth.v1.Entry
+	17, // 5: berth.v1.ActorState.stays:type_name -> berth.v1.Stay
+	6,  // 6: berth.v1.ActorState.revision:type_name -> berth.v1.Revision
+	4,  // 7: berth.v1.Backup.wanted:type_name -> berth.v1.Location
+	8,  // 8: berth.v1.Backup.earlier:type_name -> berth.v1.EarlierBundle
+	19, // 9: berth.v1.BackedUp.error:type_name -> berth.v1.Error
+	20, // 10: berth.v1.BackedUp.skipped:type_name -> berth.v1.SkippedBeats
+	1,  // 11: berth.v1.Restore.backup:type_name -> berth.v1.BackupHeader
+	11, // 12: berth.v1.Restore.pieces:type_name -> berth.v1.Piece
+	18, // 13: berth.v1.Piece.entries:type_name -> berth.v1.Entry
+	17, // 14: berth.v1.Piece.stays:type_name -> berth.v1.Stay
+	6,  // 15: berth.v1.Piece.revision:type_name -> berth.v1.Revision
+	19, // 16: berth.v1.Restored.error:type_name -> berth.v1.Error
+	13, // 17: berth.v1.Restored.verdicts:type_name -> berth.v1.Verdict
+	0,  // 18: berth.v1.Verdict.kind:type_name -> berth.v1.Verdict.Kind
+	19, // 19: berth.v1.Verdict.error:type_name -> berth.v1.Error
+	6,  // 20: berth.v1.Restoration.revision:type_name -> berth.v1.Revision
+	6,  // 21: berth.v1.Restoration.changed_in:type_name -> berth.v1.Revision
+	21, // 22: berth.v1.Hold.decided:type_name -> berth.v1.Binding
+	19, // 23: berth.v1.Held.error:type_name -> berth.v1.Error
+	21, // 24: berth.v1.Held.decided:type_name -> berth.v1.Binding
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_backup_proto_init() }
@@ -1704,7 +1822,7 @@ func file_berth_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_backup_proto_rawDesc), len(file_berth_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
