@@ -100,7 +100,6 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
-- [clocks-order-backups](bug-clocks-order-backups.md): A clock that is wrong can have a backup replace newer state
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
@@ -144,6 +143,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [client-error-races](bug-client-error-races.md): The Go client changed an error while its caller read it
 - [client-loses-its-nodes](bug-client-loses-its-nodes.md): The TypeScript client lost its nodes
 - [client-reuses-buffer](bug-client-reuses-buffer.md): The TypeScript client sent other bytes than it was given
+- [clocks-order-backups](bug-clocks-order-backups.md): A clock that was wrong could have a backup replace newer state
 - [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets kept memory that was not counted
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled

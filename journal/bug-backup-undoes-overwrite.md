@@ -13,6 +13,6 @@ A plain restore of the file with the bad write did the same with no loss at all.
 
 **Cost.** To undo an overwrite takes another.
 
-**Limits.** That time is the node's. A backup's was the operator's, which is fixed, but [the nodes' clocks still order them](bug-clocks-order-backups.md).
+**Limits.** That time is the node's, and a backup's was the operator's. [Revisions now order them](bug-clocks-order-backups.md), with no clock.
 
 **Attacked.** A tester of backups followed an overwrite with a move, empty disks, a salvage, and disks that went back to before it and to after it, on separate processes. The discarded state never came back, in either order of the files.

@@ -1,20 +1,32 @@
-# A clock that is wrong can have a backup replace newer state
+# A clock that was wrong could have a backup replace newer state
 
-It is fixed for the operator's clock, and **open** for the nodes'. A tester of the operator's tools suspected it, and a test of the shard confirmed it.
+A tester of the operator's tools suspected it, and a test of the shard confirmed it.
 
-**How it shows.** A restore replaces state that an actor has not changed since a loss or a restore, if the file is newer. It compares the file's date with that of the disks, of an overwrite, or of another file.
-If the file was dated by a clock that was ahead, it replaces newer state, or undoes an overwrite. If that clock was behind, the restore prints `newer:` and leaves the actor without the file's writes.
+**How it showed.** A restore replaces state that an actor has not changed since a loss or a restore, if the file is newer. It compared the file's date with that of the disks, of an overwrite, or of another file.
+If the file was dated by a clock that was ahead, it replaced newer state, or undid an overwrite. If that clock was behind, the restore printed `newer:` and left the actor without the file's writes.
 
 **The cause.** Those dates are on different wall clocks. The file's was on that of whatever machine ran `berth backup`.
 
-**The fix, in part.** The command dates a file by the moment at which the first leader to answer proved its lead (`backup/take.go: begin`). Every actor is read after that, so the file has all that was acknowledged before.
-The operator's clock now counts only if that leader has an older build.
+**The first fix.** The command dates a file by the moment at which the first leader to answer proved its lead (`backup/take.go: begin`). That left the nodes' clocks, which may differ or be set back.
 
-**What is open.** Two nodes' clocks may differ, or one may be set back. The order is then wrong for states that are closer in time than that error.
-An order with no clock would be by the binding's version, and then by the home's beat. Files, notes, losses, overwrites and salvage would all have to carry that, and still be compared with those that have only a time. It has not been built.
+**The fix.** States are ordered by their *revisions* (`home/revision.go`). A revision is the generation in the actor's binding, and then the generation and number of its last Save.
+Homes kept all three already, and they rise through moves, adoptions and losses of data. Each actor in a backup or a salvaged file has one, and so has the note of state that a loss has left or a restore has given.
+An overwrite takes one above every earlier Save and below the next.
 
-**Tests.** `TestTheOperatorsClockOrdersNoBackup` in `internal/shard`, with a mutant, and `TestABackupIsDatedByTheClustersClock` in `internal/cli`. `TestTheNodesClocksOrderNoBackup` is expected to fail.
+Generations can be out of order in one case that a home can see: an operator has vouched for old disks, which had forgotten higher ones. If the lower of two was given on a vouch, the dates must agree with them.
+Otherwise the verdict is `UNORDERED`: nothing changes, and the command names the actor and exits with an error.
 
-**Cost.** An optional field in `BackedUp`. The file's format is the same.
+**Options that lost.** Dates that never go back: a shard on old disks, or one that adopts an actor, does not know the dates that were lost. The shard's beat: a deposed leader goes on raising it in its own log, with no write of the actor.
 
-**Until then.** Keep the nodes' clocks in step. If one has been wrong, take a backup before you restore: `--overwrite` can then choose either state.
+**Tests.** `TestTheNodesClocksOrderNoBackup` and those in `revision_test.go`, in `internal/shard`, with six mutants. `TestTheOperatorsClockOrdersNoBackup` and `TestABackupIsDatedByTheClustersClock` are for the first fix.
+Seven earlier tests of the order now run twice, the second time with files that have no revisions, or the order by dates would go untested.
+The simulator dates its files by a node's clock, where it used the true time, and requires that no restore replaces a write that was made after its backup had ended.
+Of 1,200 seeds with restores and wrong clocks, 8 break that if dates decide, and none if revisions do.
+
+**Cost.** About 10 bytes for each actor in a file, and two more reads to back it up. The new fields are optional, so no version changes. An older command counts `UNORDERED` as a failure, with no reason.
+
+**Limits.**
+
+- If a file or a note is from an older build, or an older command restores the file, only the dates can be compared. So it is for a salvaged disk that may lack the record of the last Save. Take new backups after an upgrade.
+- The time that a hook is given is still a node's, and so is the time for which a backup [follows actors that have left](moves-between-backups.md).
+- If a shard [goes on from old disks with no rejoin](bug-unwitnessed-rollback.md), it may give a generation twice. Of two states that each have writes which the other lacks, a restore may then prefer the earlier. The dates preferred the later.

@@ -13,7 +13,7 @@ A second reader checked that. With a hook the checker is as strict as before. Wi
 
 **Cost.** A new field in a backup's actors; older files are still read. If disks go back to restored state and no newer backup comes, the hook has `StateAsOf` but no `BackupTime`.
 
-**Limit.** Backups are [ordered by the nodes' clocks](bug-clocks-order-backups.md).
+**Limit.** Backups were [ordered by the nodes' clocks](bug-clocks-order-backups.md), which has been fixed since.
 
 **Found in review.** Since a restore can replace restored state, two of the simulator's seeds ended with an actor whose restore had been interrupted, and which stays held until that is run again.
 The simulator's operator now does that before it requires progress. The refusal used to advise a release, which does not end that hold, and now says to run the restore again.

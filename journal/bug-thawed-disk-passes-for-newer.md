@@ -18,4 +18,4 @@ The notes of an overwrite and of a late loss were dated in the same way.
 
 **Cost.** One more local commit for each shard of a backup, and for each page of a move. The four transcripts that have a move show that, and differ in nothing else. No format changes.
 
-**Limits.** A file has one date, that of its beginning. A disk from while the backup ran counts as newer, even for an actor that was read later. The dates are still [on the nodes' clocks](bug-clocks-order-backups.md).
+**Limits.** A file has one date, that of its beginning. A disk from while the backup ran counts as newer, even for an actor that was read later. The dates are on the nodes' clocks. Both limits now hold only for files and notes that have no [revision](bug-clocks-order-backups.md).

@@ -223,6 +223,7 @@ func (h *Home) fill(c *change) {
 	in.pages++
 	note := in.partial
 	if r.Last {
+		h.countSave() // or a host that loads this state would be no witness of its loss
 		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.offered.time, Revision: in.offered.revision, AsOf: in.asOf, Accepted: true}
 		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
 			h.stampWrite()
@@ -248,7 +249,6 @@ func (h *Home) fill(c *change) {
 		return
 	}
 	h.t.Note("restored an actor")
-	h.countSave() // or a host that loads this state would be no witness of its loss
 	h.saveAlarm(b, in.due)
 	if _, last := h.placement(b); last.hostVersion < r.HostVersion {
 		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)

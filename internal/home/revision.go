@@ -38,9 +38,8 @@ func revisionOf(b *wire.Binding, last saveNumber) *wire.Revision {
 }
 
 // overwriteRevision is above that of every state that a stopped actor has had, and below that of its next Save.
-// The beat tells apart two overwrites between which it has not run.
+// It follows countSave, so the beat tells apart two overwrites between which the actor has not run.
 func (h *Home) overwriteRevision(b *wire.Binding) *wire.Revision {
-	h.countSave()
 	_, last := h.placement(b)
 	return revisionOf(b, saveNumber{last.generation, overwriteSeq + h.t.Progress.Seats[h.t.DC()].Beat})
 }

@@ -28,6 +28,10 @@ func (s *backupStage) backUpAt(operatorsTime uint64) homeBackup {
 
 func TestTheOperatorsClockOrdersNoBackup(t *testing.T) {
 	t.Parallel()
+	inBothFormats(t, testTheOperatorsClockOrdersNoBackup)
+}
+
+func testTheOperatorsClockOrdersNoBackup(t *testing.T, format fileFormat) {
 	const hourAhead = uint64(time.Hour / time.Millisecond)
 	for name, story := range map[string]func(*backupStage) (file homeBackup, newest byte){
 		"it is ahead, and an overwrite follows": func(s *backupStage) (homeBackup, byte) {
@@ -57,7 +61,7 @@ func TestTheOperatorsClockOrdersNoBackup(t *testing.T) {
 			s.onRing = func(*host, *wire.Ring) {}
 			s.run(time.Second)
 			file, newest := story(s)
-			if got := s.homeRestore(file, 2, 2*savedPages); s.homeFill() != newest {
+			if got := s.homeRestore(format(file), 2, 2*savedPages); s.homeFill() != newest {
 				t.Fatalf("wrong state: the restore gets %v, and the actor wakes with write %d, not %d", got, s.homeFill(), newest)
 			}
 		})

@@ -151,6 +151,10 @@ func TestAHostWitnessesRestoredStateThatItHasOnlyLoaded(t *testing.T) {
 
 // The operator discards a bad write, of which a backup was taken first. The actor has written nothing since.
 func TestAnEarlierBackupDoesNotUndoAnOverwrite(t *testing.T) {
+	inBothFormats(t, testAnEarlierBackupDoesNotUndoAnOverwrite)
+}
+
+func testAnEarlierBackupDoesNotUndoAnOverwrite(t *testing.T, format fileFormat) {
 	for name, wiped := range map[string]bool{"no loss": false, "empty disks": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)
@@ -166,9 +170,9 @@ func TestAnEarlierBackupDoesNotUndoAnOverwrite(t *testing.T) {
 			if wiped {
 				later := s.homeBackUp()
 				s.wipe()
-				s.homeRestore(later, 2, 2*savedPages)
+				s.homeRestore(format(later), 2, 2*savedPages)
 			}
-			if got := s.homeRestore(bad, 3, 2*savedPages); s.homeFill() != 1 {
+			if got := s.homeRestore(format(bad), 3, 2*savedPages); s.homeFill() != 1 {
 				t.Fatalf("the discarded state is back: the restore gets %v", got)
 			}
 			if mark := markOf(s.call(0).woken.Entries); mark != good.header.Taken {

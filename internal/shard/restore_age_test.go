@@ -38,6 +38,10 @@ func (s *backupStage) homeFill() byte {
 // A restore "replaces older state that disks have left only if the backup is newer than all of that".
 // The operator restores two files, newest first. The first is interrupted, and is run again after the second.
 func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
+	inBothFormats(t, testAnOlderBackupNeverReplacesWhatTheDisksLeft)
+}
+
+func testAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T, format fileFormat) {
 	for name, interrupted := range map[string]bool{"the newest file first": false, "the newest file interrupted": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newBackupStage(t)
@@ -53,20 +57,20 @@ func TestAnOlderBackupNeverReplacesWhatTheDisksLeft(t *testing.T) {
 			newest := s.homeBackUp() // has 3s
 			s.putBack(disks)
 
-			if got := s.homeRestore(oldest, 1, 2*savedPages); got != wire.Verdict_NEWER {
+			if got := s.homeRestore(format(oldest), 1, 2*savedPages); got != wire.Verdict_NEWER {
 				t.Fatalf("the oldest file alone gets %v", got)
 			}
 			if interrupted {
-				s.homeRestore(newest, 2, savedPages-1)
+				s.homeRestore(format(newest), 2, savedPages-1)
 				s.run(wire.MaxTimeout)
 			} else {
-				s.homeRestore(newest, 2, 2*savedPages)
+				s.homeRestore(format(newest), 2, 2*savedPages)
 			}
-			second := s.homeRestore(oldest, 3, 2*savedPages)
+			second := s.homeRestore(format(oldest), 3, 2*savedPages)
 			if second == wire.Verdict_RESTORED {
 				t.Fatal("the oldest file has replaced newer state, and the actor may now serve it")
 			}
-			again := s.homeRestore(newest, 4, 2*savedPages)
+			again := s.homeRestore(format(newest), 4, 2*savedPages)
 			if fill := s.homeFill(); fill != 3 {
 				t.Fatalf("the actor wakes with write %d, though its disks had write 2 and a backup has write 3: the oldest file got %v, and the newest then %v",
 					fill, second, again)
@@ -113,6 +117,10 @@ func TestANewerBackupReplacesRestoredStateThatDisksWentBackTo(t *testing.T) {
 
 // The backup has a write that the first loss took. Only an actor that has written between the losses has newer state.
 func TestASecondLossMakesNoSleepersStateNewer(t *testing.T) {
+	inBothFormats(t, testASecondLossMakesNoSleepersStateNewer)
+}
+
+func testASecondLossMakesNoSleepersStateNewer(t *testing.T, format fileFormat) {
 	for name, writes := range map[string]bool{"it sleeps": false, "it writes in between": true} {
 		t.Run(name, func(t *testing.T) {
 			var file homeBackup
@@ -128,8 +136,8 @@ func TestASecondLossMakesNoSleepersStateNewer(t *testing.T) {
 				t.Fatalf("%d losses", losses)
 			}
 			left := s.homeBackUp() // of what the losses have left, which must not pass for newer either
-			s.homeRestore(file, 1, 2*savedPages)
-			s.homeRestore(left, 2, 2*savedPages)
+			s.homeRestore(format(file), 1, 2*savedPages)
+			s.homeRestore(format(left), 2, 2*savedPages)
 			if fill := s.homeFill(); fill != want {
 				t.Fatalf("wrong state: the actor wakes with write %d, and the newest is %d", fill, want)
 			}
@@ -139,6 +147,10 @@ func TestASecondLossMakesNoSleepersStateNewer(t *testing.T) {
 
 func TestNoNumberOfLossesMakesASleepersStateNewer(t *testing.T) {
 	t.Parallel()
+	inBothFormats(t, testNoNumberOfLossesMakesASleepersStateNewer)
+}
+
+func testNoNumberOfLossesMakesASleepersStateNewer(t *testing.T, format fileFormat) {
 	const losses = 20
 	s := newBackupStage(t)
 	s.onRing = func(*host, *wire.Ring) {}
@@ -160,7 +172,7 @@ func TestNoNumberOfLossesMakesASleepersStateNewer(t *testing.T) {
 	if all := s.leaders[0].Losses().Losses; all[len(all)-1].Number != losses {
 		t.Fatalf("%d losses", all[len(all)-1].Number)
 	}
-	if got := s.homeRestore(file, 1, 2*savedPages); s.homeFill() != 2 {
+	if got := s.homeRestore(format(file), 1, 2*savedPages); s.homeFill() != 2 {
 		t.Fatalf("wrong state: the actor wakes without the write that the backup has, and the restore gets %v", got)
 	}
 }

@@ -11,6 +11,23 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
+// fileFormat turns a backup into the file that some build would have written.
+type fileFormat func(homeBackup) homeBackup
+
+// inBothFormats runs a test with files that have revisions, and with an older build's, which only their times can order.
+func inBothFormats(t *testing.T, test func(*testing.T, fileFormat)) {
+	t.Run("with revisions", func(t *testing.T) { test(t, func(file homeBackup) homeBackup { return file }) })
+	t.Run("with only times", func(t *testing.T) {
+		test(t, func(file homeBackup) homeBackup {
+			file.bundle = file.bundle.CloneVT()
+			for _, a := range file.bundle.Actors {
+				a.Revision = nil
+			}
+			return file
+		})
+	})
+}
+
 // newClockStage is for stories in which the nodes' clocks go back, so that all times are in the wrong order.
 func newClockStage(t *testing.T) *backupStage {
 	s := &backupStage{stage: newStage(t, 3), T: t}
@@ -135,8 +152,10 @@ func TestAnOverwriteStandsThoughTheClocksWentBack(t *testing.T) {
 	second := s.fileThenSetBack()
 	s.overwrite(first, 1, 2*savedPages)
 	s.wantRestore(second, wire.Verdict_RESTORED_BEFORE)
+	s.wallError += 10 * time.Hour
+	s.overwrite(first, 2, 2*savedPages)
 	between := s.fileThenSetBack()
-	s.overwrite(second, 2, 2*savedPages) // the actor has not run since the last
+	s.overwrite(second, 3, 2*savedPages) // the actor has not run since the last
 	s.wantRestore(between, wire.Verdict_RESTORED_BEFORE)
 	s.wantFill(2)
 }

@@ -40,6 +40,10 @@ func nextSave(h *host, with byte) *wire.Save {
 // The successor's disks are lost, and only a backup has what it acknowledged.
 func TestAThawedLeadersDiskIsOlderThanABackupOfItsSuccessor(t *testing.T) {
 	t.Parallel()
+	inBothFormats(t, testAThawedLeadersDiskIsOlderThanABackupOfItsSuccessor)
+}
+
+func testAThawedLeadersDiskIsOlderThanABackupOfItsSuccessor(t *testing.T, format fileFormat) {
 	for name, c := range map[string]struct{ saveWaits, salvaged bool }{
 		"the shard goes on from it": {},
 		"a Save waited for it":      {saveWaits: true},
@@ -63,11 +67,11 @@ func TestAThawedLeadersDiskIsOlderThanABackupOfItsSuccessor(t *testing.T) {
 				s.leadOn(t, dcA, stale.data, true)
 				salvaged := s.salvage(dcA)
 				s.wipe()
-				s.homeRestore(salvaged, 1, 2*savedPages)
+				s.homeRestore(format(salvaged), 1, 2*savedPages)
 			} else {
 				s.putBack(stale)
 			}
-			if got := s.homeRestore(file, 2, 2*savedPages); s.homeFill() != 3 {
+			if got := s.homeRestore(format(file), 2, 2*savedPages); s.homeFill() != 3 {
 				t.Fatalf("lost write: the restore gets %v, and the actor wakes with write %d", got, s.homeFill())
 			}
 		})
@@ -77,6 +81,10 @@ func TestAThawedLeadersDiskIsOlderThanABackupOfItsSuccessor(t *testing.T) {
 // The write is dated by a proof of leadership from before it. It may come at any moment while the backup's own proof commits.
 func TestABackupNeverReplacesAWriteThatItLacks(t *testing.T) {
 	t.Parallel()
+	inBothFormats(t, testABackupNeverReplacesAWriteThatItLacks)
+}
+
+func testABackupNeverReplacesAWriteThatItLacks(t *testing.T, format fileFormat) {
 	lacked := false
 	for lag := time.Duration(0); lag <= 12*tick; lag += tick {
 		s := newBackupStage(t)
@@ -91,7 +99,7 @@ func TestABackupNeverReplacesAWriteThatItLacks(t *testing.T) {
 		lacked = lacked || entryOf(file.bundle.Actors[0].Entries, "u0")[0] != 2
 		s.commitDelay = 0
 		s.putBack(s.copyDisk(dcA))
-		if got := s.homeRestore(file, 1, 2*savedPages); s.homeFill() != 2 {
+		if got := s.homeRestore(format(file), 1, 2*savedPages); s.homeFill() != 2 {
 			t.Fatalf("lost write: with the Save %v after the backup's request, the restore gets %v", lag, got)
 		}
 	}

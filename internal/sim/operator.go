@@ -23,8 +23,8 @@ const aRound = 100 * 365 * 24 * time.Hour
 // operator is a reckless one: it restores any backup anywhere at any time, many at once, and walks away from some.
 // It holds and releases at random. backups.go has the checks.
 type operator struct {
-	files     [][]byte
-	lastTaken uint64
+	files [][]byte
+	taken map[uint64]bool
 
 	counts   map[backedUp]uint32
 	restored map[string]bool // by ID
@@ -79,7 +79,7 @@ func (w *world) noteAccepted(m *wire.State) {
 func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
 
 func (w *world) hireOperator() {
-	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}}
+	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}, taken: map[uint64]bool{}}
 	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
 	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
 	p := &w.plan
@@ -151,11 +151,11 @@ func (o *admin) takes(m wire.Message) bool {
 }
 
 func (w *world) backUp(dc *datacenter) {
-	taken := wire.Millis(genesis.Add(w.now))
-	if taken == w.operator.lastTaken { // the checks tell backups apart by their times
+	taken := wire.Millis(dc.nodes[0].wall())
+	if w.operator.taken[taken] { // the checks tell backups apart by their times
 		return
 	}
-	w.operator.lastTaken = taken
+	w.operator.taken[taken] = true
 	var file bytes.Buffer
 	taker, inspect := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.expectBackup(dc)
 	var step func(m *wire.Backup, tries int)
