@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,6 +153,8 @@ func TestAnOverwriteStandsThoughTheClocksWentBack(t *testing.T) {
 	second := s.fileThenSetBack()
 	s.overwrite(first, 1, 2*savedPages)
 	s.wantRestore(second, wire.Verdict_RESTORED_BEFORE)
+	state := first.bundle.Actors[0] // its alarm would wake the actor
+	state.Entries = slices.DeleteFunc(state.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey })
 	s.wallError += 10 * time.Hour
 	s.overwrite(first, 2, 2*savedPages)
 	between := s.fileThenSetBack()
