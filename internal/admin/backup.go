@@ -29,9 +29,13 @@ func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *
 		err := wire.Errorf(wire.CodeUnknownHome, "its home, %s, cannot be reached; if that is lost, declare it so", m.Datacenter)
 		return &wire.Restored{Verdicts: slices.Repeat([]*wire.Verdict{{Error: err}}, len(m.Pieces))}, nil
 	}
-	return relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
+	restored, err := relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
 		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces, Overwrite: m.Overwrite}
 	})
+	if err.GetCode() == wire.CodeUnavailable {
+		err.Maybe = true // the question may have arrived, and only its answer been lost
+	}
+	return restored, err
 }
 
 type refusable interface {

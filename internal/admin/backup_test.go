@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"testing"
 
 	"berth.dev/berth/internal/cluster"
@@ -78,5 +79,15 @@ func TestAReleaseWaitsForASurvivorThatIsAboutToServe(t *testing.T) {
 	a = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: leaders, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
 	if err := a.Hold(t.Context(), false, false, "b"); err != nil || !decided.Releases([]uint32{0, 1}) {
 		t.Fatalf("the release gets %v, and releases %v", err, decided)
+	}
+}
+
+func TestAnUnansweredPartOfARestoreMayHaveTakenEffect(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	silentLeader := func(wire.Frame) bool { cancel(); return true }
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}}}
+	a := New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: silentLeader, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
+	if _, err := a.Restore(ctx, &wire.Restore{Datacenter: "a"}); !err.GetMaybe() {
+		t.Errorf("it is said to have had no effect: %v", err)
 	}
 }

@@ -51,6 +51,20 @@ test("a call is repeated to one actor, under one idempotency key", async () => {
   equal(keys.size, 1);
 });
 
+/** What a browser gives a page for a response that has no body, or that ended within its headers. */
+const bodiless = (init: ResponseInit) =>
+  Object.defineProperty(new Response(null, init), "url", { value: "http://node/v1" });
+
+test("an answer that ended within its headers is no answer", async () => {
+  for (const init of [{ status: 200 }, { status: 200, headers: { "Content-Length": "" } }, { status: 409 }]) {
+    const { handle, asked, keys } = scripted(found("a"), bodiless(init), Response.json(1));
+    equal(await handle.call.add(), 1);
+    deepEqual([asked, keys.size], [["PUT", "POST a", "POST a"], 1]);
+  }
+  const { handle } = scripted(found("a"), bodiless({ headers: { "Content-Length": "0" } }));
+  equal(await handle.call.add(), undefined);
+});
+
 test("a call in doubt never reaches the key's next actor", async () => {
   for (const doubt of [lost(), problem("timeout", "maybe"), new Response("Bad Gateway", { status: 502 })]) {
     const { handle, asked } = scripted(found("a"), doubt, problem("stale_actor"), found("b"), Response.json(1));

@@ -4,7 +4,7 @@ import type { Errand, Pursuer } from "../retry/pursue.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import { keyScope, SCOPE_CHANGED } from "../token.js";
 import { readParts } from "./events.js";
-import type { Answer } from "./http.js";
+import { type Answer, needWhole } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
 import { Socket, type SocketOptions } from "./socket.js";
 import type { Operation, Outcome, Transport } from "./transport.js";
@@ -353,10 +353,11 @@ const replyInfo = ({ headers }: Answer): ReplyInfo => ({
   generation: Number(headers.get("Berth-Generation")),
 });
 
-const readReply = async (response: Answer): Promise<ReplyInfo & { body: Uint8Array }> => ({
-  ...replyInfo(response),
-  body: new Uint8Array(await response.arrayBuffer()),
-});
+async function readReply(response: Answer): Promise<ReplyInfo & { body: Uint8Array }> {
+  const body = new Uint8Array(await response.arrayBuffer());
+  needWhole(response, body.length);
+  return { ...replyInfo(response), body };
+}
 
 function checkIdempotencyKey(key: string): void {
   if (/^[!-~]{1,256}$/.test(key)) return;

@@ -10,8 +10,19 @@ export interface Question {
 export type Answer = Pick<Response, "ok" | "status" | "text"> & {
   readonly headers: { get(name: string): string | null };
   readonly body?: Response["body"];
+  readonly url?: string;
   arrayBuffer(): Promise<ArrayBuffer>;
 };
+
+/**
+ * Throws if an answer may have ended within its headers. Over plain HTTP a browser takes that for a whole one with no body,
+ * and for a success if even the status is missing. A node always says how long a body is, unless it streams.
+ */
+export function needWhole({ url, headers }: Answer, bodyLength: number): void {
+  if (bodyLength === 0 && url?.startsWith("http:") && headers.get("Content-Length") !== "0") {
+    throw new Error("the answer was cut short");
+  }
+}
 
 export interface Exchange {
   /** Its failure has the system's error as its cause, as fetch's does. */

@@ -1,7 +1,7 @@
 import { BerthError } from "../errors.js";
 import type { Tokens } from "../token.js";
 import { activeTrace } from "../tracing.js";
-import { type Answer, type Exchange, type Http, overFetch, overNode } from "./http.js";
+import { type Answer, type Exchange, type Http, needWhole, overFetch, overNode } from "./http.js";
 import type { NodeList } from "./node-list.js";
 
 /** A node that is silent for this long may be frozen, so the next is asked as well. */
@@ -194,6 +194,7 @@ export class Nodes {
         return await read(response);
       }
       const text = await response.text();
+      needWhole(response, text.length);
       const refusal = problem(text, `HTTP status ${response.status}`, response.status, attempt.streams);
       if (refusal.code === "confirm_actor") throw Object.assign(refusal, { tombstone: JSON.parse(text).tombstone });
       if (refusal.code !== "idempotency_key_reused") throw refusal;
