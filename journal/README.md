@@ -150,6 +150,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
+- [cut-headers-pass-for-reply](bug-cut-headers-pass-for-reply.md): In a browser, a reply that ended within its headers passed for one with no result
 - [cut-message-passes-for-whole](bug-cut-message-passes-for-whole.md): A WebSocket message that was cut short passed for a whole one
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
@@ -290,6 +291,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
+- [unanswered-restore-told-no](bug-unanswered-restore-told-no.md): A part of a restore that took effect was told "no"
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen

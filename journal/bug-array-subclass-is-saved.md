@@ -9,3 +9,6 @@
 **Tests.** "an instance of a class that extends Array is refused" and "a property whose key is a symbol is refused", in `storable.test.ts`.
 
 **Cost.** One more look at each object that is saved, which was not measured. A program that saves such a value must first copy it into plain ones.
+
+**Attacked.** On a real cluster, a reviewer tried a subclass that was nested, mapped or behind a `Proxy`, an array with a symbol, and an object that inherits from `Array.prototype`, in the state and in `c.kv`. All were refused.
+An `arguments` object is saved as a plain one, since no property that is not enumerable is looked at.

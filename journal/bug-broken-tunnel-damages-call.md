@@ -11,3 +11,5 @@ If a request ended among them and still parsed, it ran, with its idempotency key
 **Test.** `TestATunnelThatBreaksPassesOnNoMaskedBytes` in `internal/httpapi`. The mutant is `httpapi_tunnels_masked_bytes`.
 
 **Cost.** None.
+
+**Attacked.** A reviewer's proxies ended 936 connections at random bytes, in both directions, with a FIN or a reset. Each of 31,848 calls got its own body back, and the actors counted exactly that many.

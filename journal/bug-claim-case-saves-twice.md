@@ -10,3 +10,5 @@ Ignoring such a claim lost: a token with `Sub` would have lost its subject witho
 **Test.** `TestClaimsThatCanBeReadInTwoWaysAreRefused`, with the mutant `auth_reads_claims_in_any_case`. The first case now fails with `unauthenticated` and `"no"`, and saves nothing.
 
 **Cost.** Tokens that were spelt so no longer work. Berth never made any. The first check of a token reads its claims once more.
+
+**Attacked.** A reviewer sent a real node tokens whose names were repeated through escapes or with `null`, or spelt with the non-ASCII letters that Go folds to `s` and `k`. All were refused.

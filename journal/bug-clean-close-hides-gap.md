@@ -9,3 +9,5 @@
 **Test.** `TestAnActorsCloseDoesNotFollowMessagesThatWereWithheld` in `internal/httpapi`. The mutant is `httpapi_closes_cleanly_after_withholding`.
 
 **Cost.** None.
+
+**Attacked.** A reviewer's slow clients had messages withheld by an expiry or a revocation. Some then sent a new token, or a close of their own with 1000. Each that missed a message got 4401 or 4403.

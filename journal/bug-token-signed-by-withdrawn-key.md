@@ -9,3 +9,5 @@
 **Test.** `TestNoTokenIsSignedWithAWithdrawnKey`, with the mutant `token_is_signed_with_a_withdrawn_key`.
 
 **Cost.** To sign with a key that the folder does not know, give `--cluster`.
+
+**Attacked.** A reviewer got no token with a withdrawn key, whether it was the folder's or named with `--signer`, nor with a damaged file of keys. A new key signed.

@@ -1,0 +1,13 @@
+# In a browser, a reply that ended within its headers passed for one with no result
+
+**How it showed.** A review of the fix for [cut messages](bug-cut-message-passes-for-whole.md) found it, with Chromium and a real cluster. A proxy ended a call's connection at every third byte of the response, and changed none.
+In 99 of 146 places the call succeeded and returned `undefined`, though its handler had returned an object. `onReply` could get an empty ID.
+
+**Cause.** Over plain HTTP, Chromium takes the end of the connection for the end of the headers. If `Content-Length` has not come by then, the page gets a 200 with no body, and the SDK reads no bytes as `undefined`. Node.js refuses such a response.
+
+**Fix.** An empty answer from an `http:` URL counts only if it says `Content-Length: 0` (`client/http.ts: needWhole`). Any other is a lost answer, and the request is repeated under its idempotency key. That also holds for an error, which would have been a final `bad_request`.
+All 146 calls then returned their results, and each was saved once. HTTPS is left alone, since a part of a TLS record is never passed on, and a node's headers fit in one.
+
+**Test.** "an answer that ended within its headers is no answer", in `client.test.ts`.
+
+**Cost.** Behind a proxy that serves plain HTTP and drops `Content-Length: 0`, a call that returns nothing fails as `unavailable` with `"maybe"`, if it goes through `fetch`. A page that calls `fetch` without the SDK must make the same check.

@@ -1,0 +1,12 @@
+# A part of a restore that took effect was told "no"
+
+**How it showed.** A review of the fix for [half-closed streams](bug-half-closed-stream-succeeds.md) found it on separate processes. A proxy closed its side for writing 30 ms after a request of `berth restore --overwrite`, whose actor's home was in another datacenter.
+The node answered `unavailable` with `executed: "no"`, and the actor's state was overwritten.
+
+**Cause.** A node stops waiting for the home when its caller seems to have left, or after 9 s. It then gave the error for a shard that was never reached. `berth restore` repeats such a request, so only a program that uses the route itself could be misled.
+
+**Fix.** That error says `"maybe"` (`admin/backup.go: Restore`), as it does for a hold or a release. The same case then got `"maybe"`.
+
+**Test.** `TestAnUnansweredPartOfARestoreMayHaveTakenEffect`, with the mutant `admin_says_no_to_an_unanswered_restore`.
+
+**Cost.** None.
