@@ -94,7 +94,7 @@ func (h *Home) startWaking() {
 	})
 }
 
-// wakeAgain is for an actor that has come here, or a late loss that has, perhaps behind the pass or after it.
+// wakeAgain is for an actor, a late loss or news of an orphan that has come here, perhaps behind the pass or after it.
 func (h *Home) wakeAgain() {
 	if h.losses.AfreshWoken != 0 {
 		h.changeLosses(func(all *wire.Losses) { all.AfreshWoken = 0 })

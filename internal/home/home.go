@@ -439,7 +439,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		h.startStopping()
 		h.startWaking()
 	}
-	if !stays && h.dir.Owns(next) && h.untold(next) {
+	if !stays && h.awaitsWaking(h.dir.Holds(), next) {
 		h.wakeAgain()
 	}
 	h.settleArrival(next)

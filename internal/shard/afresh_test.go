@@ -116,3 +116,40 @@ func TestALaterReleaseStartsAfreshALossOfWhichItsDatacenterHasNotHeard(t *testin
 		t.Fatal("the release succeeded, and woke nobody")
 	}
 }
+
+// c was cut off when a created the actor, and hears of it from b only after it has woken all the orphans that it knew.
+func TestAnOrphanThatIsLearnedOfAfterTheReleaseIsWoken(t *testing.T) {
+	t.Parallel()
+	const key = kind + "late"
+	s, rung := newBackupStage(t), false
+	s.onRing = func(h *host, m *wire.Ring) {
+		if m.Key == key {
+			rung = true
+			return
+		}
+		h.saves++
+		s.say(h, &wire.Save{Term: h.term, Key: m.Key, Id: m.Id, Generation: m.Generation, Seq: h.saves, LastSave: h.woken.LastSave, Entries: []*wire.Entry{
+			{Key: []byte{wire.AgeKey}, Value: make([]byte, 8)}, {Key: []byte(wire.OlderKey), Deleted: true},
+		}})
+	}
+	s.cut[dcC] = true
+	s.run(prologue)
+	s.create(key, []*wire.Entry{{Key: []byte("u0"), Value: []byte{1}}})
+	s.run(time.Second)
+	s.drops = func(f wire.Frame) bool {
+		_, surveyed := f.Body.(*wire.Surveyed)
+		return surveyed && f.To.DC() == dcC
+	}
+	s.cut[dcA], s.cut[dcC] = true, false
+	s.run(prologue)
+	s.declareLost(dcC, dcA)
+	s.releaseOf(dcA, true)
+	s.run(10 * time.Second)
+	if c := s.leaders[dcC]; c.dir.Binding(key) != nil || c.Losses().AfreshWoken == 0 {
+		t.Fatal("c knows of the actor already, or has not ended its pass")
+	}
+	s.drops = nil
+	if s.run(10 * time.Second); !rung {
+		t.Fatal("lost alarm: nothing has woken the orphan")
+	}
+}
