@@ -9,3 +9,6 @@
 **Test.** `TestCommandsThatChangeTheManifestAtOnceLoseNoChange`, which failed 20 times in 20 without the lock.
 
 **Cost.** None.
+
+**Attacked.** A reviewer read every command that writes in the folder. The `berth token key` commands [had the same race](bug-withdrawn-key-comes-back.md), and now take the lock.
+`berth cert issue` changes no file that it has read, though two at once for one node could leave the key of one with the certificate of the other. That was not tried. `berth dev` locks a file in the folder, so it keeps no command waiting.

@@ -95,23 +95,21 @@ func (f keysFlag) path() string { return filepath.Join(f.Dir, provision.KeysFile
 
 // trust prints the ID of the key that it adds.
 func (f keysFlag) trust(get func() (auth.Key, error)) error {
-	keys, err := auth.ReadKeys(f.path())
-	if err != nil {
-		return err
-	}
-	key, err := get()
-	if err != nil {
-		return err
-	}
-	if err := keys.Add(key); err != nil {
-		return err
-	}
-	fmt.Println(key.ID)
-	return f.write(keys)
+	return f.change(func(keys *auth.Keys) error {
+		key, err := get()
+		if err != nil {
+			return err
+		}
+		if err := keys.Add(key); err != nil {
+			return err
+		}
+		fmt.Println(key.ID)
+		return nil
+	})
 }
 
-func (f keysFlag) write(keys *auth.Keys) error {
-	if err := provision.WriteKeys(f.Dir, keys); err != nil {
+func (f keysFlag) change(edit func(*auth.Keys) error) error {
+	if err := provision.ChangeKeys(f.Dir, edit); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Changed %s. Unless this is `berth dev`, copy that to every node.\n", f.path())
@@ -166,12 +164,5 @@ type keyWithdrawCmd struct {
 }
 
 func (c *keyWithdrawCmd) Run() error {
-	keys, err := auth.ReadKeys(c.path())
-	if err != nil {
-		return err
-	}
-	if err := keys.Withdraw(c.ID); err != nil {
-		return err
-	}
-	return c.write(keys)
+	return c.change(func(keys *auth.Keys) error { return keys.Withdraw(c.ID) })
 }

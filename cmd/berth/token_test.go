@@ -2,7 +2,9 @@ package main
 
 import (
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,4 +33,31 @@ func TestNoTokenIsSignedWithAWithdrawnKey(t *testing.T) {
 	}
 	create.Cluster = "theirs" // of whose keys the folder knows nothing
 	must(create.Run())
+}
+
+func TestKeysThatAreWithdrawnAtOnceAllGo(t *testing.T) {
+	folder := keysFlag{t.TempDir()}
+	var keys auth.Keys
+	for i := range 16 {
+		signer, err := auth.NewSigner(filepath.Join(folder.Dir, strconv.Itoa(i)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys.Keys = append(keys.Keys, signer.Key(auth.Everywhere))
+	}
+	if err := keys.Write(folder.path()); err != nil {
+		t.Fatal(err)
+	}
+	var all sync.WaitGroup
+	for _, key := range keys.Keys {
+		all.Go(func() {
+			if err := (&keyWithdrawCmd{key.ID, folder}).Run(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if left, err := auth.ReadKeys(folder.path()); err != nil || len(left.Keys) > 0 {
+		t.Errorf("withdrawn keys are still trusted: %v, %v", left, err)
+	}
 }

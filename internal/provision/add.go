@@ -92,7 +92,8 @@ func Unlist(dir, node string) error {
 	return m.Write(dir)
 }
 
-// lockFolder waits for any other command that is changing the manifest in dir. Otherwise one would write over the other's change.
+// lockFolder waits for any other command that is changing the manifest or the keys in dir.
+// Otherwise one would write over the other's change.
 func lockFolder(dir string) (unlock func(), err error) {
 	folder, err := os.Open(filepath.Clean(dir))
 	if err != nil {

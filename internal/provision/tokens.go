@@ -46,6 +46,23 @@ func WriteTokenKeys(dir string, nodes ...string) error {
 	return nil
 }
 
+// ChangeKeys edits the public keys in dir. It locks the folder, or another command could write back a key that this one withdraws.
+func ChangeKeys(dir string, edit func(*auth.Keys) error) error {
+	unlock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	keys, err := auth.ReadKeys(filepath.Join(dir, KeysFile))
+	if err != nil {
+		return err
+	}
+	if err := edit(keys); err != nil {
+		return err
+	}
+	return WriteKeys(dir, keys)
+}
+
 // WriteKeys replaces the public keys in dir, and each copy in a node's folder there.
 // A machine that is set up from such a folder must not trust a key that has been withdrawn.
 func WriteKeys(dir string, keys *auth.Keys) error {
