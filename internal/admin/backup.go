@@ -32,7 +32,8 @@ func (a *Admin) Restore(ctx context.Context, m *wire.Restore) (*wire.Restored, *
 	restored, err := relay[*wire.Restored](ctx, a, m.Datacenter, m.Shard, func(seq uint64) wire.Message {
 		return &wire.Restore{Seq: seq, Backup: m.Backup, Token: m.Token, Pieces: m.Pieces, Overwrite: m.Overwrite}
 	})
-	if err.GetCode() == wire.CodeUnavailable {
+	// A full disk may have refused only a repeat.
+	if code := err.GetCode(); code == wire.CodeUnavailable || code == wire.CodeDiskFull {
 		err.Maybe = true // the question may have arrived, and only its answer been lost
 	}
 	return restored, err

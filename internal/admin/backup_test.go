@@ -91,3 +91,19 @@ func TestAnUnansweredPartOfARestoreMayHaveTakenEffect(t *testing.T) {
 		t.Errorf("it is said to have had no effect: %v", err)
 	}
 }
+
+func TestAPartOfARestoreWhoseRepeatMeetsAFullDiskMayHaveTakenEffect(t *testing.T) {
+	var a *Admin
+	copies := 0
+	leader := func(f wire.Frame) bool {
+		if copies++; copies > 1 { // the first was written, and its answer lost
+			a.Receive(wire.Frame{Body: &wire.Restored{Seq: f.Body.(*wire.Restore).Seq, Error: new(wire.Space).Refusal()}})
+		}
+		return true
+	}
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 1)}}}
+	a = New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), Transmit: leader, View: mesh.New(c, wire.NodeAddr(0, 0), 0).View})
+	if _, err := a.Restore(t.Context(), &wire.Restore{Datacenter: "a"}); !err.GetMaybe() {
+		t.Errorf("it is said to have had no effect: %v", err)
+	}
+}
