@@ -144,3 +144,8 @@ test("a property whose key is a symbol is refused", () => {
   for (const value of [{}, []]) throws(() => checkStorable(Object.assign(value, { [Symbol()]: 1 }), "state"), /symbol/);
   checkStorable(Object.defineProperty({}, Symbol(), { value: 1 }), "state"); // as libraries mark objects
 });
+
+test("an arguments object is refused", () => {
+  const args = new Function("return arguments")(1, 2);
+  throws(() => checkStorable({ args }, "state"), /state.args is an arguments object/);
+});

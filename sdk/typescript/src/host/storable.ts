@@ -32,6 +32,7 @@ function findFlaw(value: unknown, visit: Visit | undefined, depth: number): stri
       if (flaw) return `[${i}]${flaw}`;
     }
   } else if (isPlain(value)) {
+    if (Object.prototype.toString.call(value) === "[object Arguments]") return " is an arguments object";
     for (const key in value) {
       const property = value[key];
       const flaw = property === undefined ? undefined : findFlaw(property, visit, depth + 1);
