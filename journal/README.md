@@ -150,6 +150,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [console-takes-cut-answer](bug-console-takes-cut-answer.md): The console took a cut answer for a success, or for a refusal with no effect
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [cut-headers-pass-for-reply](bug-cut-headers-pass-for-reply.md): In a browser, a reply that ended within its headers passed for one with no result
@@ -303,4 +304,5 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
+- [withdrawn-key-comes-back](bug-withdrawn-key-comes-back.md): A key that was withdrawn beside another change of the keys stayed trusted
 - [write-just-after-return](bug-write-just-after-return.md): A write just after its handler had returned was saved, in part

@@ -23,6 +23,9 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fe
   try {
     response = await fetch(url, { ...options, headers, cache: "no-store", signal: AbortSignal.timeout(timeout) });
     text = await response.text();
+    // Over plain HTTP a browser takes an answer that ended within its headers for a whole one with no body.
+    const unsure = !text && response.url.startsWith("http:");
+    if (unsure && response.headers.get("Content-Length") !== "0") throw new Error("the answer was cut short");
   } catch {
     throw new Failure("unreachable", `${location.host} does not answer`, changes);
   }
@@ -38,9 +41,8 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fe
     // A browser sends a request again by itself if its connection breaks, and a refusal speaks of one copy only.
     throw new Failure(code, detail, changes);
   }
-  throw response.status === 502
-    ? new Failure("unreachable", text.trim(), changes)
-    : new Failure("refused", text.trim());
+  // It is not a node's answer, and a proxy may have passed the request on.
+  throw new Failure(response.status === 502 ? "unreachable" : "refused", text.trim(), changes);
 }
 
 export const json = async (response) => parse((await response).text);
