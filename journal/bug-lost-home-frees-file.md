@@ -21,3 +21,6 @@ The mutants of the two older rules are now caught by `TestAFileIsKeptForAnActorT
 
 **Cost.** A new field in the binding, of about a byte for each datacenter, only for an actor that has moved after a loss. An older build passes it on and does not read it, so neither the protocol nor the data folder has a new version.
 After an adoption, a file no longer shows which of those losses came before it. Such a file may also wait for their release. So does a file from before a loss whose actor has been overwritten and has moved.
+
+**Attacked.** A tester followed the first loss with five random series of nine moves, writes, restores, overwrites, old disks, empty disks and declarations, on separate processes, and released every loss but the first.
+The file was kept after each step, and replaced after the last release. The tester also found the replaced test as strict as the old one, and saw the two mutants of the older rules caught.

@@ -20,3 +20,6 @@ Those that an older build has merged stay so. `TestNoNumberOfLossesMakesASleeper
 
 **Attacked.** A tester of backups had actors sleep, read, write and move between two losses, on separate processes, and restored files from before, between and after them. Each actor ended with its newest state.
 A sleeper still counts as `newer:` if the first loss was [not witnessed](bug-unwitnessed-rollback.md), or was found only after a false vouch. Both need [`--overwrite`](../docs/operations.md#writes-that-were-set-aside).
+
+**Attacked again.** Another tester put a datacenter's disk back 70 times in a row, on separate processes. The status still had the first loss's date, a sleeper was restored from its file, and that was kept until the release and no longer.
+Nothing bounds the list now. By calculation, a node's report would outgrow a frame only after more than 1,000 losses in each of 256 shards that it leads.
