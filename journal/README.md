@@ -100,7 +100,6 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
-- [clocks-order-backups](bug-clocks-order-backups.md): A clock that is wrong can have a backup replace newer state
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss
@@ -123,6 +122,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 **Bugs that are fixed**
 
 - [abandoned-copy-goes-first](bug-abandoned-copy-goes-first.md): The copy of a move that was given up was restored before a newer backup
+- [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
@@ -145,12 +145,14 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [client-error-races](bug-client-error-races.md): The Go client changed an error while its caller read it
 - [client-loses-its-nodes](bug-client-loses-its-nodes.md): The TypeScript client lost its nodes
 - [client-reuses-buffer](bug-client-reuses-buffer.md): The TypeScript client sent other bytes than it was given
+- [clocks-order-backups](bug-clocks-order-backups.md): A clock that was wrong could have a backup replace newer state
 - [closed-sockets-keep-memory](bug-closed-sockets-keep-memory.md): Closed sockets kept memory that was not counted
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
+- [cut-headers-pass-for-reply](bug-cut-headers-pass-for-reply.md): In a browser, a reply that ended within its headers passed for one with no result
 - [cut-message-passes-for-whole](bug-cut-message-passes-for-whole.md): A WebSocket message that was cut short passed for a whole one
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
@@ -296,6 +298,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-old-disks](bug-two-old-disks.md): Two disks that went back by a moment passed for current
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
+- [unanswered-restore-told-no](bug-unanswered-restore-told-no.md): A part of a restore that took effect was told "no"
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
 - [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
