@@ -110,7 +110,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [large-calls-crowd-out-work](bug-large-calls-crowd-out-work.md): On a starved machine, a crowd of large calls gets little done and times out
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
-- [late-write-is-silent](bug-late-write-is-silent.md): A late change to a value of a Go map is lost silently
+- [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -188,6 +188,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [inner-call-wrong-receipt](bug-inner-call-wrong-receipt.md): A call by an actor succeeded on the receipt of another body
 - [innocent-quarantine](bug-innocent-quarantine.md): Faults alone locked a harmless actor out for hours
 - [inspection-generation](bug-inspection-generation.md): After a loss, an inspection showed a lower generation than callers had seen
+- [key-cycle-ends-host](bug-key-cycle-ends-host.md): In Go, a write to a set of pointers that refer back to it ended the host
 - [large-commit-freezes-host](bug-large-commit-freezes-host.md): Deleting many keys froze a TypeScript host
 - [large-frame-never-leaves](bug-large-frame-never-leaves.md): A small node never sent a snapshot that had a value near 8 MiB
 - [late-alarms-wait-for-others](bug-late-alarms-wait-for-others.md): An alarm that was tried again could wait behind another namespace's backlog
@@ -201,8 +202,10 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [loss-reported-twice](bug-loss-reported-twice.md): An old disk reported a loss that had been mended
 - [lost-alarm-wakes-nobody](bug-lost-alarm-wakes-nobody.md): An actor whose alarm was lost was not woken
 - [lost-home-frees-file](bug-lost-home-frees-file.md): The release of a lost datacenter freed a file that an earlier loss needed
+- [many-pauses-skip-destroy-hook](bug-many-pauses-skip-destroy-hook.md): Many short pauses of a TypeScript host skipped the hook for a destroy
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
+- [moved-pointer-is-lost](bug-moved-pointer-is-lost.md): In Go, a pointer that was moved to an equal value was not saved
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
 - [new-subject-saves-twice](bug-new-subject-saves-twice.md): A client's own retry saved a call twice when its token changed subject
@@ -281,8 +284,8 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
-- [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
 - [suspension-skips-destroy-hook](bug-suspension-skips-destroy-hook.md): A destroy in a suspended namespace skipped its hook
+- [sweep-takes-whole-second](bug-sweep-takes-whole-second.md): A node could take just over the promised second to close what a token had opened
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor
@@ -293,6 +296,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [two-processes-by-relay](bug-two-processes-by-relay.md): Two processes of one node could each keep a link with a different neighbour
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
+- [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
 - [write-just-after-return](bug-write-just-after-return.md): A write just after its handler had returned was saved, in part
