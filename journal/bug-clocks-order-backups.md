@@ -22,6 +22,7 @@ Otherwise the verdict is `UNORDERED`: nothing changes, and the command names the
 Seven earlier tests of the order now run twice, the second time with files that have no revisions, or the order by dates would go untested.
 The simulator dates its files by a node's clock, where it used the true time, and requires that no restore replaces a write that was made after its backup had ended.
 Of 1,200 seeds with restores and wrong clocks, 8 break that if dates decide, and none if revisions do.
+On separate processes, with nodes built to read their clocks an hour ahead during the earlier of two backups, a restore of both left out a write if dates decided, and had it with revisions.
 
 **Cost.** About 10 bytes for each actor in a file, and two more reads to back it up. The new fields are optional, so no version changes. An older command counts `UNORDERED` as a failure, with no reason.
 
