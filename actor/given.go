@@ -63,15 +63,13 @@ type copiedKey struct {
 }
 
 // provesUnchanged reports whether a state is surely as it was when it was copied.
-// A pointer that now leads to another value is a change even if that value is equal, since a type's own encoding may say which it is.
+// A pointer, slice or map that now leads to another value is a change even if that is equal, since a type's own encoding may say which it is.
 func (g *stateCopy[S]) provesUnchanged(state *S) bool {
 	compared, same := g.compare(state)
-	return same && !slices.ContainsFunc(compared.order, func(pair referencePair) bool {
-		return pair.left.to.Kind() == reflect.Pointer && !g.paired[pair]
-	})
+	return same && !slices.ContainsFunc(compared.order, func(pair referencePair) bool { return !g.paired[pair] })
 }
 
-// pairWith notes where a state's pointers lead before its handler runs, and reports whether the copy can show that it is unchanged.
+// pairWith notes where a state's references lead before its handler runs, and reports whether the copy can show that it is unchanged.
 func (g *stateCopy[S]) pairWith(state *S) bool {
 	compared, same := g.compare(state)
 	g.paired = compared.seen

@@ -61,6 +61,39 @@ func TestAPointerThatIsMovedToAnEqualValueIsSaved(t *testing.T) {
 	saves(t, `[2,1]`, (*cardTable).pass, "")
 }
 
+// bench refers to one of its rows, and to one of its tallies, and encodes each as a position.
+type bench struct {
+	rows    [2][]int
+	row     []int
+	tallies [2]map[string]int
+	tally   map[string]int
+}
+
+func (b *bench) MarshalJSON() ([]byte, error) {
+	var at [2]int
+	if &b.row[0] == &b.rows[1][0] {
+		at[0] = 1
+	}
+	if reflect.ValueOf(b.tally).Pointer() == reflect.ValueOf(b.tallies[1]).Pointer() {
+		at[1] = 1
+	}
+	return json.Marshal(at)
+}
+
+func (b *bench) UnmarshalJSON(data []byte) error {
+	var at [2]int
+	err := json.Unmarshal(data, &at)
+	b.rows, b.tallies = [2][]int{{0}, {0}}, [2]map[string]int{{}, {}}
+	b.row, b.tally = b.rows[at[0]], b.tallies[at[1]]
+	return err
+}
+
+func TestASliceOrMapThatIsMovedToAnEqualOneIsSaved(t *testing.T) {
+	saves(t, `[0,0]`, func(b *bench) { b.row = b.rows[1] }, `[1,0]`)
+	saves(t, `[0,0]`, func(b *bench) { b.tally = b.tallies[1] }, `[0,1]`)
+	saves(t, `[1,1]`, func(b *bench) { b.row, b.tally = b.rows[1], b.tallies[1] }, "")
+}
+
 // club is a set of pointers that refer back to it.
 type club struct{ members map[*clubMember]bool }
 
