@@ -301,7 +301,9 @@ The clusters shared 22 of the 32 cores with other work. Each run met a load aver
 | E3, E10 | `browser 0` and `1`, `afresh 1`, all with TypeScript | Probably [starved bridges](#a-starved-bridge-or-a-slow-client), at load averages of 155 to 197. |
 | R8 | `oldhosts`, with Go | The scenario was wrong. A destroy timed out with `"maybe"`. A new host then started, and the hook ran 9.8 s after the request, which took effect. The scenario required success of another destroy, and got `not_found`. |
 
-`oldhosts` now takes `not_found` for that second destroy, but only if the first was left in doubt. It still requires the hook: with `old-hosts-skip-destroy-hook` put back, it breaks H2 30 times. **That change has not been checked independently.**
+`oldhosts` now takes `not_found` for that second destroy, but only if the first was left in doubt. It still requires the hook: with `old-hosts-skip-destroy-hook` put back, it breaks H2 30 times.
+Another tester checked that it is as strict as before. The one answer that it newly accepts is right after a `"maybe"`, and the hook is still required of every actor. A `not_found` for an actor that lives would contradict the final sweep (K8).
+With the failed run's seed, it passed, and broke H2 30 times with the bug put back.
 
 ### A starved bridge, or a slow client?
 

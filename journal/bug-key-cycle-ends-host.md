@@ -10,3 +10,5 @@ A write overflowed the stack, which ends the host with all its actors.
 **Tests.** `TestASetOfPointersThatReferBackToItCanBeWritten` ended its process before. See also `TestAPairThatDifferedIsComparedAgain`.
 
 **Cost.** A comparison also keeps its pairs in a list.
+
+**Attacked.** A tester ran such a room on a cluster. At `7af3364f` its first write ended the host with a stack overflow. With the fix, four members joined, and each call found those before it.

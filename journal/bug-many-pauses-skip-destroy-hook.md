@@ -22,3 +22,5 @@ It now counts only stops of over 150 ms, as the event loop does, which made that
 
 **Cost.** A host starts the thread when such a hook first meets a gap, and keeps it. It wakes 50 times a second. As in Go, if pauses take the hooks past the 37 s that a home waits, the destroy is rolled back.
 Where Node's permissions forbid threads, the old bounds are all that there is.
+
+**Attacked.** Another tester reran the 16 pauses on a cluster, after that review's change. The hook was skipped at `7af3364f`, and now runs. The actor that kept calling `execSync` was still destroyed.

@@ -10,3 +10,7 @@ For 3 s after the namespace resumes, a destroy waits for the hosts to reconnect.
 **Tests.** `TestADestroyInASuspendedNamespaceSkipsNoHook`, with two mutants, and `TestASetRemembersWhenANamespaceResumed`.
 
 **Cost.** A suspension alone no longer lets an operator destroy such actors. [The page on limits](../docs/operations/limits.md#finding-and-stopping-a-caller) says how to do that without running the tenant's code. No format changes.
+
+**Attacked.** Another tester destroyed 300 actors on separate processes, with both SDKs, and no hook was skipped. At `7af3364f`, 30 of 30 were in a suspended namespace.
+Some destroys began just before the suspension, and the others were repeated until it had ended: with no fault, with the leader killed at that moment, or after all of the home's nodes had restarted during it.
+One that was under way at the suspension may fail as `namespace_suspended` with `"maybe"`. No actor was gone whose destroy had been answered `"no"`.

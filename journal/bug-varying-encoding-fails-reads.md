@@ -18,3 +18,6 @@ Trusting what reflection can see would likewise pass over a change inside a clos
 Comparing the two encodings without regard to order would lose a handler's reordering of a list that is kept there. A failed call is better than either.
 
 **Test.** `TestAStateWithAFunctionCanBeReadThoughItsDecoderAndEncoderBothVary` is expected to fail.
+
+**Attacked.** [Random calls on a cluster](bug-moved-pointer-is-lost.md) lost no write behind an atomic pointer, and no read failed. With that pointer and a set whose encoding varies, reads were saved as writes at `7af3364f`, and no longer are.
+The tester also checked the changed mutants `actor_takes_a_nan_for_a_change` and `actor_trusts_a_partial_copy_of_the_state`. Each puts back what it describes, and is caught for that reason.
