@@ -1,7 +1,7 @@
 # The console took a cut answer for a success, or for a refusal with no effect
 
 **How it showed.** A review of the fix for [cut headers](bug-cut-headers-pass-for-reply.md) found it, with the console's `api.js` in Chromium and a real cluster. A proxy ended a call's connection at every third byte of the response.
-In 115 of 143 places a call that had a result succeeded with none. In 100 of 198 places a cut error was a refusal that lacked "It may have taken effect."
+In 115 of 143 places a call that had a result succeeded with none. In 100 of 198 places a cut error was a refusal that lacked "It may have taken effect." With the page and the call on one origin, an error that was cut within its status line passed for a success.
 
 **Cause.** The console shares no code with the SDK, so it lacked that check. It also took any error that was not a node's, other than a 502, to have had no effect.
 
