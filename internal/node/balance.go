@@ -22,6 +22,7 @@ const (
 type balancer struct {
 	*node
 	members   []*wire.Members
+	current   bool // those are not stale
 	changedAt time.Duration
 	silence   map[wire.Addr]time.Duration // counted in surveys, so that a pause of this node is nobody's fault
 }
@@ -29,6 +30,7 @@ type balancer struct {
 func (n *node) balance(ctx context.Context, quit func(error)) {
 	b := balancer{node: n, silence: map[wire.Addr]time.Duration{}}
 	wakeup.Repeat(ctx, balanceEvery, func() {
+		b.current = n.store.MembersAreCurrent() // first, or it could speak of newer members than these
 		now, members := clock.Now(), n.store.Members()
 		if !slices.Equal(members, b.members) {
 			b.members, b.changedAt = members, now
@@ -78,6 +80,7 @@ func (b *balancer) seeOut(quit func(error)) {
 		case slices.ContainsFunc(b.members, func(m *wire.Members) bool { return balance.Has(m, addr) }):
 		case addr == b.self:
 			quit(errLeft)
+		case !b.current: // it may have become a voter while this node was cut off, and a removal cannot be undone
 		case b.view.Load().Via(addr) == 0:
 			_ = b.amend(func(c *cluster.Cluster) (*cluster.Cluster, error) { return c.Demote(addr, cluster.Removed) }) // it was counted out already
 		}

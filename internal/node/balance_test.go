@@ -25,3 +25,22 @@ func TestSilenceCountsOnlyWhileTheJudgeRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleMembersRemoveNoNode(t *testing.T) {
+	nodes := []cluster.Node{{}, {}, {}, {}, {Standing: cluster.Leaving}}
+	c := &cluster.Cluster{Shards: 1, Datacenters: []cluster.Datacenter{{Nodes: nodes}}}
+	n := &node{self: wire.NodeAddr(0, 3)}
+	n.roster.current.Store(c)
+	n.view.Store(mesh.New(c, n.self, 0).View())
+	n.roster.mu.Lock() // so that any change to the roster shows, as a wait
+	done := make(chan struct{})
+	go func() {
+		(&balancer{node: n}).seeOut(nil)
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(10 * time.Second):
+		t.Fatal("removed a node by members that may be stale")
+	}
+}

@@ -119,6 +119,9 @@ func (s *Store) takeTurn() {
 	}
 	if s.ticked {
 		s.ready.Store(new(n.readiness()))
+		if n.membersAreCurrent() {
+			s.membersCurrentUntil.Store(int64(n.Now() + pollTicks*tickInterval))
+		}
 		s.willing.Store(n.willing())
 		s.noRoom.Store(n.noRoomForReplica())
 		s.publishSpace()
