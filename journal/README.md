@@ -230,6 +230,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [pause-cuts-wake-before-destroy](bug-pause-cuts-wake-before-destroy.md): A pause of a Go host during a slow wake skipped the hook for a destroy
 - [pause-fails-wake-before-destroy](bug-pause-fails-wake-before-destroy.md): A wake that failed because of a pause skipped the hook for a destroy
 - [pause-skips-destroy-hook](bug-pause-skips-destroy-hook.md): After a leader's pause, destroys skipped their hook
+- [paused-leader-misses-restarted-host](bug-paused-leader-misses-restarted-host.md): A destroy skipped its hook if its only host restarted while the leader was paused
 - [posts-escape-quota](bug-posts-escape-quota.md): Posts stayed on disk outside every quota
 - [posts-go-uncounted](bug-posts-go-uncounted.md): Posts that a leader inherited were not counted
 - [proposed-life-completes-epoch](bug-proposed-life-completes-epoch.md): A life that was never committed let a vouch serve disks that lacked commits
@@ -281,6 +282,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
 - [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
+- [spare-removes-a-voter](bug-spare-removes-a-voter.md): A cut-off node with no replica could mark a voter as removed
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
 - [stalled-body-is-final](bug-stalled-body-is-final.md): A request whose body stalled was refused for good

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/directory"
 	"berth.dev/berth/internal/timer"
 	"berth.dev/berth/internal/wire"
@@ -306,8 +307,10 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
 	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
 	// An operator's suspension disconnects hosts that are alive.
+	// No host can come back to a leader that is paused, so a pause begins the wait again.
 	suspended, hostsBackBy := h.suspension(key)
-	mayReturn := suspended || h.t.Now < max(h.freeSessionsUntil, h.t.Inherited(sessionLength), h.mayReturn[kind], hostsBackBy)
+	heardAllBy := h.t.ResumedAt() + clock.Outlast(sessionLength)
+	mayReturn := suspended || h.t.Now < max(h.freeSessionsUntil, heardAllBy, h.mayReturn[kind], hostsBackBy)
 	if len(able) == 0 && mayReturn || h.onlyOlderHosts(kind, last) {
 		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
 	}

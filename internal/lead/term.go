@@ -46,6 +46,8 @@ const (
 	maxWaiters = 1 << 16
 	// Timers wait while so many of the batches that they have filled are in flight. The store ends a term that runs far ahead.
 	maxFilledByTimers = 8
+	// A term has work at least twice a second. One that runs no timers for this long has been paused.
+	shortestPause = time.Second
 
 	// A batch starts with room for about as many bytes as recent ones have had, within these bounds.
 	minBatchRoom, maxBatchRoom = 512, 64 << 10
@@ -121,6 +123,8 @@ type Term struct {
 
 	start       time.Duration
 	startAge    time.Duration
+	ranAt       time.Duration // when RunTimers was last called
+	resumedAt   time.Duration // see ResumedAt
 	confirmed   time.Duration // when the newest committed batch was proposed
 	confirmedAt time.Time     // the same, by the wall clock
 	open        *batch        // nil until something is written or awaited
@@ -290,6 +294,14 @@ func (t *Term) ConfirmedAt() time.Time { return t.confirmedAt }
 // Inherited returns when every lease of the given length from earlier leaders will have lapsed.
 func (t *Term) Inherited(length time.Duration) time.Duration { return t.start + clock.Outlast(length) }
 
+// ResumedAt returns when this leader last went on after a pause, or else when its term began.
+func (t *Term) ResumedAt() time.Duration {
+	if t.Now-max(t.start, t.ranAt) > shortestPause {
+		return t.Now
+	}
+	return max(t.start, t.resumedAt)
+}
+
 // Frame addresses a message. A frame for another datacenter is good only for the present lives of both.
 func (t *Term) Frame(to wire.Addr, m wire.Message) wire.Frame {
 	f := wire.Frame{From: t.Self, To: to, Shard: t.Shard, Body: m}
@@ -399,6 +411,7 @@ func (t *Term) Backlog() time.Duration {
 // RunTimers fires the timers that are due, and reports whether it has fired all. Any number may be due at once, as
 // after an election or a pause, so it leaves the rest for later once they have given the store enough to do.
 func (t *Term) RunTimers() (done bool) {
+	t.resumedAt, t.ranAt = t.ResumedAt(), t.Now
 	filled := 0
 	for _, b := range t.inFlight {
 		if b.byTimers {

@@ -100,6 +100,51 @@ func TestADestroyRunsItsHookAcrossARestartOfItsOnlyHost(t *testing.T) {
 	}
 }
 
+// pause stops every process. All that was on its way arrives that much later.
+func (s *stage) pause(length time.Duration) {
+	later := map[time.Duration][]func(){}
+	for at, events := range s.inFlight {
+		later[at+length] = events
+	}
+	s.inFlight, s.now = later, s.now+length
+}
+
+// The host is back within a second, but its paused node cannot let it in.
+func TestADestroyRunsItsHookIfItsOnlyHostRestartsWhileTheLeaderIsPaused(t *testing.T) {
+	for unread, want := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Second, Destroys: true}), false
+		s.handle = func(c *hosting.Call) []byte {
+			ran = ran || c.Request.Method == hosting.HookDestroy
+			return nil
+		}
+		if err := s.invoke("k", "add"); err != nil {
+			t.Fatal(err)
+		}
+		s.run(10 * time.Second)
+		s.unreadUntil = s.now + unread
+		s.run(10 * tick)
+		s.send(wire.Frame{From: s.config.Addr, To: wire.LeaderAddr(0), Body: &wire.Heartbeat{Gone: true}})
+		s.run(100 * time.Millisecond)
+		b := s.leaders[0].dir.Binding(kind + "k")
+		s.send(wire.Frame{
+			From: wire.NodeAddr(0, gatewayNode), To: wire.LeaderAddr(0),
+			Body: &wire.Ask{Seq: 1, Op: wire.Op_DESTROY, Key: b.Key, Id: b.Id, Version: b.Version, Token: 7},
+		})
+		s.run(500 * time.Millisecond)
+		s.pause(3200 * time.Millisecond)
+		s.unreadUntil += 3200 * time.Millisecond
+		s.run(5 * time.Second)
+		if !want { // the wait has outlasted the request
+			if err := s.destroy("k"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if destroyed := s.leaders[0].dir.Binding(b.Key).Destroyed; !destroyed || ran != want {
+			t.Errorf("with the host unheard for %v besides the pause, whether the actor was destroyed is %t, and whether its hook ran is %t", unread, destroyed, ran)
+		}
+	}
+}
+
 func TestADestroyRunsItsHookUnderAQuarantineForAnotherMethod(t *testing.T) {
 	for method, want := range map[string]bool{"add": true, wire.MethodDestroy: false} {
 		s, ran := newHomeStage(t, &hosting.Kind{SleepAfter: time.Second, Destroys: true}), false
