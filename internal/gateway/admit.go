@@ -269,6 +269,10 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	if valve.IsLarge(len(r.Body)) && !m.Error.Retryable() {
 		a.way.large.add(g.now, a.sent)
 	}
+	if valve.IsLarge(len(r.Body)) {
+		h := r.tenant.roomAt(g.now, a.to)
+		h.transit, h.transitAt = transit, g.now
+	}
 	// What all hosts share is kept from this one's valve, or that would refuse one namespace for another's flood.
 	a.way.Observe(g.now, a.sent, transit-g.limit.Standing(), a.way.load)
 	// A host can exaggerate only its own transit, and the least counts.

@@ -33,7 +33,7 @@ func (g *Gateway) call(r *request, route *route) {
 			return
 		}
 	}
-	mayGo := route.host == 0 || g.place(r) && g.findRoom(r)
+	mayGo := route.host == 0 || g.place(r) && g.findRoom(r, route.host)
 	if !mayGo {
 		return
 	}

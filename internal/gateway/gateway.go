@@ -116,8 +116,10 @@ type request struct {
 	refused  int
 	standing standing
 	room     room
-	line     *line // that it has places in
-	position int   // among its key's calls at the host, when it joined them
+	roomHost wire.Addr // whose room it waits for or holds
+	hostRoom *hostRoom // once it holds some, which may be while it waits for the node's
+	line     *line     // that it has places in
+	position int       // among its key's calls at the host, when it joined them
 
 	hostsActor   string // the ID that it was sent to host under. That may answer late, when the current attempt names no actor.
 	generation   uint64 // the last that it was sent to

@@ -103,3 +103,71 @@ func TestOnlyANamespacesOwnLargeCallsWaitForItsRoom(t *testing.T) {
 	c.leaderAnswers(abroad)
 	takeSent[*wire.Request](c.stage, nodeThere)
 }
+
+// sendToSlowHandlers makes 16 large calls to host1, which answers none, and counts those that are sent in 2.5 s.
+// Meanwhile host2 answers each call 250 ms late, and is sent a large one that often if it is busy.
+func (c crowd) sendToSlowHandlers(busy bool) int {
+	for actor := range 16 {
+		c.submit(largeCallOf(2 * actor))
+	}
+	called := map[string]bool{}
+	for round := range 10 {
+		if busy {
+			c.submit(largeCallOf(2*round + 1))
+		}
+		var late []wire.Frame
+		for range 5 {
+			for _, f := range c.take() {
+				if m, ok := f.Body.(*wire.Request); ok && f.To == host1 {
+					called[m.Key] = true
+				} else if ok {
+					late = append(late, f)
+				}
+			}
+			c.wait(50 * ms)
+		}
+		c.answer(late, new(wire.Reply))
+	}
+	for _, f := range c.take() {
+		if m, ok := f.Body.(*wire.Request); ok && f.To == host1 {
+			called[m.Key] = true
+		}
+	}
+	return len(called)
+}
+
+func TestALateReplyLongAgoHoldsBackNoLargeCalls(t *testing.T) {
+	c := newCrowd(t)
+	c.submit(largeCallOf(0))
+	c.wait(300 * ms)
+	c.answer(c.take(), new(wire.Reply))
+	for range 40 {
+		c.wait(50 * ms)
+	}
+	if sent := c.sendToSlowHandlers(false); sent != 16 {
+		t.Errorf("only %d were sent", sent)
+	}
+}
+
+func TestABusyHostHoldsBackNoLargeCallsToAnother(t *testing.T) {
+	c := newCrowd(t)
+	c.submit(largeCallOf(crowdSize - 1))
+	c.wait(250 * ms)
+	c.answer(c.take(), new(wire.Reply))
+	if sent := c.sendToSlowHandlers(true); sent != 16 {
+		t.Errorf("only %d were sent", sent)
+	}
+}
+
+func TestALargeCallWithLittleTimeWaitsForRoomOnlyIfSomethingLags(t *testing.T) {
+	for runWait, want := range map[time.Duration]int{0: 1, 30 * ms: 0} {
+		c := newCrowd(t)
+		c.g.RunWait = func(time.Duration) time.Duration { return runWait }
+		c.fillRoom()
+		m := largeCallOf(2)
+		m.TimeoutMs = 500
+		if c.submit(m); len(c.sent) != want {
+			t.Errorf("with a wait of %v for a processor, %d were sent", runWait, len(c.sent))
+		}
+	}
+}

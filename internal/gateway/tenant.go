@@ -41,6 +41,7 @@ type tenant struct {
 	usage
 	queue       admissionQueue
 	large       valve.LargeLimit
+	hostRooms   map[wire.Addr]*hostRoom
 	counts      *Counts
 	asked       int  // the cost of its requests since the last review
 	modest      bool // before that, it asked for under half of an equal part
@@ -89,7 +90,7 @@ func (t *tenants) review(now, sharedWait time.Duration) {
 	}
 	for namespace, one := range t.byNamespace {
 		one.queue.age()
-		one.large.Review(now, sharedWait+one.transit)
+		one.reviewRoom(now, sharedWait)
 		one.idleReviews++
 		if one.asked > 0 || !one.idle() {
 			one.idleReviews = 0
@@ -115,7 +116,7 @@ func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 	}
 	own := g.byNamespace[namespace]
 	if own == nil {
-		own = &tenant{counts: g.countsOf(namespace), large: valve.LargeLimit{Least: minLargeRoom}}
+		own = &tenant{counts: g.countsOf(namespace), large: valve.LargeLimit{Least: minLargeRoom}, hostRooms: map[wire.Addr]*hostRoom{}}
 		g.byNamespace[namespace] = own
 	}
 	if cameInHere {

@@ -51,6 +51,9 @@ func (l *LargeLimit) Take(now time.Duration, bodyBytes int) bool {
 // Release takes a call that has ended out of the load.
 func (l *LargeLimit) Release(bodyBytes int) { l.load -= bodyBytes }
 
+// Lags reports whether the given lag, or any in this round or the last, keeps the limit from growing.
+func (l *LargeLimit) Lags(lag time.Duration) bool { return l.lagged || max(l.lag, lag) >= maxLag }
+
 // Review is called many times in a round, with the lag: how long a ping or a call has lately waited in queues on its way.
 func (l *LargeLimit) Review(now, lag time.Duration) {
 	l.lag = max(l.lag, lag)
