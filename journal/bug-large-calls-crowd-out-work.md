@@ -76,6 +76,25 @@ At 600 on four cores the cluster was overloaded, with or without these fixes, an
 **Tests.** `TestMoreLargeCallsThanCanBeServedInTimeAreRefused` was expected to fail, and now passes. `gateway/room_test.go` has the rest. `TestLargeCallsAreRepeatedOnlyForAReason` needs 16 large calls at a host, so it now raises the limit first.
 With the limit, `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` no longer catches a gateway that repeats them every second, so that mutant names the other test.
 
+**Attacked** by a tester, on a cluster, with the builds from before and after the fix. No wrong answer was found, but the limit made a healthy cluster refuse calls that it had served before.
+In the first two rows, 48 calls of 512 KiB went at once over HTTP to 48 actors on four shards, with handlers that waited for 4 s and for 2 s.
+
+| Calls refused | Before the limit | With it | Now |
+|---|---|---|---|
+| 3 s after another host had paused for 0.3 s | 0 of 48 | 32, 32 | 0 |
+| While another host was busy with handlers that compute for 0.3 s | 0 of 48 | 12, 16 | 0 |
+| With 64 KiB and 0.5 s each, while one slow actor held 1 MiB | 0 of 24 | 4, 4 | 0 |
+
+The limit's lag was that of the namespace's last reply, from any host and however old. And a call with under a second was refused before the limit could double even once.
+Now a call takes room on the way to its host and then at the node, and each limit goes by its own lag. A host's lag is that of its last large call, and is forgotten when it is twice as old as it was long.
+A call that could wait for less than a second does not wait, unless something lags. That also lets through the calls that a long failover has made late. The cost is that nothing limits a first wave of such calls until a lag shows.
+Each row has a test in `room_test.go`, and a mutant. No format changed. A burst to slow handlers still waits for the limit to grow: those 48 calls took 5.9 s, and 4.3 s with no limit.
+
+The first case was run again, with 600 writers over HTTP and nodes of 4 GiB on one shared core. With no limit, 845 were written and 727 timed out; with the first limit, 1,426 and 19; and now 1,370 and none.
+Then 4,316 calls of 64 to 512 KiB, some from abroad or with short deadlines, were checked against their actors' state while hosts and nodes were paused and a node was killed.
+None ran twice, none that succeeded was missing, and none that was said not to have executed had. Large messages on 32 sockets stayed in order.
+The two tests that the fix changed are as strict as before, and the mutant that names another test is caught by it.
+
 **What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
 The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/transport`, is expected to fail.
 We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.

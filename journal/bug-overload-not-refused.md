@@ -84,6 +84,9 @@ It now counts as admitted. `TestACallThatOverloadLeftInDoubtCountsAsAdmitted` sh
 
 Each of the three has a mutant. No format changed.
 
+**Attacked** by a tester, who found nothing. These rules change only when a request is repeated, and not what it is said to have done. On a cluster, a Node.js client made 3,000 calls at once during a stall of 1.8 s, first of the host and then of the node, and all were served.
+That client also made some of the [large calls that were checked under faults](bug-large-calls-crowd-out-work.md#many-callers), and none had a false "no". The Go client's rules were reviewed, but not run against a cluster.
+
 ## What a second check found
 
 No way was found to a false "no" from late refusals, but no test of the simulator aimed at them. `crowdSlowActors` in `TestRareBranches` now does.

@@ -310,7 +310,6 @@ func TestAHeldCallIsTriedSeldomAndNeverTooLateToBeAnswered(t *testing.T) {
 	}
 }
 
-// A client notices a deadline up to 50 ms late, and later still on a busy machine.
 func TestOverloadIsRetriedLateOnlyToSettleADoubt(t *testing.T) {
 	for _, timeout := range []time.Duration{time.Second, 5 * time.Second, time.Hour} {
 		for _, first := range []string{"overloaded", "overloaded maybe A"} {
@@ -342,6 +341,7 @@ func TestACallThatOverloadLeftInDoubtCountsAsAdmitted(t *testing.T) {
 	}
 }
 
+// A client notices a deadline up to 50 ms late, and later still on a busy machine.
 func TestAPlanEndsWellWithinThePromisedTime(t *testing.T) {
 	for _, timeout := range []time.Duration{wire.MaxTimeout, time.Hour} {
 		if p := New(Intent{Op: wire.Op_CALL}, 0, timeout, rand.Uint64); wire.MaxTimeout-p.Deadline() < 250*time.Millisecond {
