@@ -4,49 +4,72 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"io"
 	"maps"
 	"slices"
 
+	"berth.dev/berth/internal/home"
 	"berth.dev/berth/internal/wire"
 )
 
-// Outdated is given files that are in order, newest first. It returns for each the IDs of the actors of which a later one has newer state.
-// A state may be far older than its file, as the copy of a move that was given up is. Memory holds only the IDs of such states.
-func Outdated(files []io.ReadSeeker) ([]map[string]bool, error) {
-	type state struct {
-		file int
-		date uint64
-	}
-	outdated, older := make([]map[string]bool, len(files)), map[string][]state{}
-	for i, file := range files {
+// comparedAtOnce is about how many states Outdated holds in memory, each in some 200 bytes.
+const comparedAtOnce = 500_000
+
+// Outdated is given files in the order of their turns, and how many actors they have together. It returns for each the IDs of the
+// actors of which a later one has newer state. No order of the files avoids those: backups overlap, a clock may be wrong, and a state
+// may be far older than its file, as the copy of a move that was given up is.
+func Outdated(files []io.ReadSeeker, actors int) ([]map[string]bool, error) {
+	outdated := make([]map[string]bool, len(files))
+	for i := range outdated {
 		outdated[i] = map[string]bool{}
-		if i == len(files)-1 && len(older) == 0 {
-			break
-		}
-		in, err := reread(file)
-		if err != nil {
-			return nil, err
-		}
-		bundle, err := in.Next()
-		for taken := in.Header.Taken; err == nil; bundle, err = in.Next() {
-			for _, a := range bundle.Actors {
-				date := min(taken, cmp.Or(a.WrittenUntil, taken))
-				for _, earlier := range older[a.Id] {
-					if earlier.date < date {
-						outdated[earlier.file][a.Id] = true
-					}
-				}
-				if date < taken {
-					older[a.Id] = append(older[a.Id], state{i, date})
-				}
-			}
-		}
-		if !errors.Is(err, io.EOF) {
+	}
+	if len(files) < 2 {
+		return outdated, nil
+	}
+	passes := uint32(actors/comparedAtOnce + 1)
+	for pass := range passes {
+		inPass := func(id string) bool { return crc32.Checksum([]byte(id), castagnoli)%passes == pass }
+		if err := findOutdated(files, inPass, outdated); err != nil {
 			return nil, err
 		}
 	}
 	return outdated, nil
+}
+
+// findOutdated reads the files once, for some of the actors.
+func findOutdated(files []io.ReadSeeker, inPass func(id string) bool, outdated []map[string]bool) error {
+	type state struct {
+		file     int
+		revision *wire.Revision
+		date     uint64
+	}
+	seen := map[string][]state{}
+	for i, file := range files {
+		in, err := reread(file)
+		if err != nil {
+			return err
+		}
+		bundle, err := in.Next()
+		for taken := in.Header.Taken; err == nil; bundle, err = in.Next() {
+			for _, a := range bundle.Actors {
+				if !inPass(a.Id) {
+					continue
+				}
+				date := min(taken, cmp.Or(a.WrittenUntil, taken))
+				for _, earlier := range seen[a.Id] {
+					if home.Supersedes(a.Revision, date, earlier.revision, earlier.date) {
+						outdated[earlier.file][a.Id] = true
+					}
+				}
+				seen[a.Id] = append(seen[a.Id], state{i, a.Revision, date})
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	return nil
 }
 
 // reread starts a file again, and leaves its large actors in it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -42,5 +43,34 @@ func TestAwakeActorsComeFirstAndInFullBundles(t *testing.T) {
 	})
 	if err != nil || len(left) > 0 || !slices.Equal(sizes[:4], []int{256, 256, 44, 44}) {
 		t.Errorf("got %v, with %d actors left, after bundles of %v", err, len(left), sizes)
+	}
+}
+
+// The second file has newer state of every other actor.
+func TestOutdatedFindsTheSameInAnyNumberOfPasses(t *testing.T) {
+	const actors = 100
+	var files []io.ReadSeeker
+	for _, seqs := range [][2]uint64{{2, 2}, {3, 1}} {
+		bundle := new(wire.Bundle)
+		for i := range actors {
+			bundle.Actors = append(bundle.Actors, &wire.ActorState{Id: fmt.Sprint(i), Revision: &wire.Revision{Seq: seqs[i%2]}})
+		}
+		var file bytes.Buffer
+		w, err := NewWriter(&file, &wire.BackupHeader{Cluster: "c"})
+		if err := errors.Join(err, w.Add(wire.Marshal(bundle)), w.End()); err != nil {
+			t.Fatal(err)
+		}
+		files = append(files, bytes.NewReader(file.Bytes()))
+	}
+	for _, claimed := range []int{2 * actors, 4 * comparedAtOnce} {
+		outdated, err := Outdated(files, claimed)
+		if err != nil || len(outdated[1]) > 0 {
+			t.Fatalf("got %v, %v", outdated, err)
+		}
+		for i := range actors {
+			if got := outdated[0][fmt.Sprint(i)]; got != (i%2 == 0) {
+				t.Errorf("told of %d actors, it gives %v for actor %d", claimed, got, i)
+			}
+		}
 	}
 }

@@ -248,17 +248,23 @@ func TestARestoreTakesTheNewestFileFirstAndFailsForAnActorThatHasWritten(t *test
 }
 
 // The newest file is salvaged, and has the copies of two moves. One was given up before the other files were taken.
+// The backup that began first was slow, and read one actor last.
 func TestARestoreOffersEachActorsNewestStateFirst(t *testing.T) {
 	state := func(key string, writtenUntil uint64) *wire.ActorState {
 		a := smallActor(key)
 		a.Id, a.WrittenUntil = id[1:]+fmt.Sprint(len(key)), writtenUntil
 		return a
 	}
+	saved := func(key string, writtenUntil, seq uint64) *wire.ActorState {
+		a := state(key, writtenUntil)
+		a.Revision = &wire.Revision{Generation: 1, Seq: seq}
+		return a
+	}
 	var paths []string
 	for taken, actors := range map[uint64][]*wire.ActorState{
-		90: {state("abandoned", 10), state("moved", 80), state("only", 10)},
-		70: {state("abandoned", 20), state("moved", 0)},
-		50: {state("abandoned", 0), state("moved", 0)},
+		90: {state("abandoned", 10), state("moved", 80), state("only", 10), saved("skewed", 10, 2)},
+		70: {state("abandoned", 20), state("moved", 0), saved("overlaps", 0, 1), saved("skewed", 0, 1)},
+		50: {state("abandoned", 0), state("moved", 0), saved("overlaps", 0, 2)},
 	} {
 		var file bytes.Buffer
 		w, err := backup.NewWriter(&file, &wire.BackupHeader{Shards: 1, Taken: taken})
@@ -284,7 +290,7 @@ func TestARestoreOffersEachActorsNewestStateFirst(t *testing.T) {
 	if err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6}); err != nil {
 		t.Fatal(err)
 	}
-	want := map[string][]uint64{"abandoned": {50, 90, 70}, "moved": {90, 70, 50}, "only": {90}}
+	want := map[string][]uint64{"abandoned": {50, 90, 70}, "moved": {90, 70, 50}, "only": {90}, "overlaps": {50, 70}, "skewed": {90, 70}}
 	if !maps.EqualFunc(got, want, slices.Equal) {
 		t.Fatalf("wrong order: the actors are offered from the files %v, not %v", got, want)
 	}

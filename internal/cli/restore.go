@@ -116,10 +116,11 @@ type verified struct {
 // If those went first, they would serve with the older state, and a write would shut the newer out.
 func outdatedLast(files []verified) ([]verified, error) {
 	var readers []io.ReadSeeker
+	actors := 0
 	for _, f := range files {
-		readers = append(readers, f.File)
+		readers, actors = append(readers, f.File), actors+f.contents.Actors
 	}
-	outdated, err := backup.Outdated(readers)
+	outdated, err := backup.Outdated(readers, actors)
 	turns := slices.Clone(files)
 	for i, ids := range outdated {
 		if len(ids) > 0 {

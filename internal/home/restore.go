@@ -115,8 +115,7 @@ func (h *Home) restorable(b *wire.Binding, offered dated) bool {
 	if note.Replacing {
 		return order == after || order == same // the state that was erased may come back
 	}
-	// A later backup of the same state has no other writes, but shows that it is complete up to a later time.
-	newer := order == after || order == same && offered.time > note.WrittenUntil
+	newer := Supersedes(offered.revision, offered.time, note.Revision, note.WrittenUntil)
 	return h.blank(b) || unchanged(note) && newer
 }
 

@@ -44,6 +44,13 @@ func (h *Home) overwriteRevision(b *wire.Binding) *wire.Revision {
 	return revisionOf(b, saveNumber{last.generation, overwriteSeq + h.t.Progress.Seats[h.t.DC()].Beat})
 }
 
+// Supersedes reports whether a state, given by its revision and its time, may replace another that the actor has not changed.
+// A later backup of the same state has no other writes, but shows that it is complete up to a later time.
+func Supersedes(revision *wire.Revision, time uint64, oldRevision *wire.Revision, oldTime uint64) bool {
+	order := compare(dated{revision, time}, dated{oldRevision, oldTime})
+	return order == after || order == same && time > oldTime
+}
+
 // compare orders two states of one actor.
 func compare(a, b dated) ordering {
 	byTime := ordering(cmp.Compare(a.time, b.time))

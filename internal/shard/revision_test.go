@@ -77,6 +77,31 @@ func TestANewerBackupIsRestoredThoughTheClocksWentBack(t *testing.T) {
 	s.wantFill(2)
 }
 
+// A slow backup begins. Another is taken, or the disks are copied. The actor writes, and only then does the first read it.
+func TestABackupIsNotRankedByItsStart(t *testing.T) {
+	t.Parallel()
+	for name, wiped := range map[string]bool{"another backup": true, "old disks": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newClockStage(t)
+			began := s.wall() + uint64(s.wallError.Milliseconds())
+			s.run(time.Second)
+			quick, old := s.backUpAt(0), s.copyDisk(dcA)
+			s.write(s.call(dcA), 2, savedPages)
+			slow := s.backUpAt(0)
+			slow.header.Taken = began
+			if wiped {
+				s.wipe()
+				s.wantRestore(slow, wire.Verdict_RESTORED)
+				s.wantRestore(quick, wire.Verdict_RESTORED_BEFORE)
+			} else {
+				s.putBack(old)
+				s.wantRestore(slow, wire.Verdict_RESTORED)
+			}
+			s.wantFill(2)
+		})
+	}
+}
+
 // Each story leads from write 1 to a later state with 2, and returns a file of that.
 func TestTheNewestFileWinsThoughTheClocksWentBack(t *testing.T) {
 	t.Parallel()
