@@ -296,6 +296,41 @@ func TestARestoreOffersEachActorsNewestStateFirst(t *testing.T) {
 	}
 }
 
+// One actor's home is down for the newer file's turn, and is back for the older one's.
+func TestARestoreOffersNoOlderStateAfterTheNewestHasFailed(t *testing.T) {
+	const older, newer = 50, 70
+	var paths []string
+	for _, taken := range []uint64{older, newer} {
+		var file bytes.Buffer
+		w, err := backup.NewWriter(&file, &wire.BackupHeader{Shards: 1, Taken: taken})
+		err = errors.Join(err, w.Add(wire.Marshal(&wire.Bundle{Actors: []*wire.ActorState{smallActor("down"), smallActor("up")}})), w.End())
+		path := filepath.Join(t.TempDir(), "backup")
+		if err := errors.Join(err, os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, path)
+	}
+	got := map[string][]uint64{}
+	s, notes := sessionAt(t, func(body []byte) wire.Message {
+		var m wire.Restore
+		_ = m.UnmarshalVT(body)
+		answer := new(wire.Restored)
+		for _, p := range m.Pieces {
+			verdict := new(wire.Verdict)
+			if _, _, key := wire.SplitKey(p.Key); key == "up" || m.Backup.Taken == older {
+				got[key], verdict.Kind = append(got[key], m.Backup.Taken), wire.Verdict_RESTORED
+			}
+			answer.Verdicts = append(answer.Verdicts, verdict)
+		}
+		return answer
+	})
+	err := s.Restore(t.Context(), paths, Pace{Megabytes: 1e3, Actors: 1e6})
+	if want := map[string][]uint64{"up": {newer, older}}; !maps.EqualFunc(got, want, slices.Equal) {
+		t.Fatalf("wrong state: the actors are restored from the files %v, not %v", got, want)
+	}
+	wantNamed(t, err, notes, "down", "down")
+}
+
 // The actor has left before the round, so the new backup is whole without it.
 func TestABackupAsksThePresentHomesOfTheActorsInTheFileThatItReplaces(t *testing.T) {
 	here, atHome := &wire.Bundle{Home: "a", Actors: []*wire.ActorState{smallActor("k")}}, new(wire.Bundle)

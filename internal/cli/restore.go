@@ -93,8 +93,9 @@ func (s *Session) Restore(ctx context.Context, paths []string, pace Pace) error 
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	var failures error
+	failed := map[string]bool{}
 	for _, f := range turns {
-		finished, err := s.restore(ctx, f, pace, nil)
+		finished, err := s.restore(ctx, f, pace, nil, failed)
 		if failures = errors.Join(failures, err); !finished {
 			return failures
 		}
@@ -134,10 +135,10 @@ func outdatedLast(files []verified) ([]verified, error) {
 	return turns, err
 }
 
-// restore offers one file's actors, and reports whether it got to the last. See restorer for overwrite.
-func (s *Session) restore(ctx context.Context, f verified, pace Pace, overwrite map[string]bool) (finished bool, err error) {
+// restore offers one file's actors, and reports whether it got to the last. See restorer for the two maps.
+func (s *Session) restore(ctx context.Context, f verified, pace Pace, overwrite, failed map[string]bool) (finished bool, err error) {
 	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: f.contents}}
-	r.outcome.Failed, r.overwrite = f.contents.Failed, overwrite
+	r.outcome.Failed, r.overwrite, r.failed = f.contents.Failed, overwrite, failed
 	err = r.run(ctx, f, pace)
 	finished = err == nil
 	o := r.outcome
@@ -190,6 +191,7 @@ type restorer struct {
 
 	mu      sync.Mutex
 	outcome Outcome
+	failed  map[string]bool // the keys of the actors whose offers have failed, in this turn or an earlier one
 }
 
 func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
@@ -203,6 +205,7 @@ func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
 		if file.skip != nil {
 			bundle.Actors = slices.DeleteFunc(bundle.Actors, file.skip)
 		}
+		r.omitFailed(bundle)
 		size := backup.Size(bundle)
 		weight := int64(min(size, maxOfferedBytes))
 		if err := room.Acquire(ctx, weight); err != nil {
@@ -220,6 +223,20 @@ func (r *restorer) run(ctx context.Context, file verified, pace Pace) error {
 		return nil
 	})
 	return cmp.Or(offers.Wait(), err)
+}
+
+// omitFailed offers no older state to an actor whose newest could not be restored. Its home may be back by now. The actor would
+// then serve with the older state, and a write would shut the newest out before the operator has run the restore again.
+func (r *restorer) omitFailed(bundle *wire.Bundle) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bundle.Actors = slices.DeleteFunc(bundle.Actors, func(a *wire.ActorState) bool {
+		if r.failed[a.Key] {
+			r.outcome.Failed++
+			r.nameFailure(a.Key, "its newer state in another file could not be restored, so this one was not tried")
+		}
+		return r.failed[a.Key]
+	})
 }
 
 // offer fails the actors that make no progress, and goes on with the rest. It returns only errors that concern the whole
@@ -275,6 +292,7 @@ func (r *restorer) count(key string, v *wire.Verdict) {
 		r.nameFailure(key, "nothing shows whether the backup or its own state is the newer, so it is left as it is: --overwrite chooses the backup")
 	default:
 		o.Failed++
+		r.failed[key] = true
 		r.nameFailure(key, v.Error.GetDetail())
 	}
 }
