@@ -130,6 +130,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [array-subclass-is-saved](bug-array-subclass-is-saved.md): TypeScript saved two things that JSON does not keep
 - [backup-drops-moved-actor](bug-backup-drops-moved-actor.md): A scheduled backup replaced the only file with an actor that had moved and lost its state
 - [backup-precedes-witness](bug-backup-precedes-witness.md): A backup could replace the only file with writes whose loss was not yet known
+- [backup-ranked-by-start](bug-backup-ranked-by-start.md): A backup was ranked by when it began
 - [backup-undoes-overwrite](bug-backup-undoes-overwrite.md): An earlier backup brought back the state that an overwrite had discarded
 - [backups-crowd-each-other-out](bug-backups-crowd-each-other-out.md): Five backups of one large actor all failed
 - [batch-too-large](bug-batch-too-large.md): A batch that was too large panicked every leader in turn
@@ -256,6 +257,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
 - [resent-stream-loses-parts](bug-resent-stream-loses-parts.md): A stream that a browser sent twice failed for good
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
+- [restore-falls-back-on-older-file](bug-restore-falls-back-on-older-file.md): An actor whose home was down for the newest file was restored from an older one
 - [restore-frees-newer-file](bug-restore-frees-newer-file.md): After a restore from an older file, a scheduled backup replaced the newer one
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss
 - [restore-ignores-second-copy](bug-restore-ignores-second-copy.md): A restore told a false time after a second copy

@@ -12,6 +12,9 @@ That covers any state that is older than its file, such as one that a loss had l
 
 **Test.** `TestARestoreOffersEachActorsNewestStateFirst` in `internal/cli`, with a mutant. On separate processes, 6 and 7 of 20 actors lacked an acknowledged write in two runs without the fix, and none in two with it.
 
-**Cost.** A restore of several files reads them once more before it begins, and holds the IDs of the states that are older than their files. A file with a second turn is reported twice, each time for the actors of that turn. No format changes.
+**Cost.** A restore of several files [reads them again](bug-backup-ranked-by-start.md) before it begins. A file with a second turn is reported twice, each time for the actors of that turn. No format changes.
 
-**Limits.** The command can order only the files that it is given, and goes by their dates.
+**Limits.** The command can order only the files that it is given.
+
+**Attacked.** A tester of the order of states repeated the case on separate processes, and it held. But an older state could still go first in two other ways, which are both fixed.
+The command [went by dates](bug-backup-ranked-by-start.md) where homes go by revisions, and it [fell back on an older file](bug-restore-falls-back-on-older-file.md) after a failure.

@@ -31,3 +31,7 @@ On separate processes, with nodes built to read their clocks an hour ahead durin
 - If a file or a note is from an older build, or an older command restores the file, only the dates can be compared. So it is for a salvaged disk that may lack the record of the last Save. Take new backups after an upgrade.
 - The time that a hook is given is still a node's, and so is the time for which a backup [follows actors that have left](moves-between-backups.md).
 - If a shard [goes on from old disks with no rejoin](bug-unwitnessed-rollback.md), it may give a generation twice. Of two states that each have writes which the other lacks, a restore may then prefer the earlier. The dates preferred the later.
+
+**Attacked.** A tester of the order of states gave 24 actors random writes, moves and overwrites, between rollbacks, empty disks and restores of old files, on separate processes with right clocks.
+All disks were then emptied, and random backups and salvaged files were restored in random order. In all 144 cases the actor ended with the state that was written last.
+But the command [still ordered its offers by dates](bug-backup-ranked-by-start.md), which is fixed. The tester also checked the changes to the seven tests and to the simulator, which remove no check.

@@ -19,3 +19,7 @@ The notes of an overwrite and of a late loss were dated in the same way.
 **Cost.** One more local commit for each shard of a backup, and for each page of a move. The four transcripts that have a move show that, and differ in nothing else. No format changes.
 
 **Limits.** A file has one date, that of its beginning. A disk from while the backup ran counts as newer, even for an actor that was read later. The dates are on the nodes' clocks. Both limits now hold only for files and notes that have no [revision](bug-clocks-order-backups.md).
+
+**Attacked.** A tester of the order of states repeated both cases on separate processes, and they held. Over 9,691 calls, while leaders were killed and frozen and an actor moved, no answer was lost or out of order.
+By the code, a Save that waits for a first proof can be acknowledged after a later one of another actor, but not of its own: a host has one in flight for each. Posts and inspections still wait until the host has the beat.
+The four transcripts have the same lines in the same order, some of them 1 ms later.
