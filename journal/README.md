@@ -272,6 +272,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [send-leaves-socket-open](bug-send-leaves-socket-open.md): A Go socket sent on after a `Send` had timed out
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
+- [simulator-repeats-refused-change](bug-simulator-repeats-refused-change.md): The simulator's network repeated a destroy that had been refused
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
 - [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
