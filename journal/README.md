@@ -125,6 +125,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-late-orphans](bug-afresh-misses-late-orphans.md): A release with `--afresh` never woke orphans that its datacenter heard of later
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
+- [afresh-waits-for-absent-datacenter](bug-afresh-waits-for-absent-datacenter.md): Orphans were never woken if the datacenter that was to take them had gone
 - [alarms-deepen-overload](bug-alarms-deepen-overload.md): An overloaded shard with alarms served a third of what it could
 - [answered-call-runs-after-loss](bug-answered-call-runs-after-loss.md): An answered call ran again after a loss of state
 - [answered-call-writes-later](bug-answered-call-writes-later.md): A call was answered by a run that wrote nothing, and another attempt then wrote

@@ -132,8 +132,10 @@ func (d *Directory) Hold(m *wire.Hold, expires time.Duration, answer func(*wire.
 		return
 	}
 	d.Resolve(&Query{Key: holdKey, Need: Authoritative, Expires: expires, Done: func(r Result) {
-		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar()})
-		if r.Err == nil && !m.MetBy(r.Binding) && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
+		// The datacenter that was to take the orphans may be gone, and nobody else would wake them.
+		elsewhere := m.Afresh && len(r.Binding.GetAfreshLives()) > 0 && r.Binding.AfreshIn != d.t.DC()
+		answer(&wire.Held{Error: r.Err, Decided: r.Binding, Lives: d.livesSoFar(), AfreshElsewhere: elsewhere})
+		if r.Err == nil && (elsewhere || !m.MetBy(r.Binding)) && r.Binding.GetVersion() == m.Version && !d.InFlight(holdKey) {
 			d.Propose(d.nextHold(r.Binding, m))
 		}
 	}})

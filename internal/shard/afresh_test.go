@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,6 +150,26 @@ func TestAnOrphanThatIsLearnedOfAfterTheReleaseIsWoken(t *testing.T) {
 		t.Fatal("c knows of the actor already, or has not ended its pass")
 	}
 	s.drops = nil
+	if s.run(10 * time.Second); !rung {
+		t.Fatal("lost alarm: nothing has woken the orphan")
+	}
+}
+
+// The datacenter that was to take the orphans is gone before it has woken them.
+func TestARepeatOfAReleaseElsewhereWakesTheOrphansThatAreLeft(t *testing.T) {
+	t.Parallel()
+	s, rung := newBackupStage(t), false
+	s.onRing = func(h *host, m *wire.Ring) { rung = rung || m.TellsOfLoss }
+	s.declareALost()
+	s.wipe() // its replacement
+	id := s.latest().Id
+	s.drops = func(f wire.Frame) bool { return f.From.DC() == dcC && strings.Contains(fmt.Sprint(f.Body), id) }
+	s.releaseOf(dcA, true) // in c
+	s.cut[dcC] = true
+	if s.run(10 * time.Second); rung {
+		t.Fatal("c has woken the orphan already")
+	}
+	s.releaseAfresh() // in b
 	if s.run(10 * time.Second); !rung {
 		t.Fatal("lost alarm: nothing has woken the orphan")
 	}

@@ -97,7 +97,7 @@ func (m *Hold) Follow(answer *Held) *Hold {
 	if !m.On {
 		next.Lives = MergeLives(m.Lives, answer.Lives)
 	}
-	if next.MetBy(answer.Decided) {
+	if next.MetBy(answer.Decided) && !answer.AfreshElsewhere {
 		return nil
 	}
 	return next

@@ -1516,9 +1516,11 @@ type Held struct {
 	Error   *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Decided *Binding               `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
 	// By datacenter: the life up to which a release must reach, to cover every loss that the leader knows of.
-	Lives         []uint32 `protobuf:"varint,4,rep,packed,name=lives,proto3" json:"lives,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lives []uint32 `protobuf:"varint,4,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	// The asker wants to start actors afresh, and that decision has another datacenter take the orphans. So it is not as wanted.
+	AfreshElsewhere bool `protobuf:"varint,5,opt,name=afresh_elsewhere,json=afreshElsewhere,proto3" json:"afresh_elsewhere,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
@@ -1577,6 +1579,13 @@ func (x *Held) GetLives() []uint32 {
 		return x.Lives
 	}
 	return nil
+}
+
+func (x *Held) GetAfreshElsewhere() bool {
+	if x != nil {
+		return x.AfreshElsewhere
+	}
+	return false
 }
 
 var File_berth_v1_backup_proto protoreflect.FileDescriptor
@@ -1729,12 +1738,13 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
 	"\adecided\x18\x04 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
 	"\x05lives\x18\x05 \x03(\rR\x05lives\x12\x16\n" +
-	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"\x82\x01\n" +
+	"\x06afresh\x18\x06 \x01(\bR\x06afresh\"\xad\x01\n" +
 	"\x04Held\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
 	"\adecided\x18\x03 \x01(\v2\x11.berth.v1.BindingR\adecided\x12\x14\n" +
-	"\x05lives\x18\x04 \x03(\rR\x05livesB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x05lives\x18\x04 \x03(\rR\x05lives\x12)\n" +
+	"\x10afresh_elsewhere\x18\x05 \x01(\bR\x0fafreshElsewhereB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_backup_proto_rawDescOnce sync.Once

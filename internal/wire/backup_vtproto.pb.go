@@ -472,6 +472,7 @@ func (m *Held) CloneVT() *Held {
 	r.Seq = m.Seq
 	r.Error = m.Error.CloneVT()
 	r.Decided = m.Decided.CloneVT()
+	r.AfreshElsewhere = m.AfreshElsewhere
 	if rhs := m.Lives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1848,6 +1849,16 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfreshElsewhere {
+		i--
+		if m.AfreshElsewhere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Lives) > 0 {
 		var pksize2 int
 		for _, num := range m.Lives {
@@ -2456,6 +2467,9 @@ func (m *Held) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AfreshElsewhere {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6210,6 +6224,26 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfreshElsewhere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfreshElsewhere = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
