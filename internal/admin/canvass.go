@@ -16,6 +16,8 @@ import (
 //
 // For that, and whenever shard 0 is silent, the node canvasses: it asks all other nodes what they know. That needs no shard,
 // and ends after a fixed time, so neither a cut nor the loss of shard 0 keeps a datacenter from serving its own actors.
+//
+// A canvass counts only if it has reached the leader of some shard: see canvassed.reachedLeaders.
 
 const (
 	// currentFor is how long an answer is good for, from when the question was asked.
@@ -53,42 +55,41 @@ func (a *Admin) canvass(ctx context.Context) {
 	defer cancel()
 
 	var mu sync.Mutex
-	heard := canvassed{a.cfg.Self: false}
-	hear := func(node wire.Addr) (current bool) {
-		m := ask[*wire.Namespaces](ctx, a, node, 0, func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} })
-		if m == nil {
-			return false
-		}
-		set.Learn(m.Namespaces...)
+	heard := canvassed{}
+	hear := func(node wire.Addr, m *wire.Namespaces) {
 		mu.Lock()
 		defer mu.Unlock()
+		heard[node] = standing{current: m.Current, leads: !m.LeadsNothing}
 		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
-		if heard[node] = m.Current; returning && heard.enough(c, a.cfg.Self.DC()) {
+		if returning && heard.enough(c, a.cfg.Self.DC()) && heard.reachedLeaders(c, a.cfg.Self.DC()) {
 			cancel()
 		}
-		return m.Current
 	}
+	question := func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} }
+	hearSelf := func() { hear(a.cfg.Self, &wire.Namespaces{LeadsNothing: !a.leadsAnyShard()}) }
 	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node wire.Addr) bool { return node == a.cfg.Self })
 	if returning && len(others) == 0 {
 		cancel()
 	}
+	hearSelf()
 	for _, node := range others {
 		asking.Go(func() {
-			// A neighbour that began to ask sooner will be current sooner.
-			for !hear(node) && returning && node.DC() == a.cfg.Self.DC() {
-				select {
-				case <-ctx.Done():
-					return
-				case <-time.After(backoff):
+			// A neighbour may become current, or be elected, while this node waits.
+			for again := true; again; again = returning && node.DC() == a.cfg.Self.DC() && pause(ctx) {
+				if m := ask[*wire.Namespaces](ctx, a, node, 0, question); m != nil {
+					set.Learn(m.Namespaces...)
+					hear(node, m)
 				}
 			}
 		})
 	}
-	<-ctx.Done()
+	for pause(ctx) {
+		hearSelf()
+	}
 	asking.Wait()
 
-	// A node that has heard nobody and leads nothing is not a datacenter that goes on by itself. It has only lost its links.
-	if len(heard) == 1 && len(others) > 0 && !a.leadsAnyShard() {
+	hearSelf()
+	if len(others) > 0 && !heard.reachedLeaders(c, a.cfg.Self.DC()) {
 		return
 	}
 	if !set.Current() {
@@ -97,8 +98,35 @@ func (a *Admin) canvass(ctx context.Context) {
 	set.ExpireAt(began + currentFor)
 }
 
-// canvassed has the nodes that have answered, and whether each was current.
-type canvassed map[wire.Addr]bool
+// pause waits before a question is repeated, and reports false if ctx ends first.
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(backoff):
+		return true
+	}
+}
+
+// canvassed has the nodes that have answered, and what each last said of itself.
+type canvassed map[wire.Addr]standing
+
+type standing struct{ current, leads bool }
+
+// reachedLeaders reports whether a shard's leader has answered in this datacenter, or in a majority of them.
+//
+// Only a leader speaks for a datacenter, since it needs most of its shard's replicas. Other nodes may all have lost their links
+// together, however many they are: new ones would then let a revoked subject in on each other's word, and ones that were
+// current would keep each other so. A datacenter that has no leader has nothing of its own to serve.
+func (heard canvassed) reachedLeaders(c *cluster.Cluster, here wire.DC) bool {
+	led := map[wire.DC]bool{}
+	for node, s := range heard {
+		if s.leads {
+			led[node.DC()] = true
+		}
+	}
+	return led[here] || len(led) >= c.Majority()
+}
 
 // enough reports whether there is no need to wait for more. A neighbour that is current knows what the datacenter does. Failing
 // that, a change needs a majority of the datacenters, and their running nodes are told of it.
@@ -106,7 +134,7 @@ func (heard canvassed) enough(c *cluster.Cluster, here wire.DC) bool {
 	datacenters := 0
 	for i := range c.Datacenters {
 		nodes := c.NodesOf(wire.DC(i))
-		current, answered := slices.ContainsFunc(nodes, func(node wire.Addr) bool { return heard[node] }), 0
+		current, answered := slices.ContainsFunc(nodes, func(node wire.Addr) bool { return heard[node].current }), 0
 		for _, node := range nodes {
 			if _, ok := heard[node]; ok {
 				answered++
@@ -134,7 +162,7 @@ func (a *Admin) leadsAnyShard() bool {
 
 // onCanvass sends every record if any differ, since the asker may also have missed the end of a suspension.
 func (a *Admin) onCanvass(f wire.Frame, m *wire.Canvass) {
-	answer := &wire.Namespaces{Seq: m.Seq, Current: a.cfg.Namespaces.Current()} // before the records are read
+	answer := &wire.Namespaces{Seq: m.Seq, Current: a.cfg.Namespaces.Current(), LeadsNothing: !a.leadsAnyShard()} // before the records are read
 	if m.Sum != a.cfg.Namespaces.BlocksSum() {
 		answer.Namespaces = a.cfg.Namespaces.All()
 	}

@@ -26,17 +26,20 @@ type town struct {
 
 	mu      sync.Mutex
 	inReach []wire.Addr
+	leaders []wire.Addr // among the others
 }
 
 var revocation = &wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"mallory"}}
 
 // newTown has a shard 0 that knows of no revocation, and answers if shardAnswers. The nodes that know of it are current.
+// Of the other nodes, a2, b1 and c1 lead a shard.
 func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Addr) *town {
 	c := &cluster.Cluster{Shards: 1}
 	for _, name := range []string{"a", "b", "c"} {
 		c.Datacenters = append(c.Datacenters, cluster.Datacenter{Name: name, Nodes: []cluster.Node{{Name: name + "1"}, {Name: name + "2"}, {Name: name + "3"}}})
 	}
 	w := &town{self: wire.NodeAddr(0, 0), others: map[wire.Addr]*namespace.Set{}, inReach: inReach}
+	w.leaders = []wire.Addr{wire.NodeAddr(0, 1), wire.NodeAddr(1, 0), wire.NodeAddr(2, 0)}
 	for _, node := range c.Nodes() {
 		set := namespace.NewSet(nil)
 		if set.Learn(&wire.Namespace{Name: "acme", Version: 1}); slices.Contains(knowing, node) {
@@ -67,7 +70,12 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 		if !slices.Contains(w.inReach, f.To) {
 			return false
 		}
-		(&Admin{cfg: Config{Self: f.To, Namespaces: w.others[f.To], Transmit: deliver}}).Receive(f)
+		theirs := mesh.New(c, f.To, 0)
+		if slices.Contains(w.leaders, f.To) {
+			theirs.Lead(0, 1)
+		}
+		theirs.Settle(0)
+		(&Admin{cfg: Config{Cluster: c, Self: f.To, Namespaces: w.others[f.To], View: theirs.View, Transmit: deliver}}).Receive(f)
 		return true
 	}
 	a = New(Config{Cluster: c, Self: w.self, Namespaces: w.Set, View: m.View, Transmit: transmit, Sweep: func() { w.swept.Store(true) }})
@@ -82,6 +90,12 @@ func (w *town) reach(nodes ...wire.Addr) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.inReach = nodes
+}
+
+func (w *town) elect(nodes ...wire.Addr) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.leaders = nodes
 }
 
 // await says when the node begins to let tenants in, and what it knows then.
@@ -115,6 +129,45 @@ func TestWhenANodeThatHasStartedLetsTenantsIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyALeaderSpeaksForADatacenter(t *testing.T) {
+	type nodes = []wire.Addr
+	a3, b1, b2, b3, c1, c2 := wire.NodeAddr(0, 2), wire.NodeAddr(1, 0), wire.NodeAddr(1, 1), wire.NodeAddr(1, 2), wire.NodeAddr(2, 0), wire.NodeAddr(2, 1)
+	for story, s := range map[string]struct {
+		inReach, knowing nodes
+		want             string
+	}{
+		"two new neighbours have only each other":       {nodes{a3}, nil, "never"},
+		"two nodes of different datacenters do":         {nodes{b2}, nil, "never"},
+		"new nodes are most of two datacenters":         {nodes{a3, b2, b3}, nil, "never"},
+		"a leader abroad may be cut off itself":         {nodes{b1}, nil, "never"},
+		"the others were current when they lost touch":  {nodes{a3, b2, c2}, nodes{a3, b2, c2}, "never"},
+		"its datacenter is down, and the others answer": {nodes{b1, c1}, nodes{b1, c1}, "210ms [mallory] swept=true"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := newTown(t, false, false, s.inReach, s.knowing).await(); got != s.want {
+				t.Errorf("%s: tenants are let in at %s; want %s", story, got, s.want)
+			}
+		})
+	}
+}
+
+func TestNodesThatHaveLostTheirLeadersDoNotKeepEachOtherCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, a3 := wire.NodeAddr(0, 1), wire.NodeAddr(0, 2)
+		w := newTown(t, false, false, []wire.Addr{a2, a3}, []wire.Addr{a2, a3})
+		w.await()
+		w.reach(a3)
+		time.Sleep(currentFor)
+		if got := w.await(); got != "never" {
+			t.Fatalf("with only a follower in reach, tenants are let in at %s", got)
+		}
+		w.elect(a3)
+		if time.Sleep(2 * backoff); !w.Current() {
+			t.Error("it has not noticed that its neighbour was elected")
+		}
+	})
 }
 
 // The neighbour was left alone in a cut, and so had expired too. It had begun to ask before this node was back.

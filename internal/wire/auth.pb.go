@@ -309,7 +309,9 @@ type Namespaces struct {
 	// Of a hash of each one's name and version.
 	Sum uint64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	// In the answer to a Canvass: the node is up to date itself.
-	Current       bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	// In the answer to a Canvass: the node leads no shard. An older node never says so.
+	LeadsNothing  bool `protobuf:"varint,6,opt,name=leads_nothing,json=leadsNothing,proto3" json:"leads_nothing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *Namespaces) GetCurrent() bool {
 	return false
 }
 
+func (x *Namespaces) GetLeadsNothing() bool {
+	if x != nil {
+		return x.LeadsNothing
+	}
+	return false
+}
+
 var File_berth_v1_auth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_auth_proto_rawDesc = "" +
@@ -399,7 +408,7 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\"-\n" +
 	"\aCanvass\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xa6\x01\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xcb\x01\n" +
 	"\n" +
 	"Namespaces\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
@@ -408,7 +417,8 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"namespaces\x18\x03 \x03(\v2\x13.berth.v1.NamespaceR\n" +
 	"namespaces\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x04R\x03sum\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrentB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\acurrent\x18\x05 \x01(\bR\acurrent\x12#\n" +
+	"\rleads_nothing\x18\x06 \x01(\bR\fleadsNothingB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_auth_proto_rawDescOnce sync.Once

@@ -119,6 +119,7 @@ func (m *Namespaces) CloneVT() *Namespaces {
 	r.Error = m.Error.CloneVT()
 	r.Sum = m.Sum
 	r.Current = m.Current
+	r.LeadsNothing = m.LeadsNothing
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]*Namespace, len(rhs))
 		for k, v := range rhs {
@@ -409,6 +410,16 @@ func (m *Namespaces) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadsNothing {
+		i--
+		if m.LeadsNothing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Current {
 		i--
 		if m.Current {
@@ -564,6 +575,9 @@ func (m *Namespaces) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sum))
 	}
 	if m.Current {
+		n += 2
+	}
+	if m.LeadsNothing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1256,6 +1270,26 @@ func (m *Namespaces) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Current = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadsNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeadsNothing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
