@@ -9,12 +9,15 @@ When their links came up, 3 to 6 of its writes were saved before they heard of t
 A leader needs most of its shard's replicas, so nodes that have only lost their links have none. A datacenter that is cut off has one as soon as it has anything to serve, and so has a new cluster.
 This adds a condition and removes none: a node waits for the others at least as long as before.
 
+A datacenter that is cut off and has no leader is now not current, so its callers were no longer told what it waits for. Two tests in `e2e` showed that: `TestADatacenterThatCannotServeSaysWhyAndCanBeVouchedFor`
+and `TestAnOldDiskCannotOutvoteTheTruth`. Such a node now refuses as its gateways would (`node/blocks.go: leaderless`).
+
 **Options that lost.** Counting only nodes that are current would never let a datacenter restart in a cut, and would still let two nodes keep each other current.
 Counting most of a datacenter's nodes fails when it grows from one node to three, since the new ones are then most of it.
 
 **Tests.** `TestOnlyALeaderSpeaksForADatacenter`, which has a mutant, and `TestNodesThatHaveLostTheirLeadersDoNotKeepEachOtherCurrent`, in `internal/admin`.
 The other tests there keep their expectations, but their made-up nodes now say who leads.
 
-**Cost.** A node whose datacenter has no leader at all refuses tenants after 5 s, unless it reaches leaders in a majority of the datacenters. Before, it passed on calls to any one that it reached.
+**Cost.** A node whose datacenter has no leader at all refuses tenants after 5 s, unless it reaches leaders in a majority of the datacenters. Before, it could still pass on calls whose routes it had cached.
 In a cut, a datacenter that has had no leader for that long may refuse tenants for up to 3 s after it elects one.
 The answer to a `Canvass` has a new optional field, `leads_nothing`, and the protocol keeps its version. An older node never sets it, so its answer counts as a leader's until it is upgraded.

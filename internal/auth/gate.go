@@ -31,6 +31,9 @@ const (
 
 // A Gate checks tokens for one node. It is safe for concurrent use.
 type Gate struct {
+	// Leaderless, if set before the first request, may give a refusal that says why the node cannot become current soon.
+	Leaderless func() *wire.Error
+
 	cfg        cluster.Auth
 	namespaces *namespace.Set
 	parser     *jwt.Parser

@@ -67,6 +67,11 @@ func (g *Gate) needCurrent(p *Pass, right Right) *wire.Error {
 	if p.unstoppable(right) || g.Current() {
 		return nil
 	}
+	if g.Leaderless != nil {
+		if err := g.Leaderless(); err != nil {
+			return err
+		}
+	}
 	return wire.Errorf(wire.CodeUnavailable, "this node has just started or been out of reach, and has yet to hear whom operators have stopped")
 }
 

@@ -26,6 +26,23 @@ func (n *node) loadBlocks(dir string) error {
 	return err
 }
 
+// leaderless returns the refusal that a gateway would give, if no shard here has had a leader for seconds. In a cut such a node
+// is not current, so requests reach no gateway, and callers would not otherwise learn what the datacenter waits for.
+func (n *node) leaderless() *wire.Error {
+	view, here := n.view.Load(), n.self.DC()
+	for shard := range n.cluster.Shards {
+		if !view.Leaderless(here, wire.Shard(shard)) {
+			return nil
+		}
+	}
+	err := wire.Errorf(wire.CodeUnavailable, "the key's shard in %s has no leader", n.cluster.Datacenters[here].Name)
+	err.CutOff = true
+	if why := n.store.Ready(); why != nil {
+		err.Detail += ": " + why.Error()
+	}
+	return err
+}
+
 // keepBlocks saves the file whenever it should change, until ctx ends.
 func (n *node) keepBlocks(ctx context.Context, dir string) {
 	saved := new(wire.Namespaces)
