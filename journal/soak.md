@@ -80,3 +80,6 @@ The simulator's seed fails under the old rule. The new rule is narrow, but no re
 ## Fresh seeds after the testers' finds
 
 At 97de0bd7, `TestMixedFeatures` passed 8,000 fresh seeds and `TestRealStore` 200, both from number 500,000.
+
+At 3438b294 and shortly before it, 33,475 fresh seeds passed: 15,000 with alarms and wrong clocks, 11,375 with restores, and 7,100 with mixed features.
+An earlier sweep had one failure, which was [the simulator's own](bug-simulator-repeats-refused-change.md).
