@@ -10,3 +10,6 @@ If that datacenter failed first, the same command in another succeeded and chang
 **Test.** `TestARepeatOfAReleaseElsewhereWakesTheOrphansThatAreLeft` in `internal/shard`. The mutant is `directory_leaves_orphans_to_an_absent_datacenter`.
 
 **Cost.** An optional field in `Held`, and so no new version. A repeat in another datacenter takes one more decision and one more pass over the bindings for each shard.
+
+**Attacked.** A tester showed it on real processes, in five datacenters. One was declared lost with 3,000 actors, and the one that took them was killed after it had told 256. A repeat in a third told no more in 24 s before the fix, and all the rest in 8 s with it.
+The command was also given in two datacenters at once, five times over. Each ended within about a second, and each of the 3,000 actors was told once. Nothing was found.

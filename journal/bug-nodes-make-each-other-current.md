@@ -21,3 +21,7 @@ The other tests there keep their expectations, but their made-up nodes now say w
 **Cost.** A node whose datacenter has no leader at all refuses tenants after 5 s, unless it reaches leaders in a majority of the datacenters. Before, it could still pass on calls whose routes it had cached.
 In a cut, a datacenter that has had no leader for that long may refuse tenants for up to 3 s after it elects one.
 The answer to a `Canvass` has a new optional field, `leads_nothing`, and the protocol keeps its version. An older node never sets it, so its answer counts as a leader's until it is upgraded.
+
+**Attacked.** A tester found that [two of five nodes that led a shard](bug-minority-misses-revocation.md) still served a revoked subject, as they had before this fix. The first case no longer shows.
+On real processes, these took as long as with the build before: a first start, a power cut of everything, a vouch after a restart in a cut, an election in a cut, and a rejoin after two of three disks were emptied. They did with a mix of both builds too.
+Hosts still connect to a node that is not current, and one that knew of a rollback still stopped a wrong vouch from serving old state. Of nine changes made to `canvass.go` by hand, the tests caught seven, and now catch eight. The ninth only ends a failing canvass sooner.

@@ -8,6 +8,7 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func (a *Admin) canvass(ctx context.Context) {
 		defer mu.Unlock()
 		heard[node] = standing{current: m.Current, leads: !m.LeadsNothing}
 		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
-		if returning && heard.enough(c, a.cfg.Self.DC()) && heard.reachedLeaders(c, a.cfg.Self.DC()) {
+		if returning && heard.enough(c, a.cfg.Self.DC()) && heard.reachedLeaders(a.cfg.View(), a.cfg.Self.DC()) {
 			cancel()
 		}
 	}
@@ -89,7 +90,7 @@ func (a *Admin) canvass(ctx context.Context) {
 	asking.Wait()
 
 	hearSelf()
-	if len(others) > 0 && !heard.reachedLeaders(c, a.cfg.Self.DC()) {
+	if len(others) > 0 && !heard.reachedLeaders(a.cfg.View(), a.cfg.Self.DC()) {
 		return
 	}
 	if !set.Current() {
@@ -118,12 +119,22 @@ type standing struct{ current, leads bool }
 // Only a leader speaks for a datacenter, since it needs most of its shard's replicas. Other nodes may all have lost their links
 // together, however many they are: new ones would then let a revoked subject in on each other's word, and ones that were
 // current would keep each other so. A datacenter that has no leader has nothing of its own to serve.
-func (heard canvassed) reachedLeaders(c *cluster.Cluster, here wire.DC) bool {
-	led := map[wire.DC]bool{}
+func (heard canvassed) reachedLeaders(view *mesh.View, here wire.DC) bool {
+	c, led := view.Cluster(), map[wire.DC]bool{}
 	for node, s := range heard {
 		if s.leads {
 			led[node.DC()] = true
 		}
+	}
+	// Two silent neighbours may be the replicas of shard 0 that confirmed a revocation, while another shard has its majority here.
+	silent := 0
+	for _, node := range c.NodesOf(here) {
+		if _, ok := heard[node]; !ok {
+			silent++
+		}
+	}
+	if silent > 1 && !heard[view.Leader(here, wire.NamespaceShard)].leads {
+		delete(led, here)
 	}
 	return led[here] || len(led) >= c.Majority()
 }

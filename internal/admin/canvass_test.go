@@ -32,12 +32,13 @@ type town struct {
 var revocation = &wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"mallory"}}
 
 // newTown has a shard 0 that knows of no revocation, and answers if shardAnswers. The nodes that know of it are current.
-// Of the other nodes, a2, b1 and c1 lead a shard.
-func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Addr) *town {
-	c := &cluster.Cluster{Shards: 1}
+// Of the other nodes, a2, b1 and c1 lead shard 1. Any more nodes are in a.
+func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Addr, more ...cluster.Node) *town {
+	c := &cluster.Cluster{Shards: 2}
 	for _, name := range []string{"a", "b", "c"} {
 		c.Datacenters = append(c.Datacenters, cluster.Datacenter{Name: name, Nodes: []cluster.Node{{Name: name + "1"}, {Name: name + "2"}, {Name: name + "3"}}})
 	}
+	c.Datacenters[0].Nodes = append(c.Datacenters[0].Nodes, more...)
 	w := &town{self: wire.NodeAddr(0, 0), others: map[wire.Addr]*namespace.Set{}, inReach: inReach}
 	w.leaders = []wire.Addr{wire.NodeAddr(0, 1), wire.NodeAddr(1, 0), wire.NodeAddr(2, 0)}
 	for _, node := range c.Nodes() {
@@ -72,7 +73,7 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 		}
 		theirs := mesh.New(c, f.To, 0)
 		if slices.Contains(w.leaders, f.To) {
-			theirs.Lead(0, 1)
+			theirs.Lead(1, 1)
 		}
 		theirs.Settle(0)
 		(&Admin{cfg: Config{Cluster: c, Self: f.To, Namespaces: w.others[f.To], View: theirs.View, Transmit: deliver}}).Receive(f)
@@ -151,6 +152,21 @@ func TestOnlyALeaderSpeaksForADatacenter(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The two are most of shard 1's replicas. Shard 0 is on the other three, which have confirmed the revocation.
+func TestTwoOfFiveNodesThatLeadAShardDoNotLetARevokedSubjectIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, a3, a4, a5 := wire.NodeAddr(0, 1), wire.NodeAddr(0, 2), wire.NodeAddr(0, 3), wire.NodeAddr(0, 4)
+		w := newTown(t, false, false, []wire.Addr{a2}, []wire.Addr{a3, a4, a5}, cluster.Node{Name: "a4"}, cluster.Node{Name: "a5"})
+		if got := w.await(); got != "never" {
+			t.Fatalf("with three neighbours silent, tenants are let in at %s", got)
+		}
+		w.reach(a2, a3, a4)
+		if w.await(); !w.Current() || w.Get("acme").Version != revocation.Version {
+			t.Errorf("with one neighbour silent, the node has %v", w.Get("acme"))
+		}
+	})
 }
 
 func TestNodesThatHaveLostTheirLeadersDoNotKeepEachOtherCurrent(t *testing.T) {
