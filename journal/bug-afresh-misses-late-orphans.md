@@ -10,3 +10,8 @@ The command succeeded, and none of the 20 was ever told, so their alarms stayed 
 **Tests.** `TestAnOrphanThatIsLearnedOfAfterTheReleaseIsWoken` in `internal/shard`. The mutant is `home_wakes_no_late_orphan`.
 
 **Cost.** A shard that hears of an orphan late reads its bindings again. No format changes.
+
+**Attacked.** On separate processes, the first case now tells all 20 actors. A tester found no way to endless passes by reading: only a new version of a binding, a new late loss or a new declaration begins another.
+The tester did confirm a gap that the author had suspected. A release names the losses that any datacenter knows of, so a shard could end its pass before it heard of the declaration, and then woke no orphan.
+That was shown only in a test, since every renewal of a lease that is sent to the shard meanwhile must be lost or late. A new declaration now begins another pass in the datacenter of the release (`home/afresh.go: OnDeclared`), with no change of format.
+The test is `TestAnOrphanIsWokenIfItsDeclarationIsLearnedOfAfterTheRelease`, and the mutant is `home_wakes_no_orphan_of_a_late_declaration`.

@@ -18,3 +18,6 @@ On separate processes with callers, all 20 actors lacked the write in two runs w
 It also holds the IDs of the states that it offers last. No format changes.
 
 **Limits.** Files from a build that recorded no revisions are still ranked by when they began.
+
+**Attacked.** Another tester repeated the case of overlapping backups on separate processes, and two random histories of writes, moves, overwrites, old disks and wipes. All 144 restored states were the newest in their files.
+The changed `TestARestoreOffersEachActorsNewestStateFirst` keeps its three earlier cases and their expected orders. The mutant `restore_offers_an_outdated_state_first` still marks no state as outdated, and is still caught.

@@ -12,3 +12,6 @@ The command restored them from that, and said that it was safe to run it again. 
 **Test.** `TestARestoreOffersNoOlderStateAfterTheNewestHasFailed` in `internal/cli`, with a mutant. On separate processes, all five actors lacked an acknowledged write in two runs without the fix, and none in a run with it.
 
 **Cost.** The command holds the keys of the actors that have failed. If an actor's newest state can never be restored, the operator must leave that file out to restore an older one. No format changes.
+
+**Attacked.** Another tester repeated the case on separate processes: the first restore failed, the second succeeded, and all five actors had every acknowledged write.
+The reworded mutant `home_lets_an_older_backup_finish_a_restore` has the same effect as before, and is still caught.

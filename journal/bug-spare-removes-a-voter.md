@@ -11,3 +11,6 @@ That cannot be undone, and the node's next start tells the operator to delete a 
 **Tests.** `TestACutOffSpareDoesNotTakeItsMembersForCurrent` in `internal/store`, and `TestStaleMembersRemoveNoNode` in `internal/node`. The mutants are `store_takes_stale_members_for_current` and `node_removes_by_stale_members`.
 
 **Cost.** While any shard has no voter that vouches, a leaving node stays listed as leaving. No format changes.
+
+**Attacked.** A tester removed one or two dead nodes, voters and spares, together and in turn, from datacenters of 4, 5 and 6 separate processes, some of them cut off from the other datacenters. Each removal ended within 10 s.
+So did that of two dead voters of one shard, after `berth dc vouch --off`. With only two live nodes left, a removal waits until a node is added, as it did before the fix.

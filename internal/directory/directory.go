@@ -46,6 +46,8 @@ type Directory struct {
 	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.
 	LateLosses    func() []*wire.Loss
 	HeardOfLosses func([]*wire.Loss)
+	// Declared is called in the batch that saves a declaration of loss, which makes orphans with no change to their bindings.
+	Declared func()
 
 	t              *lead.Term
 	consensus      consensus.Config

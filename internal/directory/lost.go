@@ -72,6 +72,7 @@ func (d *Directory) learnLoss(dc wire.DC, firstLife uint32) {
 		d.firstLife[dc] = firstLife
 		d.t.SaveProgress()
 		d.countLosses()
+		d.Declared()
 	}
 }
 

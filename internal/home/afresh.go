@@ -102,6 +102,13 @@ func (h *Home) wakeAgain() {
 	h.startWaking()
 }
 
+// OnDeclared begins another pass if a release here has named a loss before this shard knew of its declaration.
+func (h *Home) OnDeclared() {
+	if h.dir.Holds().Decided.GetAfreshIn() == h.t.DC() {
+		h.wakeAgain()
+	}
+}
+
 func (h *Home) stepWaker() {
 	w, holds := &h.waker, h.dir.Holds()
 	if holds.Decided.GetHolds() { // a hook could shut out a backup that is yet to be restored. The release begins another pass.

@@ -153,3 +153,39 @@ func TestAnOrphanThatIsLearnedOfAfterTheReleaseIsWoken(t *testing.T) {
 		t.Fatal("lost alarm: nothing has woken the orphan")
 	}
 }
+
+// c was cut off for the declaration. The release still names the loss, since the command asks every datacenter for its losses.
+func TestAnOrphanIsWokenIfItsDeclarationIsLearnedOfAfterTheRelease(t *testing.T) {
+	t.Parallel()
+	s, rung := newStageOfFive(t), false
+	s.onRing = func(_ *host, m *wire.Ring) { rung = rung || m.TellsOfLoss }
+	s.cut[dcA], s.cut[dcC] = true, true
+	s.run(prologue)
+	s.declareLost(dcB, dcA)
+	s.drops = func(f wire.Frame) bool {
+		_, renew := f.Body.(*wire.Renew)
+		_, survey := f.Body.(*wire.Survey)
+		_, surveyed := f.Body.(*wire.Surveyed)
+		return (renew || survey || surveyed) && f.To.DC() == dcC
+	}
+	s.run(prologue)
+	s.cut[dcC] = false
+	s.run(time.Second)
+	lives := s.ask(dcB, &wire.Hold{Decided: new(wire.Binding)}).(*wire.Held).Lives
+	for m := (&wire.Hold{Afresh: true}); m != nil; {
+		held := s.ask(dcC, m).(*wire.Held)
+		if held.Error != nil {
+			t.Fatal(held.Error)
+		}
+		held.Lives = wire.WithLife(nil, dcA, lives[dcA])
+		m = m.Follow(held)
+	}
+	s.run(10 * time.Second)
+	if c := s.leaders[dcC]; c.t.Progress.FirstLives[dcA] != 0 || c.Losses().AfreshWoken == 0 {
+		t.Fatal("c knows of the declaration already, or has not ended its pass")
+	}
+	s.drops = nil
+	if s.run(10 * time.Second); !rung {
+		t.Fatal("lost alarm: nothing has woken the orphan")
+	}
+}

@@ -31,7 +31,7 @@ func Lead(cfg lead.Config, now time.Duration) *Leader {
 	dir := directory.Open(t)
 	l := &Leader{t: t, dir: dir, home: home.Open(t, dir)}
 	dir.Changed, dir.Rejoined, dir.Newest = l.onBinding, l.home.OnRejoined, l.home.Newest
-	dir.LateLosses, dir.HeardOfLosses = l.home.LateLosses, l.home.OnLateLosses
+	dir.LateLosses, dir.HeardOfLosses, dir.Declared = l.home.LateLosses, l.home.OnLateLosses, l.home.OnDeclared
 	l.tellRoster()
 	return l
 }
