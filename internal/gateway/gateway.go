@@ -288,7 +288,7 @@ func (g *Gateway) Tick(now time.Duration) {
 	g.now = now
 	g.timers.Run(now)
 	g.routes.age(now)
-	g.review(now, g.sharedWait())
+	g.review(now, g.nodeLag())
 	g.shareRoom()
 	g.admitQueued()
 	g.sockets.Tick()

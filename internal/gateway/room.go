@@ -52,8 +52,12 @@ func (t *tenant) roomAt(now time.Duration, host wire.Addr) *hostRoom {
 	return h
 }
 
-func (t *tenant) reviewRoom(now, sharedWait time.Duration) {
-	t.large.Review(now, sharedWait)
+// nodeLag leaves out the wait to be read. Over HTTP that includes the upload, so callers on slow links would keep the room small.
+// A node that is behind with its reading is as late with its hosts' replies, which shows in their lag.
+func (g *Gateway) nodeLag() time.Duration { return max(g.leaderWait(), runWaitWeight*g.runWait()) }
+
+func (t *tenant) reviewRoom(now, nodeLag time.Duration) {
+	t.large.Review(now, nodeLag)
 	for host, h := range t.hostRooms {
 		h.Review(now, h.lag(now))
 		if h.calls == 0 && now-h.usedAt >= hostRoomLife {
@@ -93,7 +97,7 @@ func (g *Gateway) findRoom(r *request, host wire.Addr) bool {
 // It would be refused for nothing but others' slow handlers.
 func (g *Gateway) mayWaitForRoom(r *request, host wire.Addr) bool {
 	h := r.tenant.roomAt(g.now, host)
-	return r.admitBy()-g.now >= roomGrowsIn || r.tenant.large.Lags(g.sharedWait()) || h.Lags(h.lag(g.now))
+	return r.admitBy()-g.now >= roomGrowsIn || r.tenant.large.Lags(g.nodeLag()) || h.Lags(h.lag(g.now))
 }
 
 func (g *Gateway) takeRoom(r *request) {
@@ -125,18 +129,21 @@ func (g *Gateway) leaveRoom(r *request) {
 	r.room, r.hostRoom = noRoom, nil
 }
 
-// shareRoom sends the waiting calls for which there is room, oldest first.
+// shareRoom sends the waiting calls for which there is room, oldest first, and those that may wait no longer.
 func (g *Gateway) shareRoom() {
 	var next []*request
 	for _, r := range g.awaitingRoom {
 		if g.now < r.admitBy() { // after a stall, replies make room before its timer can fire
 			g.takeRoom(r)
+			if r.room == awaitsRoom && !g.mayWaitForRoom(r, r.roomHost) {
+				r.room = noRoom
+			}
 		}
-		if r.room == holdsRoom {
+		if r.room != awaitsRoom {
 			next = append(next, r)
 		}
 	}
-	g.awaitingRoom = slices.DeleteFunc(g.awaitingRoom, func(r *request) bool { return r.room == holdsRoom })
+	g.awaitingRoom = slices.DeleteFunc(g.awaitingRoom, func(r *request) bool { return r.room != awaitsRoom })
 	for _, r := range next {
 		g.try(r)
 	}

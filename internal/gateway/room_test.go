@@ -171,3 +171,46 @@ func TestALargeCallWithLittleTimeWaitsForRoomOnlyIfSomethingLags(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeCallThatRunsShortOfTimeIsRefusedOnlyIfSomethingLags(t *testing.T) {
+	for runWait, want := range map[time.Duration]int{0: 0, 30 * ms: 30} {
+		c := newCrowd(t)
+		c.g.RunWait = func(time.Duration) time.Duration { return runWait }
+		for actor := range 32 {
+			m := largeCallOf(actor)
+			m.TimeoutMs = 2200 // too short for the room to grow to fit them all
+			c.submit(m)
+		}
+		for range 24 {
+			c.wait(50 * ms)
+		}
+		if len(c.replies) != want || len(c.g.awaitingRoom) > 0 {
+			t.Errorf("with a wait of %v for a processor, %d were refused, and %d still wait", runWait, len(c.replies), len(c.g.awaitingRoom))
+		}
+	}
+}
+
+func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
+	c := newCrowd(t)
+	c.wait(time.Second)
+	called := map[string]bool{}
+	for step := range 50 {
+		m := callOf(16)
+		if step < 16 {
+			m = largeCallOf(step)
+		}
+		m.TimeoutFrom = int64(c.now - 120*ms) // as over HTTP, from its first byte
+		c.submit(m)
+		c.wait(50 * ms)
+		for _, f := range c.take() {
+			if m, ok := f.Body.(*wire.Request); ok && len(m.Body) >= 512<<10 {
+				called[m.Key] = true
+			} else if ok {
+				c.answer([]wire.Frame{f}, &wire.Reply{HeldUs: 50_000})
+			}
+		}
+	}
+	if len(called) != 16 {
+		t.Errorf("only %d were sent", len(called))
+	}
+}

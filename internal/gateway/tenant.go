@@ -79,7 +79,7 @@ func (t *tenants) weigh(all, own int) int { return valve.Weigh(all, own, t.busy)
 
 // review adjusts each namespace's room for large calls, works out which are modest, and forgets the idle.
 // Nothing in it depends on the map's order.
-func (t *tenants) review(now, sharedWait time.Duration) {
+func (t *tenants) review(now, nodeLag time.Duration) {
 	if now < t.reviewAt {
 		return
 	}
@@ -90,7 +90,7 @@ func (t *tenants) review(now, sharedWait time.Duration) {
 	}
 	for namespace, one := range t.byNamespace {
 		one.queue.age()
-		one.reviewRoom(now, sharedWait)
+		one.reviewRoom(now, nodeLag)
 		one.idleReviews++
 		if one.asked > 0 || !one.idle() {
 			one.idleReviews = 0
