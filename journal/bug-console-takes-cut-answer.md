@@ -10,3 +10,5 @@ In 115 of 143 places a call that had a result succeeded with none. In 100 of 198
 **Tests.** "the console takes an answer that ended within its headers for none" and "a proxy's error leaves the console's call in doubt", in `console-page.test.ts`.
 
 **Cost.** The SDK's, behind a proxy that drops `Content-Length: 0`. A fault that `berth dev` refuses is also said to have perhaps taken effect.
+
+**Attacked.** A tester looked for whole answers that are now refused, with `api.js` under Node.js and a real cluster. A call, a lookup, a reschedule, a move and a destroy passed, directly and through the relay of `berth dev`, and so did its own routes. Only a preflight is answered with 204. No cut was tried again.

@@ -95,6 +95,22 @@ Then 4,316 calls of 64 to 512 KiB, some from abroad or with short deadlines, wer
 None ran twice, none that succeeded was missing, and none that was said not to have executed had. Large messages on 32 sockets stayed in order.
 The two tests that the fix changed are as strict as before, and the mutant that names another test is caught by it.
 
+**Attacked** again by another tester, on a cluster, beside a build with no limit at the gateway. A cut did no harm: with 20 calls of 200 KB a second and bursts of 48 of 512 KiB, a datacenter served all 624 of its own before, during and after one, in three runs.
+Of 3,016 large calls and streams under moves, host kills and a cut, none was lost or doubled, each "no" was true, and the room was there afterwards. But a cluster that was not overloaded still refused calls in two ways, with or without a cut.
+
+| Calls refused, with one node in a datacenter | No limit | With it | Now |
+|---|---|---|---|
+| Of 48 of 512 KiB at once, with handlers of 1 s and 2.2 s each | 0, 0, 0 | 26, 19, 26 | 0, 0 |
+| The same with 3 s each | 0, 0, 0 | 9, 10, 6 | 0, 0 |
+| Of 480 of 200 KB in 12 s, with handlers of 2 s, each taking 0.2 s to upload | 5, 4 | 195, 198 | 58, 16 |
+
+A call was asked only on arrival whether it had a second to wait, and the limit may need longer to fit a burst. Now one that has under a second left to wait is sent, unless something lags.
+And the node's lag included the wait to be read, which over HTTP includes the upload. It no longer does (`gateway/room.go: nodeLag`). The admission queue still counts it, and the refusals that remain were not for room.
+Each change has a test in `room_test.go`, and a mutant. No format changed. The cost is that a call which is sent late is not counted against the limit.
+
+With 600 writers over HTTP for 20 s, and a datacenter held to two or three cores of a busy machine, these many timed out: 0, 79 and 104 with no limit; 2, 0, 121 and 34 before these changes; and 0, 0, 1 and 131 now.
+With no limit, 806 to 1,245 were also refused, and now at most 48. On one core that other work shared, 750 to 1,150 timed out or were in doubt with every build.
+
 **What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
 The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/transport`, is expected to fail.
 We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.

@@ -16,3 +16,6 @@ A state with an atomic pointer or a NaN had escaped, until [its copy was trusted
 No call failed, and none that assigned nothing was saved.
 The fix had paired only pointers, though. A state whose current row was one of several equal slices still lost a move to another, on a cluster too, and a map did in a unit test.
 Both are now paired: `TestASliceOrMapThatIsMovedToAnEqualOneIsSaved` failed before, and has a mutant. The same 6,000 calls pass with that.
+
+**Attacked.** Another tester read states on a cluster that had maps, slices, empty and nil ones, times, big numbers, an address and a `json.RawMessage`, with encoders and decoders that vary. Handlers printed and encoded them, and sorted or filtered in place. Pairing slices and maps made none of those save or fail.
+Only the cost above showed, for a handler that assigns a new, equal slice or map. A state with a `sync.Map` and an encoder that varies is saved by every read, as it was before. Both mutants are caught.

@@ -15,3 +15,5 @@ The node answered `unavailable` with `executed: "no"`, and the actor's state was
 The error that `Restore` changes is made anew for each answer, so nothing shares it.
 The code showed one more false "no", which was not shown on separate processes: a node repeats its question each second, and the home's disk may have filled since the first copy was written.
 So `disk_full` says `"maybe"` too (`TestAPartOfARestoreWhoseRepeatMeetsAFullDiskMayHaveTakenEffect`), even when there was only one copy.
+
+**Attacked.** A tester read the leader's other refusals (`refuseRestore`), and ran both mutants, which are caught. A bad request is refused alike in every copy, so its "no" is true. No disk was filled.

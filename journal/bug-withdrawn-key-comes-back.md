@@ -10,3 +10,5 @@ In 3 of 23 rounds a node still took the tokens of a withdrawn key, and in 5 it r
 **Test.** `TestKeysThatAreWithdrawnAtOnceAllGo`, which failed 5 times in 5 without the lock.
 
 **Cost.** None.
+
+**Attacked.** A tester ran three withdrawals, two new keys and a withdrawal that must fail, all at once, on a running cluster's folder. The list of keys was right in 6 rounds of 6.
