@@ -112,6 +112,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
+- [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP are taken for overload
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -216,6 +217,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
 - [new-subject-saves-twice](bug-new-subject-saves-twice.md): A client's own retry saved a call twice when its token changed subject
+- [nodes-make-each-other-current](bug-nodes-make-each-other-current.md): Two nodes that knew nothing made each other current
 - [old-destroy-forgotten](bug-old-destroy-forgotten.md): A destroy that was repeated after 16 later ones destroyed the key's actor
 - [old-epoch-wins](bug-old-epoch-wins.md): A disk from before a start on empty disks overwrote two current ones
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
@@ -267,7 +269,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [restore-tells-false-time](bug-restore-tells-false-time.md): A restore told an actor a false time
 - [restored-actor-unusable](bug-restored-actor-unusable.md): A restored actor with no hook could not be used
 - [revoked-subject-served](bug-revoked-subject-served.md): A revoked subject was still served
-- [nodes-make-each-other-current](bug-nodes-make-each-other-current.md): Two nodes that knew nothing made each other current
 - [rollback-loses-fence](bug-rollback-loses-fence.md): Disks that go back lost the fence behind a "no"
 - [salvage-ignores-move](bug-salvage-ignores-move.md): Salvage dated an actor too late if its home had missed the decision on its move
 - [salvage-needs-every-file](bug-salvage-needs-every-file.md): Salvage read nothing from a store that lacked a file

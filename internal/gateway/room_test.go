@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -213,4 +214,49 @@ func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
 	if len(called) != 16 {
 		t.Errorf("only %d were sent", len(called))
 	}
+}
+
+// Each call takes 0.2 s to upload, and 0.4 s in its handler. Nothing is behind.
+func TestSlowUploadsAreNotTakenForOverload(t *testing.T) {
+	knownbug.Expect(t, "slow-uploads-look-like-overload")
+	if refused := refusalsOfUploads(t, 200*ms); refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+func TestQuickUploadsToSlowHandlersAreServed(t *testing.T) {
+	if refused := refusalsOfUploads(t, ms); refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+// refusalsOfUploads sends 40 calls of 200 KB in each of 12 seconds.
+func refusalsOfUploads(t *testing.T, upload time.Duration) (refused int) {
+	const calls, every, handler = 480, 25 * ms, 400 * ms
+	c := newCrowd(t)
+	c.wait(time.Second)
+	due := map[time.Duration][]wire.Frame{}
+	for step := range 2 * calls {
+		if step < calls {
+			m := callOf(step % crowdSize)
+			m.Body, m.TimeoutFrom = make([]byte, 200_000), int64(c.now-upload)
+			c.submit(m)
+		}
+		c.wait(every)
+		for _, f := range c.take() {
+			if m, ok := f.Body.(*wire.Request); ok && len(m.Body) > 0 {
+				due[c.now+handler] = append(due[c.now+handler], f)
+			}
+		}
+		c.answer(due[c.now], &wire.Reply{HeldUs: wire.Microseconds(handler)})
+	}
+	for _, reply := range c.replies {
+		if reply.Error != nil {
+			refused++
+		}
+	}
+	if len(c.replies) != calls {
+		t.Fatalf("%d of %d calls have ended", len(c.replies), calls)
+	}
+	return refused
 }
