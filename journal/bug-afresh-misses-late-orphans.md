@@ -15,3 +15,8 @@ The command succeeded, and none of the 20 was ever told, so their alarms stayed 
 The tester did confirm a gap that the author had suspected. A release names the losses that any datacenter knows of, so a shard could end its pass before it heard of the declaration, and then woke no orphan.
 That was shown only in a test, since every renewal of a lease that is sent to the shard meanwhile must be lost or late. A new declaration now begins another pass in the datacenter of the release (`home/afresh.go: OnDeclared`), with no change of format.
 The test is `TestAnOrphanIsWokenIfItsDeclarationIsLearnedOfAfterTheRelease`, and the mutant is `home_wakes_no_orphan_of_a_late_declaration`.
+
+**Attacked.** Another tester found no fault in `OnDeclared`, by reading and with variants of that test, but did not try it on separate processes. Only a frame or an operator's declaration calls it, so never while the shard opens.
+The orphan was told once, and the passes ended, when the shard heard of the declaration after a change of leader, a power cut, or a start from an older or an empty disk.
+No hook ran under a hold that was set by hand until that was released, and none ran after a plain release. A later declaration of another datacenter woke none of its orphans until a release named it.
+Such a declaration does cost a needless pass in the datacenter of the last release with `--afresh`, which reads the bindings once.

@@ -111,6 +111,13 @@ Each change has a test in `room_test.go`, and a mutant. No format changed. The c
 With 600 writers over HTTP for 20 s, and a datacenter held to two or three cores of a busy machine, these many timed out: 0, 79 and 104 with no limit; 2, 0, 121 and 34 before these changes; and 0, 0, 1 and 131 now.
 With no limit, 806 to 1,245 were also refused, and now at most 48. On one core that other work shared, 750 to 1,150 timed out or were in doubt with every build.
 
+**Attacked.** A third tester found no fault in these two changes. A randomised test, which is not kept, gave one gateway 1.2 million calls under moves, lost frames, refusals, lost hosts, stalls and lag, and checked its counts after each event.
+Of 82,503 calls that were let go without the node's room, 48,617 held their host's, 11,584 took that with them to another host, and 4,230 waited again. No room was leaked or released twice, and no call was left without a timer.
+None was sent after its end, or twice unless marked as a repeat. Each "no" was true, and none was refused for room in the runs with no lag or fault. The test caught each of four faults that were put into `room.go` to try it.
+A call that follows its actor stays counted against the host whose room it took, until it ends.
+On a cluster, 1,823 large calls and streams with 2.2 to 5 s each were checked against their actors' state under moves, host kills and a cut. None was lost or doubled, and each "no" was true.
+Of 288 more in bursts before and afterwards, none was refused. One timed out, with 1.9 s for a handler of 1 s, and was not traced.
+
 **What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
 The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/transport`, is expected to fail.
 We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.
