@@ -12,6 +12,7 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -32,13 +33,16 @@ type town struct {
 var revocation = &wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"mallory"}}
 
 // newTown has a shard 0 that knows of no revocation, and answers if shardAnswers. The nodes that know of it are current.
-// Of the other nodes, a2, b1 and c1 lead shard 1. Any more nodes are in a.
+// Of the other nodes, a2, b1 and c1 lead shard 1. Any more nodes are in the datacenter that their names begin with.
 func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Addr, more ...cluster.Node) *town {
 	c := &cluster.Cluster{Shards: 2}
 	for _, name := range []string{"a", "b", "c"} {
 		c.Datacenters = append(c.Datacenters, cluster.Datacenter{Name: name, Nodes: []cluster.Node{{Name: name + "1"}, {Name: name + "2"}, {Name: name + "3"}}})
 	}
-	c.Datacenters[0].Nodes = append(c.Datacenters[0].Nodes, more...)
+	for _, node := range more {
+		d := &c.Datacenters[node.Name[0]-'a']
+		d.Nodes = append(d.Nodes, node)
+	}
 	w := &town{self: wire.NodeAddr(0, 0), others: map[wire.Addr]*namespace.Set{}, inReach: inReach}
 	w.leaders = []wire.Addr{wire.NodeAddr(0, 1), wire.NodeAddr(1, 0), wire.NodeAddr(2, 0)}
 	for _, node := range c.Nodes() {
@@ -165,6 +169,32 @@ func TestTwoOfFiveNodesThatLeadAShardDoNotLetARevokedSubjectIn(t *testing.T) {
 		w.reach(a2, a3, a4)
 		if w.await(); !w.Current() || w.Get("acme").Version != revocation.Version {
 			t.Errorf("with one neighbour silent, the node has %v", w.Get("acme"))
+		}
+	})
+}
+
+// Shard 0 is on a2, a3 and a4, of which the last two have confirmed the revocation.
+func TestTwoSilentNeighboursAreEnoughToHideARevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, a3, a4 := wire.NodeAddr(0, 1), wire.NodeAddr(0, 2), wire.NodeAddr(0, 3)
+		if got := newTown(t, false, false, []wire.Addr{a2}, []wire.Addr{a3, a4}, cluster.Node{Name: "a4"}).await(); got != "never" {
+			t.Errorf("tenants are let in at %s", got)
+		}
+	})
+}
+
+// In each datacenter, nodes 1 and 2 are most of shard 1's replicas, and nodes 3 and 4 most of shard 0's.
+func TestMinoritiesOfSeveralDatacentersDoNotLetARevokedSubjectIn(t *testing.T) {
+	knownbug.Expect(t, "minority-misses-revocation")
+	synctest.Test(t, func(t *testing.T) {
+		var inReach, knowing []wire.Addr
+		for dc := range wire.DC(3) {
+			inReach = append(inReach, wire.NodeAddr(dc, 0), wire.NodeAddr(dc, 1))
+			knowing = append(knowing, wire.NodeAddr(dc, 2), wire.NodeAddr(dc, 3))
+		}
+		w := newTown(t, false, false, inReach, knowing, cluster.Node{Name: "a4"}, cluster.Node{Name: "b4"}, cluster.Node{Name: "c4"})
+		if got := w.await(); got != "never" {
+			t.Errorf("tenants are let in at %s", got)
 		}
 	})
 }
