@@ -126,15 +126,18 @@ func (heard canvassed) reachedLeaders(view *mesh.View, here wire.DC) bool {
 			led[node.DC()] = true
 		}
 	}
-	// Two silent neighbours may be the replicas of shard 0 that confirmed a revocation, while another shard has its majority here.
-	silent := 0
-	for _, node := range c.NodesOf(here) {
-		if _, ok := heard[node]; !ok {
-			silent++
+	// Two silent nodes may be the replicas of shard 0 that confirmed a revocation, while another shard has its majority there.
+	// Only at home does a node know who leads shard 0. Among three nodes, a leader's majority is every shard's.
+	for dc := range led {
+		nodes, silent := c.NodesOf(dc), 0
+		for _, node := range nodes {
+			if _, ok := heard[node]; !ok {
+				silent++
+			}
 		}
-	}
-	if silent > 1 && !heard[view.Leader(here, wire.NamespaceShard)].leads {
-		delete(led, here)
+		if silent > 1 && (dc == here && !heard[view.Leader(dc, wire.NamespaceShard)].leads || dc != here && len(nodes) > 3) {
+			delete(led, dc)
+		}
 	}
 	return led[here] || len(led) >= c.Majority()
 }

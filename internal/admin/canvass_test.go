@@ -12,7 +12,6 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -185,7 +184,6 @@ func TestTwoSilentNeighboursAreEnoughToHideARevocation(t *testing.T) {
 
 // In each datacenter, nodes 1 and 2 are most of shard 1's replicas, and nodes 3 and 4 most of shard 0's.
 func TestMinoritiesOfSeveralDatacentersDoNotLetARevokedSubjectIn(t *testing.T) {
-	knownbug.Expect(t, "minority-misses-revocation")
 	synctest.Test(t, func(t *testing.T) {
 		var inReach, knowing []wire.Addr
 		for dc := range wire.DC(3) {
