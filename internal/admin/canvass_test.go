@@ -12,6 +12,7 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -192,6 +193,39 @@ func TestMinoritiesOfSeveralDatacentersDoNotLetARevokedSubjectIn(t *testing.T) {
 		}
 		w := newTown(t, false, false, inReach, knowing, cluster.Node{Name: "a4"}, cluster.Node{Name: "b4"}, cluster.Node{Name: "c4"})
 		if got := w.await(); got != "never" {
+			t.Errorf("tenants are let in at %s", got)
+		}
+	})
+}
+
+// Shard 0 is on a1, a2 and a3, of which the first two have confirmed the revocation and are silent. a4 leads another shard.
+// The link between a3 and a4 is down, and a5 passes their frames on.
+func TestANeighbourBehindARelayDoesNotPassForTheLeaderOfShardZero(t *testing.T) {
+	knownbug.Expect(t, "minority-misses-revocation")
+	c := &cluster.Cluster{Shards: 4, Datacenters: []cluster.Datacenter{
+		{Name: "a", Nodes: make([]cluster.Node, 5)}, {Name: "b", Nodes: make([]cluster.Node, 1)}, {Name: "c", Nodes: make([]cluster.Node, 1)},
+	}}
+	a3, a4, a5 := wire.NodeAddr(0, 2), wire.NodeAddr(0, 3), wire.NodeAddr(0, 4)
+	m, heard := mesh.New(c, a3, 0), canvassed{a3: {}, a4: {leads: true}, a5: {}}
+	m.Heard(0, a5, &wire.Status{Leads: make([]uint64, c.Shards), Hears: []uint32{uint32(a3), uint32(a4)}})
+	if m.Settle(0); heard.reachedLeaders(m.View(), a3.DC()) {
+		t.Error("tenants are let in on the word of a neighbour that does not lead shard 0")
+	}
+}
+
+// The node's own datacenter has no leader, so it needs both others.
+func TestAnotherDatacenterCountsWithOneNodeSilentOrOnlyThreeNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inReach := []wire.Addr{wire.NodeAddr(1, 0), wire.NodeAddr(1, 1), wire.NodeAddr(1, 2), wire.NodeAddr(2, 0)}
+		if got := newTown(t, false, false, inReach, inReach, cluster.Node{Name: "b4"}).await(); got != "210ms [mallory] swept=true" {
+			t.Errorf("tenants are let in at %s", got)
+		}
+	})
+}
+
+func TestTheLeaderOfShardZeroSpeaksForItsOwnDatacenterWithTwoNodesSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if got := newTown(t, false, true, []wire.Addr{wire.NodeAddr(0, 2)}, nil, cluster.Node{Name: "a4"}).await(); got != "3s [] swept=true" {
 			t.Errorf("tenants are let in at %s", got)
 		}
 	})
