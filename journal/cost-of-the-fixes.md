@@ -1,10 +1,28 @@
 # What the fixes since 5f53012a cost
 
-Each bug's page gives its own cost. This page has the one measurement of all of them together, and the costs that a user is most likely to meet.
+Each bug's page gives its own cost. This page has the measurements of all of them together, and the costs that a user is most likely to meet.
 
 ## At a quarter of the peak
 
-`5f53012a` and `e7a22c8d` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle machine of 32 cores. Nothing was tuned. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
+`5f53012a` and `f194caa9` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
+A difference counts only if the median after lies outside the range before.
+
+| Median (range) | Before | After | Outside the range before |
+|---|---|---|---|
+| The worst p99 over the floor, ms | 24.1 (18.5 to 27.7) | 16.3 (16.1 to 17.5) | yes, lower |
+| p99 of a call to an awake actor, ms | 11.9 (11.6 to 12.6) | 12.3 (12.3 to 13.0) | no |
+| p99 of a call that wakes, ms | 12.3 (11.9 to 13.0) | 12.8 (12.7 to 13.5) | no |
+| CPU an operation, µs | 176.3 (165.9 to 176.5) | 177.0 (176.0 to 185.0) | yes, by 0.5 µs |
+| Largest node, MiB | 1,153 (1,149 to 1,175) | 1,196 (1,183 to 1,211) | yes |
+| Space amplification | 1.99 (1.98 to 2.01) | 2.40 (2.32 to 2.40) | yes |
+| Steal, s | 179 (140 to 248) | 24 (14 to 333) | yes, lower |
+
+Steal, the time that the cores waited for physical ones, was uneven. So we do not credit the fixes with the lower worst p99: the same older build had 15.6 to 17.9 ms in the comparison below. Steal may also hide the slower calls that were found there.
+The fixes that came after `f194caa9` have not been timed.
+
+## An earlier comparison
+
+`5f53012a` and `e7a22c8d` were compared in the same way. Their runs are the first six of [fixes.jsonl](../docs/results/fixes.jsonl).
 
 | Median | Before | After | Outside the spread of the runs before |
 |---|---|---|---|
@@ -15,11 +33,11 @@ Each bug's page gives its own cost. This page has the one measurement of all of 
 | Space amplification | 1.99 | 2.38 | yes |
 
 We did not profile these runs, so we do not know which fixes cause the three differences. A likely part is [the record and the packet that each Save now takes](bug-spliced-state.md).
-The fixes that came after `e7a22c8d` have not been timed.
+The medians of `f194caa9` are all within the range of the runs of `e7a22c8d`, though the two did not run side by side.
 
 ## What that workload does not show
 
-It has no fault, no browser and no typed state. None of these has been measured, beyond the limits that the code sets.
+It has no fault, no browser and no typed state. Few of these have been measured, beyond the limits that the code sets.
 
 | When | Cost |
 |---|---|
@@ -30,5 +48,12 @@ It has no fault, no browser and no typed state. None of these has been measured,
 | Work really kills hosts | It kills [seven in its first two hours](bug-innocent-quarantine.md), and not three. |
 | A Go actor has typed state | Each call [decodes it once more](bug-read-erases-fields.md), and a write twice more. |
 | The client is in a browser | Most errors say `"maybe"`, and each request [takes one more trip](bug-resent-request-told-no.md). A read [waits for a commit](bug-resent-read-writes-later.md), and a stream [first gets a ticket](bug-resent-stream-starts-twice.md). |
-| A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB. |
+| A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. Since that limit, more [slow uploads are refused](bug-slow-uploads-look-like-overload.md). |
+| An actor with an alarm is being written to | Each alarm, and the calls behind it, [wait for up to two commits](bug-unsaved-alarm-rings.md). |
+| A backup or a move | [One more local commit](bug-thawed-disk-passes-for-newer.md) for each shard of a backup and each page of a move. A backup takes [two more reads and about 10 bytes](bug-clocks-order-backups.md) for each actor. |
+| A restore of several files | It first [reads them once more for each 500,000 actors](bug-backup-ranked-by-start.md), in some 100 MB of memory. |
+| A datacenter has no leader at all | Its nodes [refuse tenants after 5 s](bug-nodes-make-each-other-current.md), unless they reach leaders in a majority of the datacenters. So does one with [two silent nodes and no leader of shard 0](bug-minority-misses-revocation.md), which does not count towards that majority. |
+| A kind has a hook for destroys | Its actors [cannot be destroyed while the namespace is suspended](bug-suspension-skips-destroy-hook.md). If it has no host, a destroy [waits until 3 s after the leader's last pause](bug-paused-leader-misses-restarted-host.md). |
+| A shard has no voter that vouches | The removal of a node [does not finish](bug-spare-removes-a-voter.md) meanwhile. |
+| A proxy serves plain HTTP and drops `Content-Length: 0` | A call through `fetch` that returns nothing [fails with `"maybe"`](bug-cut-headers-pass-for-reply.md). |
 | An upgrade from `5f53012a` | The protocol and the data folder have new versions. An older folder is refused, and left untouched. |
