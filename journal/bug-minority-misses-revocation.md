@@ -1,7 +1,5 @@
 # Two of five nodes that led a shard served a revoked subject
 
-**Open** where a node hears a neighbour only through another node: see the last paragraphs. The other cases on this page are fixed.
-
 **How it showed.** A tester who attacked [the last fix](bug-nodes-make-each-other-current.md) froze two of a datacenter's five nodes, with 8 shards, and revoked a subject. The command named no datacenter as out of reach.
 The two were then thawed while all other nodes were frozen. After 3 s they let that subject in, and saved 877 and 843 of its writes in two runs, until the others were back. With one node in place of two, none. That broke S5.
 
@@ -34,7 +32,7 @@ The cost falls only on a node whose own datacenter does not count: it needs a ma
 But the first fix has a hole. If no node that is heard directly says that it leads shard 0, `View.Leader` guesses a neighbour that is heard only through a relay. If that neighbour leads any shard, it passes for shard 0's leader.
 Three of five nodes, with 8 shards, were frozen during a revocation. They were thawed while all others were frozen, with the link between two of the three cut.
 After 3 s those two let the subject in, and saved 489 and 469 of its writes in two runs. With the link whole, none was saved. That breaks S5. The build before the second fix saved 488, so that fix stays.
-`TestANeighbourBehindARelayDoesNotPassForTheLeaderOfShardZero` shows it, and is expected to fail.
+`TestANeighbourBehindARelayDoesNotPassForTheLeaderOfShardZero` shows it.
 
 The tester found no cost beyond the one above. With two of four nodes dead at home and no leader of shard 0, 14 of 16 actors served while each other datacenter had one node dead.
 With a second of four dead in one of those, none did. The 14 served again within 4 s of that node's return.
@@ -42,5 +40,5 @@ With a second of four dead in one of those, none did. The 14 served again within
 The older tests add only nodes whose names begin with `a`, so `newTown` builds the same clusters for them as before. Of eight changes made by hand to the rule, the tests caught six.
 The other two refused tenants needlessly. `TestAnotherDatacenterCountsWithOneNodeSilentOrOnlyThreeNodes` and `TestTheLeaderOfShardZeroSpeaksForItsOwnDatacenterWithTwoNodesSilent` now catch them.
 
-**Tried.** Believing `View.Leader` only if that node is reached directly (`view.Via(leader) == leader`) saved no write with the link cut, and passed the tests of `internal/admin`. It has not been reviewed or attacked.
-A node with two silent neighbours that hears shard 0's true leader only through a relay would then need a majority of the other datacenters.
+**The third fix.** `View.Leader` is believed only if that node is reached directly. The same case then saved no write, in two runs. This has been reviewed, but not attacked.
+A node with two silent neighbours that hears shard 0's true leader only through a relay needs a majority of the other datacenters.

@@ -135,7 +135,8 @@ func (heard canvassed) reachedLeaders(view *mesh.View, here wire.DC) bool {
 				silent++
 			}
 		}
-		if silent > 1 && (dc == here && !heard[view.Leader(dc, wire.NamespaceShard)].leads || dc != here && len(nodes) > 3) {
+		leader := view.Leader(dc, wire.NamespaceShard) // only a guess, unless it is heard directly
+		if silent > 1 && (dc == here && (view.Via(leader) != leader || !heard[leader].leads) || dc != here && len(nodes) > 3) {
 			delete(led, dc)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/namespace"
 	"berth.dev/berth/internal/wire"
@@ -201,7 +200,6 @@ func TestMinoritiesOfSeveralDatacentersDoNotLetARevokedSubjectIn(t *testing.T) {
 // Shard 0 is on a1, a2 and a3, of which the first two have confirmed the revocation and are silent. a4 leads another shard.
 // The link between a3 and a4 is down, and a5 passes their frames on.
 func TestANeighbourBehindARelayDoesNotPassForTheLeaderOfShardZero(t *testing.T) {
-	knownbug.Expect(t, "minority-misses-revocation")
 	c := &cluster.Cluster{Shards: 4, Datacenters: []cluster.Datacenter{
 		{Name: "a", Nodes: make([]cluster.Node, 5)}, {Name: "b", Nodes: make([]cluster.Node, 1)}, {Name: "c", Nodes: make([]cluster.Node, 1)},
 	}}
