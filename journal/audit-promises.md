@@ -335,6 +335,32 @@ B10 is new. These lines ran beside the plan, and are not in its figures. Each ra
 
 **At `7f1bbda1`,** with the fix of `lost-home-frees-file` and others, [thirteen lines](results/promises-7f1bbda1.txt) were run with `SEED=226587`, at a load average of up to 95. They include all the new ones, and all passed. The whole plan was not run there.
 
+## At `43acc104`: the whole plan
+
+Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=229240`, four clusters at once and then five. It took 34 minutes.
+123 of the 131 runs passed, with 3,714,430 requests, 2,684,926 runs of handlers and 2,505 faults. There are [each run, with its seed](results/promises-43acc104.txt), and [the verdict for each promise](results/promises-43acc104-verdicts.txt).
+Other work shared the 32 cores: each run met a load average of 30 to 250, and 106 on average. The hypervisor took 2% of the time. No check was changed, no failed line was run again, and the runs found no new bug in Berth.
+
+| Verdict | Promises |
+|---|---|
+| Held, 78 | K2, K3, K5 to K7, K9, A2, A4, X1, X2, X6, X8, D1 to D3, D5, D7 to D9, D11, D12, E1, E2, E4 to E13, C3 to C6, R1, R5 to R10, L1, L3, L4, B1 to B10, T1 to T4, W1, W3 to W6, H2, H3, H6, S1 to S9 |
+| Held but for the false vouch in `vouch 4`, or one handler that had its turn before a pause, 10 | K1, K4, K8, A1, A3, X3 to X5, X7, W2 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 10 | X9, D6, C1, C2, R2 to R4, L2, H1, H4 |
+| Failed, 5 | The next table has them. D4 is also given up in part. |
+
+| Failed | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). Each of the 287 losses is of the cut-off datacenter, and begins with a write that was acknowledged between the copy of its disks and the death of all its processes. |
+| H5 | `hostkills` in both SDKs, and `mayhem` with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for four actors. Each lost a host, and the next was killed within 170 ms of starting the call that had been waiting. In `mayhem` the first host was paused for 4.6 s, and not killed. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 37 of 168 reads were refused, all because the hook for waking had no room. |
+| E3 | `browser 1` | A starved bridge of the audit, at a load average of 150. See below. |
+
+**This time the logs show that the bridge was starved.** Three reschedules took 11.6 to 13.8 s. They waited 2.5 to 6.7 s before the client was given them, and it answered each within 10 s: in 5.7, 7.2 and 9.98 s.
+In the lags of those 21 s, the bridges' threads ran for 7.4 s and waited 31.2 s for a core. None ran for over 0.2 s in one lag. In all 24 runs with TypeScript, no request spent over 10.36 s in the client, and E10 held.
+That explains this failure. The earlier ones fit the same cause, but had no such log, so they stay unproven.
+
+**"Held" means in these runs.** The README's other known issues need requests or faults that no scenario has. No scenario was added for the fixes since `7f1bbda1`, so these runs show only that those fixes broke nothing that the plan checks.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
