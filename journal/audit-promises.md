@@ -361,6 +361,9 @@ That explains this failure. The earlier ones fit the same cause, but had no such
 
 **"Held" means in these runs.** The README's other known issues need requests or faults that no scenario has. No scenario was added for the fixes since `7f1bbda1`, so these runs show only that those fixes broke nothing that the plan checks.
 
+**At `f184c4ca`,** with later changes to the room for large calls and to the canvass for revocations, [eighteen lines](results/promises-f184c4ca.txt) were run with `SEED=231311`, at a load average of up to 70.
+They include those with tokens, large replies and overload. All passed, with 516,630 requests and 296 faults. The whole plan was not run there.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
