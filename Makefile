@@ -12,7 +12,7 @@ E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build browser typescript test test-e2e test-sim test-typescript soak fuzz lint generate check-generated
+.PHONY: build browser typescript test test-e2e test-sim test-typescript soak soak-processes soak-simulators fuzz lint generate check-generated
 
 build:
 	go build -o bin/berth ./cmd/berth
@@ -58,8 +58,17 @@ e2e/browser/node_modules: e2e/browser/package-lock.json
 
 # BERTH_SOAK runs many more seeds, and the slow tests of real processes. It is off by default because the simulators alone need about
 # 35 core-hours. Turn it on before a release: of about 62,000 fresh mixed seeds, six have led to fixes (journal/soak.md).
+# The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
+SIMULATORS := sim store consensus shard check
+SOAK := go test -count=1 -timeout=0 -p 2
 soak: browser typescript
-	BERTH_SOAK=1 go test -count=1 -timeout=0 ./...
+	$(MAKE) $(TOGETHER) --keep-going soak-processes soak-simulators
+
+soak-processes:
+	BERTH_SOAK=1 $(SOAK) $$(go list ./... | grep -v $(SIMULATORS:%=-e /internal/%$$))
+
+soak-simulators:
+	BERTH_SOAK=1 nice -n 19 $(SOAK) $(SHARE) $(SIMULATORS:%=./internal/%)
 
 # Go fuzzes one target at a time. Those that run whole clusters get a twentieth of the inputs.
 FUZZ_INPUTS ?= 600000
