@@ -181,6 +181,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
+- [full-datacenter-misses-revocation](bug-full-datacenter-misses-revocation.md): A datacenter with full disks never learned a revocation that it had missed
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
 - [half-closed-stream-succeeds](bug-half-closed-stream-succeeds.md): A stream that never ran was answered with an empty success
 - [held-requests-fill-node](bug-held-requests-fill-node.md): Requests that had expired behind a slow destroy filled a node's memory
@@ -303,6 +304,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor
+- [thawed-leader-passes-for-leader](bug-thawed-leader-passes-for-leader.md): A deposed leader that had just thawed let a revoked subject in
 - [token-signed-by-withdrawn-key](bug-token-signed-by-withdrawn-key.md): `berth token` signed with a withdrawn key
 - [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back

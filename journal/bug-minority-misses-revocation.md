@@ -42,3 +42,5 @@ The other two refused tenants needlessly. `TestAnotherDatacenterCountsWithOneNod
 
 **The third fix.** `View.Leader` is believed only if that node is reached directly. The same case then saved no write, in two runs. This has been reviewed, but not attacked.
 A node with two silent neighbours that hears shard 0's true leader only through a relay needs a majority of the other datacenters.
+
+**Attacked.** A tester found that [a deposed leader that has just thawed](bug-thawed-leader-passes-for-leader.md) passed for a leader under all three rules. A leader now answers only after a commit.

@@ -53,6 +53,7 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | A backup or a move | [One more local commit](bug-thawed-disk-passes-for-newer.md) for each shard of a backup and each page of a move. A backup takes [two more reads and about 10 bytes](bug-clocks-order-backups.md) for each actor. |
 | A restore of several files | It first [reads them once more for each 500,000 actors](bug-backup-ranked-by-start.md), in some 100 MB of memory. |
 | A datacenter has no leader at all | Its nodes [refuse tenants after 5 s](bug-nodes-make-each-other-current.md), unless they reach leaders in a majority of the datacenters. So does one with [two silent nodes and no leader of shard 0](bug-minority-misses-revocation.md), which does not count towards that majority. |
+| Always | Each node's question to shard 0, once a second, [takes a commit](bug-thawed-leader-passes-for-leader.md). Every 2 s each node sends [one small question to each other datacenter](bug-full-datacenter-misses-revocation.md). |
 | A kind has a hook for destroys | Its actors [cannot be destroyed while the namespace is suspended](bug-suspension-skips-destroy-hook.md). If it has no host, a destroy [waits until 3 s after the leader's last pause](bug-paused-leader-misses-restarted-host.md). |
 | A shard has no voter that vouches | The removal of a node [does not finish](bug-spare-removes-a-voter.md) meanwhile. |
 | A proxy serves plain HTTP and drops `Content-Length: 0` | A call through `fetch` that returns nothing [fails with `"maybe"`](bug-cut-headers-pass-for-reply.md). |

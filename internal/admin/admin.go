@@ -39,6 +39,8 @@ type Config struct {
 	View       func() *mesh.View
 	// Transmit sends a frame. False means that it certainly did not leave.
 	Transmit func(wire.Frame) bool
+	// Confirm calls then once this node has committed a new batch as a shard's leader, or else never. Neither may block.
+	Confirm func(shard wire.Shard, then func())
 	// Submit hands a request to the node's gateway.
 	Submit func(*wire.Request, func(*wire.Reply))
 	// Report describes the node. It may take a moment.

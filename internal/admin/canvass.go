@@ -19,14 +19,20 @@ import (
 // and ends after a fixed time, so neither a cut nor the loss of shard 0 keeps a datacenter from serving its own actors.
 //
 // A canvass counts only if it has reached the leader of some shard: see canvassed.reachedLeaders.
+//
+// A leader answers, as shard 0 or in a canvass, only once it has committed a batch since the question arrived. What it believes
+// is no evidence: one that was frozen and deposed believes that it leads for a second or two after its thaw.
 
 const (
 	// currentFor is how long an answer is good for, from when the question was asked.
 	currentFor = 5 * time.Second
 	// canvassBefore is how long before the expiry a node stops waiting for shard 0.
 	canvassBefore = 3 * time.Second
-	// canvassPatience is how long a node waits for answers. One that has been away must first get its links back.
-	canvassPatience, returningPatience = time.Second, 3 * time.Second
+	// canvassPatience is how long a node waits for answers, once it has a leader's. One that has been away must first get its
+	// links back, and so waits for longestPatience. So does one that has no leader's answer, since commits may be slow.
+	canvassPatience, longestPatience = time.Second, 3 * time.Second
+	// compareEvery bounds how long a node misses a revocation that another datacenter in reach knows of.
+	compareEvery = 2 * time.Second
 )
 
 // keepCurrent canvasses whenever the namespaces are near their expiry or past it, until ctx ends.
@@ -45,52 +51,8 @@ func (a *Admin) keepCurrent(ctx context.Context) {
 }
 
 func (a *Admin) canvass(ctx context.Context) {
-	set, c, began := a.cfg.Namespaces, a.cfg.View().Cluster(), clock.Now()
-	returning, patience := !set.Current(), canvassPatience
-	if returning {
-		patience = returningPatience
-	}
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-
-	var mu sync.Mutex
-	heard := canvassed{}
-	hear := func(node wire.Addr, m *wire.Namespaces) {
-		mu.Lock()
-		defer mu.Unlock()
-		heard[node] = standing{current: m.Current, leads: !m.LeadsNothing}
-		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
-		if returning && heard.enough(c, a.cfg.Self.DC()) && heard.reachedLeaders(a.cfg.View(), a.cfg.Self.DC()) {
-			cancel()
-		}
-	}
-	question := func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} }
-	hearSelf := func() { hear(a.cfg.Self, &wire.Namespaces{LeadsNothing: !a.leadsAnyShard()}) }
-	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node wire.Addr) bool { return node == a.cfg.Self })
-	if returning && len(others) == 0 {
-		cancel()
-	}
-	hearSelf()
-	for _, node := range others {
-		asking.Go(func() {
-			// A neighbour may become current, or be elected, while this node waits.
-			for again := true; again; again = returning && node.DC() == a.cfg.Self.DC() && pause(ctx) {
-				if m := ask[*wire.Namespaces](ctx, a, node, 0, question); m != nil {
-					set.Learn(m.Namespaces...)
-					hear(node, m)
-				}
-			}
-		})
-	}
-	for pause(ctx) {
-		hearSelf()
-	}
-	asking.Wait()
-
-	hearSelf()
-	if len(others) > 0 && !heard.reachedLeaders(a.cfg.View(), a.cfg.Self.DC()) {
+	set, began := a.cfg.Namespaces, clock.Now()
+	if !a.hearOthers(ctx, began) {
 		return
 	}
 	if !set.Current() {
@@ -99,12 +61,79 @@ func (a *Admin) canvass(ctx context.Context) {
 	set.ExpireAt(began + currentFor)
 }
 
+// hearOthers learns what the other nodes know, and reports whether their answers count.
+func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
+	set, c, here := a.cfg.Namespaces, a.cfg.View().Cluster(), a.cfg.Self.DC()
+	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node wire.Addr) bool { return node == a.cfg.Self })
+	if len(others) == 0 {
+		return true
+	}
+	returning := !set.Current()
+	ctx, cancel := context.WithTimeout(ctx, longestPatience)
+	defer cancel()
+
+	var mu sync.Mutex
+	heard := canvassed{a.cfg.Self: {}}
+	stopIfDone := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
+		waited := returning && heard.enough(c, here) || !returning && clock.Now() >= began+canvassPatience
+		if waited && heard.reachedLeaders(a.cfg.View(), here) {
+			cancel()
+		}
+	}
+	question := func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} }
+	var asking sync.WaitGroup
+	for _, node := range append(others, a.cfg.Self) {
+		every := canvassPatience // a node may become current, or be elected, while this one waits
+		if node == a.cfg.Self || returning && node.DC() == here {
+			every = backoff
+		}
+		asking.Go(func() {
+			for again := true; again; again = pause(ctx, every) {
+				if m := ask[*wire.Namespaces](ctx, a, node, 0, question); m != nil {
+					set.Learn(m.Namespaces...)
+					mu.Lock()
+					heard[node] = standing{current: m.Current, leads: !m.LeadsNothing}
+					mu.Unlock()
+					stopIfDone()
+				}
+			}
+		})
+	}
+	for pause(ctx, backoff) {
+		stopIfDone()
+	}
+	asking.Wait()
+	return heard.reachedLeaders(a.cfg.View(), here)
+}
+
+// keepComparing asks a node of each other datacenter for any revocations and suspensions that differ, until ctx ends.
+//
+// This datacenter's shard 0 keeps the node current, but may itself be behind. What it missed in a cut reaches it only in the feeds,
+// after all the keys that it missed, and not at all while its disks are too full for those.
+func (a *Admin) keepComparing(ctx context.Context) {
+	for turn := 0; pause(ctx, compareEvery); turn++ {
+		view := a.cfg.View()
+		for dc := range wire.DC(len(a.cfg.Cluster.Datacenters)) {
+			inReach := slices.DeleteFunc(view.Cluster().NodesOf(dc), func(node wire.Addr) bool { return view.Via(node) == 0 })
+			if dc == a.cfg.Self.DC() || len(inReach) == 0 {
+				continue
+			}
+			to := inReach[(a.cfg.Self.Index()+turn)%len(inReach)]
+			// With no Seq, the answer is taken as an announcement: it is learned, and makes nobody current.
+			a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: to, Body: &wire.Canvass{Sum: a.cfg.Namespaces.BlocksSum()}})
+		}
+	}
+}
+
 // pause waits before a question is repeated, and reports false if ctx ends first.
-func pause(ctx context.Context) bool {
+func pause(ctx context.Context, length time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
-	case <-time.After(backoff):
+	case <-time.After(length):
 		return true
 	}
 }
@@ -165,21 +194,32 @@ func (heard canvassed) enough(c *cluster.Cluster, here wire.DC) bool {
 	return datacenters >= c.Majority()
 }
 
-func (a *Admin) leadsAnyShard() bool {
+// firstShardLed returns the lowest shard that this node believes it leads.
+func (a *Admin) firstShardLed() (_ wire.Shard, leads bool) {
 	view := a.cfg.View()
 	for shard := range a.cfg.Cluster.Shards {
 		if view.Leader(a.cfg.Self.DC(), wire.Shard(shard)) == a.cfg.Self {
-			return true
+			return wire.Shard(shard), true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // onCanvass sends every record if any differ, since the asker may also have missed the end of a suspension.
+//
+// A leader confirms its lowest shard. If it has told the asker that it leads shard 0, the answer is taken as that shard's.
 func (a *Admin) onCanvass(f wire.Frame, m *wire.Canvass) {
-	answer := &wire.Namespaces{Seq: m.Seq, Current: a.cfg.Namespaces.Current(), LeadsNothing: !a.leadsAnyShard()} // before the records are read
-	if m.Sum != a.cfg.Namespaces.BlocksSum() {
-		answer.Namespaces = a.cfg.Namespaces.All()
+	reply := func(leads bool) {
+		answer := &wire.Namespaces{Seq: m.Seq, Current: a.cfg.Namespaces.Current(), LeadsNothing: !leads} // before the records are read
+		if m.Sum != a.cfg.Namespaces.BlocksSum() {
+			answer.Namespaces = a.cfg.Namespaces.All()
+		}
+		a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: f.From, Via: f.Via, Body: answer})
 	}
-	a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: f.From, Via: f.Via, Body: answer})
+	shard, leads := a.firstShardLed()
+	if !leads || m.Seq == 0 { // keepComparing wants only the records
+		reply(false)
+		return
+	}
+	a.cfg.Confirm(shard, func() { reply(true) })
 }

@@ -27,7 +27,12 @@ type town struct {
 	mu      sync.Mutex
 	inReach []wire.Addr
 	leaders []wire.Addr // among the others
+	// commits has how long a node's commits take, if they are slow.
+	commits map[wire.Addr]time.Duration
 }
+
+// forever is how long the commits of a deposed leader take.
+const forever = time.Hour
 
 var revocation = &wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"mallory"}}
 
@@ -43,6 +48,7 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 		d.Nodes = append(d.Nodes, node)
 	}
 	w := &town{self: wire.NodeAddr(0, 0), others: map[wire.Addr]*namespace.Set{}, inReach: inReach}
+	w.commits = map[wire.Addr]time.Duration{}
 	w.leaders = []wire.Addr{wire.NodeAddr(0, 1), wire.NodeAddr(1, 0), wire.NodeAddr(2, 0)}
 	for _, node := range c.Nodes() {
 		set := namespace.NewSet(nil)
@@ -58,6 +64,9 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 	if leads {
 		m.Lead(0, 1)
 	}
+	for _, node := range inReach {
+		m.Heard(0, node, &wire.Status{Leads: make([]uint64, c.Shards), Hears: []uint32{uint32(w.self)}})
+	}
 	m.Settle(0)
 
 	var a *Admin
@@ -71,7 +80,7 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if !slices.Contains(w.inReach, f.To) {
+		if f.To != w.self && !slices.Contains(w.inReach, f.To) {
 			return false
 		}
 		theirs := mesh.New(c, f.To, 0)
@@ -79,7 +88,12 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 			theirs.Lead(1, 1)
 		}
 		theirs.Settle(0)
-		(&Admin{cfg: Config{Cluster: c, Self: f.To, Namespaces: w.others[f.To], View: theirs.View, Transmit: deliver}}).Receive(f)
+		cfg := Config{Cluster: c, Self: f.To, Namespaces: w.others[f.To], View: theirs.View, Transmit: deliver}
+		if f.To == w.self {
+			cfg.View = m.View
+		}
+		cfg.Confirm = func(_ wire.Shard, then func()) { w.commit(f.To, then) }
+		(&Admin{cfg: cfg}).Receive(f)
 		return true
 	}
 	a = New(Config{Cluster: c, Self: w.self, Namespaces: w.Set, View: m.View, Transmit: transmit, Sweep: func() { w.swept.Store(true) }})
@@ -100,6 +114,23 @@ func (w *town) elect(nodes ...wire.Addr) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.leaders = nodes
+}
+
+func (w *town) slowDown(commit time.Duration, nodes ...wire.Addr) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, node := range nodes {
+		w.commits[node] = commit
+	}
+}
+
+// commit lets a moment pass first, in which a test that has just begun can slow the node down.
+func (w *town) commit(node wire.Addr, then func()) {
+	time.AfterFunc(time.Microsecond, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		time.AfterFunc(w.commits[node]+time.Microsecond, then)
+	})
 }
 
 // await says when the node begins to let tenants in, and what it knows then.
@@ -300,6 +331,66 @@ func TestANodeKeepsUpWithoutShardZero(t *testing.T) {
 		w.reach(a2)
 		if w.await(); !w.Current() || w.Get("acme").Version != 4 {
 			t.Errorf("with its links back, the node has %v", w.Get("acme"))
+		}
+	})
+}
+
+// Each of these was frozen as a leader and deposed. It has just thawed, and has yet to step down.
+func TestALeaderThatCannotCommitSpeaksForNobody(t *testing.T) {
+	type nodes = []wire.Addr
+	a1, a2, b1, c1 := wire.NodeAddr(0, 0), wire.NodeAddr(0, 1), wire.NodeAddr(1, 0), wire.NodeAddr(2, 0)
+	for story, deposed := range map[string]nodes{"itself": {a1}, "a neighbour": {a2}, "one in each other datacenter": {b1, c1}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newTown(t, false, slices.Contains(deposed, a1), deposed, nil)
+			w.slowDown(forever, deposed...)
+			if got := w.await(); got != "never" {
+				t.Errorf("%s: tenants are let in at %s", story, got)
+			}
+			if w.slowDown(0, deposed...); w.await() == "never" {
+				t.Errorf("%s: tenants are refused although it commits", story)
+			}
+		})
+	}
+}
+
+// The asker takes the answer for shard 0's, so it is not enough that the node rightly leads another shard.
+func TestANodeThatBelievesItLeadsShardZeroConfirmsThatShard(t *testing.T) {
+	c := &cluster.Cluster{Shards: 3, Datacenters: []cluster.Datacenter{{Name: "a", Nodes: make([]cluster.Node, 5)}}}
+	m, confirmed := mesh.New(c, wire.NodeAddr(0, 0), 0), []wire.Shard{}
+	m.Lead(2, 1)
+	m.Lead(wire.NamespaceShard, 1)
+	m.Settle(0)
+	a := New(Config{Cluster: c, Self: wire.NodeAddr(0, 0), View: m.View, Confirm: func(s wire.Shard, _ func()) { confirmed = append(confirmed, s) }})
+	a.Receive(wire.Frame{From: wire.NodeAddr(0, 3), Body: &wire.Canvass{Seq: 1}})
+	if !slices.Equal(confirmed, []wire.Shard{wire.NamespaceShard}) {
+		t.Errorf("it confirms shards %v", confirmed)
+	}
+}
+
+func TestSlowCommitsDoNotMakeANodeRefuseTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, a3 := wire.NodeAddr(0, 1), wire.NodeAddr(0, 2)
+		w := newTown(t, false, false, []wire.Addr{a2, a3}, []wire.Addr{a2, a3})
+		w.slowDown(2*time.Second, a2)
+		w.await()
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			if !w.Current() {
+				t.Fatalf("it refuses tenants after %v", time.Since(began))
+			}
+		}
+	})
+}
+
+// Shard 0 answers, and so keeps the node current, but never learns of the revocation: its disks are too full to follow the feeds.
+func TestANodeLearnsARevocationThatItsShardZeroHasMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, c1 := wire.NodeAddr(0, 1), wire.NodeAddr(2, 0)
+		w := newTown(t, true, false, []wire.Addr{a2, c1}, nil)
+		w.await()
+		time.Sleep(time.Minute)
+		w.others[c1].Learn(revocation)
+		if time.Sleep(3 * time.Second); w.Get("acme").Version != revocation.Version {
+			t.Errorf("the node has missed the revocation: it has %v", w.Get("acme"))
 		}
 	})
 }

@@ -20,6 +20,7 @@ func (a *Admin) FollowNamespaces(ctx context.Context) {
 	var canvassing sync.WaitGroup
 	defer canvassing.Wait()
 	canvassing.Go(func() { a.keepCurrent(ctx) })
+	canvassing.Go(func() { a.keepComparing(ctx) })
 	for sum := uint64(0); ctx.Err() == nil; {
 		began := clock.Now()
 		all := ask[*wire.Namespaces](ctx, a, wire.LeaderAddr(a.cfg.Self.DC()), wire.NamespaceShard,

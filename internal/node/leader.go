@@ -94,6 +94,8 @@ type leader struct {
 	mu     sync.Mutex
 	inbox  inbox
 	events []store.Event // bounded by the batches in flight
+	// confirming waits for the next turn. Each node has one question open at a time, and repeats it once a second.
+	confirming []func()
 }
 
 func newLeader(n *node, s wire.Shard) *leader {
@@ -122,6 +124,14 @@ func (l *leader) notify(e store.Event) {
 	l.task.Wake()
 }
 
+// confirm implements admin.Config.Confirm.
+func (l *leader) confirm(then func()) {
+	l.mu.Lock()
+	l.confirming = append(l.confirming, then)
+	l.mu.Unlock()
+	l.task.Wake()
+}
+
 // takeTurn is all that a leader ever does. It hears what the store has to say, handles some frames, and then settles, which
 // proposes all that they wrote as one batch.
 func (l *leader) takeTurn() {
@@ -139,7 +149,8 @@ func (l *leader) takeTurn() {
 		}
 	}()
 	l.mu.Lock()
-	events := l.events
+	events, confirming := l.events, l.confirming
+	l.confirming = nil
 	l.events, l.spentEvents = l.spentEvents[:0], events
 	letters := l.inbox.take(l.taken[:0], l.turnSize.Frames())
 	l.taken = letters
@@ -160,6 +171,9 @@ func (l *leader) takeTurn() {
 	}
 	l.duringTerm(func() {
 		if l.core != nil {
+			for _, then := range confirming {
+				l.core.Confirm(now, then)
+			}
 			l.handle(now, letters, more)
 		}
 		l.publishWaiting()

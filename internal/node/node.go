@@ -126,6 +126,7 @@ func newNode(cfg *cluster.Config, credentials *pki.Credentials, log *slog.Logger
 	n.started, n.admin = time.Now(), admin.New(admin.Config{
 		Cluster: n.cluster, Self: n.self, View: n.view.Load, Transmit: n.transmit, Submit: n.Submit, Report: n.report,
 		Namespaces: n.namespaces, Vouch: n.takeVouch, Sweep: func() { n.gate.Sweep() },
+		Confirm: func(s wire.Shard, then func()) { n.leaders[s].confirm(then) },
 	})
 	n.senders = newSenders(n.cluster.Shards)
 	n.senders.methods.Resize(n.memory.Hosts)

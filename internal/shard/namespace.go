@@ -19,12 +19,16 @@ func (l *Leader) onDefine(from wire.Addr, m *wire.Define) {
 }
 
 // onCensus tells a node which namespaces there are, unless it knows them all.
+//
+// The answer lets that node admit tenants for some seconds, so it waits for a commit. Otherwise a leader that was deposed during
+// a freeze would answer at its thaw, and hide a revocation that its successor has confirmed.
 func (l *Leader) onCensus(from wire.Addr, m *wire.Census) {
 	if err := l.unavailable(); err != nil {
 		l.t.SendNow(from, &wire.Namespaces{Seq: m.Seq, Error: err})
 		return
 	}
-	l.t.Send(from, l.dir.Census(m))
+	answer := l.dir.Census(m)
+	l.t.Confirm(func() { l.t.SendNow(from, answer) })
 }
 
 // announce tells this datacenter's nodes of a namespace's new record, which they would otherwise learn by their next Census.

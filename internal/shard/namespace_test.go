@@ -55,6 +55,29 @@ func TestANamespaceOutlivesTheDatacenterThatMadeIt(t *testing.T) {
 	}
 }
 
+// A leader that was deposed during a freeze has nothing in flight at its thaw, and nothing that it proposes commits.
+func TestALeaderThatCannotCommitKeepsNobodyCurrent(t *testing.T) {
+	s, answers := newStage(t, 3), 0
+	s.onAnswer = func(m wire.Message) {
+		if _, ok := m.(*wire.Namespaces); ok {
+			answers++
+		}
+	}
+	l := s.leaders[0]
+	for !l.t.Idle() {
+		s.run(tick)
+	}
+	s.commitDelay = time.Second
+	l.Receive(s.now, wire.Frame{From: wire.NodeAddr(0, gatewayNode), Body: &wire.Census{Seq: 1}})
+	l.Confirm(s.now, func() { answers++ })
+	if s.run(s.commitDelay / 2); answers != 0 {
+		t.Fatal("it has answered before a commit")
+	}
+	if s.run(s.commitDelay); answers != 2 {
+		t.Fatalf("after the commit there are %d answers; want 2", answers)
+	}
+}
+
 // A shard that believes a later beat than its own erases the state of every namespace.
 func TestAHostCannotClaimABeatThatItNeverSaw(t *testing.T) {
 	s := newStage(t, 1)

@@ -111,6 +111,14 @@ func (l *Leader) Committed(now time.Duration) {
 	l.t.Committed()
 }
 
+// Confirm calls then once a commit has shown that this replica still led at now, or else never. Call Settle next.
+func (l *Leader) Confirm(now time.Duration, then func()) {
+	l.t.Now = now
+	if !l.dir.Outdated() { // or else it waits for its batches to end, in order to start over
+		l.t.Confirm(then)
+	}
+}
+
 // Settle ends a run of events: it fires the timers that are due and proposes what has been written. It returns when it must
 // be called again at the latest.
 //
