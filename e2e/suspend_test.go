@@ -139,7 +139,8 @@ func TestAnOperatorFindsAndStopsACaller(t *testing.T) {
 	w.each(w.Start, nodes[0])
 	var a answer
 	w.until("the node answers", func() bool { a = ann.post(euCentral, "who"); return a.Status != 0 })
-	if a.Code != client.ErrSuspended.Code {
+	// It remembers the suspension, but calls it final only once it has heard that it still holds.
+	if a.Code != client.ErrSuspended.Code && (a.Code != "unavailable" || !strings.Contains(a.Body, "has suspended the namespace acme")) {
 		t.Errorf("after a restart: %d %s", a.Status, a.Body)
 	}
 	w.each(w.Start, nodes[1:]...)

@@ -215,6 +215,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
 - [minority-misses-revocation](bug-minority-misses-revocation.md): Two of five nodes that led a shard served a revoked subject
+- [missed-resume-gives-final-refusal](bug-missed-resume-gives-final-refusal.md): A node that had missed a resume gave a final refusal
 - [moved-pointer-is-lost](bug-moved-pointer-is-lost.md): In Go, a pointer that was moved to an equal value was not saved
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover

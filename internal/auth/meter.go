@@ -42,7 +42,7 @@ func (g *Gate) charge(p *Pass, right Right, record *wire.Namespace) *wire.Error 
 	}
 	if err := p.blockedBy(record); err != nil {
 		g.countRefusalOf(p, record.Name)
-		return err
+		return g.RetryableIfStale(err)
 	}
 	if err := g.needCurrent(p, right); err != nil || p.chargedTo.Name == "" {
 		return err
@@ -73,6 +73,16 @@ func (g *Gate) needCurrent(p *Pass, right Right) *wire.Error {
 		}
 	}
 	return wire.Errorf(wire.CodeUnavailable, "this node has just started or been out of reach, and has yet to hear whom operators have stopped")
+}
+
+// RetryableIfStale turns an error of Blocked into `unavailable` unless the node is current. A caller takes that error as final,
+// and an operator may have resumed the namespace or reinstated the subject while this node was away.
+func (g *Gate) RetryableIfStale(blocked *wire.Error) *wire.Error {
+	if blocked == nil || g.Current() {
+		return blocked
+	}
+	return wire.Errorf(wire.CodeUnavailable, "this node has just started or been out of reach, and has yet to hear whether this still holds: %s",
+		blocked.Detail)
 }
 
 // Current reports whether the node knows whom operators have stopped.

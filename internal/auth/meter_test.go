@@ -65,6 +65,25 @@ func TestANodeThatMayHaveMissedARevocationLetsNoTenantIn(t *testing.T) {
 	}
 }
 
+func TestANodeThatMayHaveMissedAResumeGivesNoFinalRefusal(t *testing.T) {
+	for code, record := range map[string]*wire.Namespace{
+		wire.CodeSuspended: {Name: "acme", Version: 2, Suspended: true},
+		wire.CodeRevoked:   {Name: "acme", Version: 2, RevokedSubjects: []string{"ann"}},
+	} {
+		o := newOffice(t)
+		ann := o.pass(o.sign(o.operator, "ann", backend, time.Hour))
+		o.namespaces.Learn(record)
+		o.namespaces.ExpireAt(clock.Now())
+		if err := o.Admit(ann, Call, "acme", "doc", "k"); err.GetCode() != wire.CodeUnavailable {
+			t.Errorf("a node that is not current answers %v", err)
+		}
+		o.namespaces.ExpireAt(clock.Now() + time.Hour)
+		if err := o.Admit(ann, Call, "acme", "doc", "k"); err.GetCode() != code {
+			t.Errorf("a node that is current answers %v; want %s", err, code)
+		}
+	}
+}
+
 func TestWhichTokensHaveARate(t *testing.T) {
 	o := newOffice(t)
 	limited := func(subject string, scope Scope) bool {
