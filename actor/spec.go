@@ -26,6 +26,7 @@ type Kind interface {
 // tagged `json:"-"`. A call fails if its state would read back as another, as an int in an any or a string that is not UTF-8 would.
 // So would a value that the handler has made, changed or cleared, and that the program's own encoding rounds, reorders, cuts short
 // or fills in: the handler must do that itself. Such an encoding may still set a field that the handler has not changed.
+// A pointer, map or slice that the state holds twice reads back as two copies, with no error.
 //
 // Fields of a saved state that S lacks are kept, as after a deploy is rolled back. A struct inside S that has such fields, at any
 // depth, can be read and removed. A call fails if it changes, moves or replaces one, or removes one and adds or changes another of

@@ -24,6 +24,8 @@ A key that points to a value of the program's is not read: `TestTheProgramsOwnVa
   Refusing was tried: it mended that case, and failed the writes of a stamped version, a count, a rebuilt index and a time of loading, in five tests.
   No rule can do better. A type that cuts `Used` by mistake and one that does so on purpose are the same code, and a handler that sets `Used` to the value that it had leaves no trace;
 - what is inside a type of another module, whose fields the program can neither read nor tag. Comparing those fields was tried, and refused a `json.RawMessage` for its white space. Only the type knows which of its forms are one value.
+  A tester of the clients showed two such cases in the standard library. A nil `json.RawMessage` without `omitempty` comes back as the four bytes `null`.
+  A `time.Time` in a named zone comes back as the same instant at a fixed offset, so adding months to it no longer follows summer time. Refusing either would refuse a new actor with such a field, or every time in such a zone.
 
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
 `TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused` is expected to fail.
