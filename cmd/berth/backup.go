@@ -38,7 +38,7 @@ func (c *backupCmd) Run(ctx context.Context, command *kong.Context) error {
 	case command.Selected().Name == "verify":
 		return s.Verify(c.Verify.File)
 	case command.Selected().Name == "salvage":
-		return s.Salvage(c.Salvage.Folders, c.Salvage.To)
+		return s.Salvage(ctx, c.Salvage.Folders, c.Salvage.To)
 	case c.Take.Rate <= 0:
 		return errNoRate
 	case c.Take.Round < 0 || c.Take.Round > maxRound:

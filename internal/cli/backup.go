@@ -73,7 +73,7 @@ func (s *Session) Backup(ctx context.Context, path string, megabytesPerSecond fl
 		s.Out = s.Notes
 		err = take(file)
 	} else {
-		path, err = writeFile(path, take, name)
+		path, err = s.writeFile(ctx, path, take, name)
 	}
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
@@ -268,7 +268,12 @@ func exists(path string) bool {
 }
 
 // writeFile writes a file durably beside path, and then gives it the name that it is told, which it returns.
-func writeFile(path string, write func(io.Writer) error, name func() (string, error)) (string, error) {
+func (s *Session) writeFile(ctx context.Context, path string, write func(io.Writer) error, name func() (string, error)) (string, error) {
+	unlock, err := s.lockName(ctx, path)
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return "", err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,7 @@ func (s Salvaged) describe() string {
 
 // Salvage writes a backup of each shard in some folders that nodes have set aside. It needs no cluster, and replaces no file.
 // Each shard has a file to itself, since each has its own date, and damage to one must not cost the others.
-func (s *Session) Salvage(folders []string, to string) error {
+func (s *Session) Salvage(ctx context.Context, folders []string, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
@@ -47,7 +48,7 @@ func (s *Session) Salvage(folders []string, to string) error {
 	files, text := []Salvaged{}, ""
 	for _, folder := range folders {
 		err := store.Salvage(nil, folder, func(shard store.Salvaged) error {
-			file, err := s.salvageShard(shard, to)
+			file, err := s.salvageShard(ctx, shard, to)
 			if file.File != "" {
 				files, text = append(files, file), text+file.describe()
 			}
@@ -60,7 +61,7 @@ func (s *Session) Salvage(folders []string, to string) error {
 	return errors.Join(append(errs, s.report(files, "%sWrote %d files for `berth restore`.", text, len(files)))...)
 }
 
-func (s *Session) salvageShard(shard store.Salvaged, to string) (Salvaged, error) {
+func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to string) (Salvaged, error) {
 	source := home.NewSalvage(shard.Data, shard.Doubtful, shard.Node.DC(), shard.Shard)
 	// A disk knows its datacenter only by number. A restore goes by each actor's binding, and not by this name.
 	header := &wire.BackupHeader{
@@ -87,7 +88,7 @@ func (s *Session) salvageShard(shard store.Salvaged, to string) (Salvaged, error
 		}
 	}
 	stem := filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard))
-	path, err := writeFile(stem, func(out io.Writer) error { return writeSalvage(out, header, source, note) },
+	path, err := s.writeFile(ctx, stem, func(out io.Writer) error { return writeSalvage(out, header, source, note) },
 		func() (string, error) { return unusedName(stem) })
 	if err == nil && tally.Failed > 0 {
 		err = fmt.Errorf("some actors could not be salvaged, and %q has all the others", path)

@@ -23,7 +23,7 @@ func (undatedArrival) Scan(from, _ []byte, visit func(key, value []byte) bool) {
 
 func TestSalvageFailsIfItLeavesOutAnActor(t *testing.T) {
 	s, notes := sessionAt(t, nil)
-	file, err := s.salvageShard(store.Salvaged{Data: undatedArrival{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
+	file, err := s.salvageShard(t.Context(), store.Salvaged{Data: undatedArrival{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
 	if wantNamed(t, err, notes, "arriving"); !exists(file.File) {
 		t.Fatal("there is no file for the other actors")
 	}
