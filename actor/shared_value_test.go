@@ -20,7 +20,7 @@ func TestAValueThatTheStateHoldsTwiceIsNotSplitInSilence(t *testing.T) {
 	if err != nil {
 		return // a refusal loses nothing
 	}
-	_, _ = change(t, string(started), func(s *state) {
+	_, _ = change(t, started, func(s *state) {
 		if s.Current.Score++; s.Games["a"].Score != 1 {
 			t.Error("the next call finds two games where the last one left one")
 		}
