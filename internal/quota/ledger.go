@@ -118,6 +118,10 @@ func (l *Ledger) enter(dc wire.DC, m *wire.ShardUsage) {
 		for _, lost := range l.lostBy {
 			l.lost |= lost
 		}
+		l.forget(at.shard, m.Lost)
+	}
+	if dc != l.self && l.lostBy[at.shard]&(1<<dc) != 0 {
+		return // it may have been sent before the loss
 	}
 	for _, usage := range m.Namespaces {
 		a := l.accounts[usage.Namespace]
@@ -134,6 +138,18 @@ func (l *Ledger) enter(dc wire.DC, m *wire.ShardUsage) {
 		}
 		a.parts[at] = part{m.Term, m.Seq, usage.Use()}
 		a.sums[dc] = a.sums[dc].Minus(old.use).Plus(usage.Use())
+	}
+}
+
+// forget drops what lost datacenters stored in a shard. An empty replacement reports nothing, so that would count again once it is met.
+func (l *Ledger) forget(shard wire.Shard, lost uint32) {
+	for _, a := range l.accounts {
+		for i := range a.sums {
+			if at := (place{wire.DC(i), shard}); lost&(1<<i) != 0 && at.dc != l.self {
+				a.sums[i] = a.sums[i].Minus(a.parts[at].use)
+				delete(a.parts, at)
+			}
+		}
 	}
 }
 

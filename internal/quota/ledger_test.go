@@ -72,3 +72,22 @@ func TestDefaults(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacementDoesNotInheritTheBytesOfALostDatacenter(t *testing.T) {
+	l := newLedger(0)
+	learn := func(from wire.DC, m *wire.ShardUsage) {
+		l.Learn(from, &wire.UsageReport{Shards: []*wire.ShardUsage{m}})
+	}
+	learn(1, counts(0, 1, "small", 4))
+	learn(2, counts(0, 1, "small", 1))
+	l.Record(&wire.ShardUsage{Term: 1, Lost: 1 << 1})
+	learn(1, counts(0, 1, "small", 4)) // it was on its way
+	l.Record(counts(0, 1, "small", 4)) // the actors are restored here, and the replacement is met
+	if got := l.Total("small").StateBytes; got != 50 {
+		t.Fatalf("%d bytes are counted beside an empty replacement", got)
+	}
+	learn(1, counts(0, 2, "small", 2))
+	if got := l.Total("small").StateBytes; got != 70 {
+		t.Fatalf("%d bytes are counted once the replacement has state", got)
+	}
+}
