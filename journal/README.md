@@ -112,6 +112,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
+- [shared-object-is-split](bug-shared-object-is-split.md): An object that the typed state holds twice comes back as two
 - [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP are taken for overload
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -226,6 +227,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
 - [old-refusal-fails-calls](bug-old-refusal-fails-calls.md): A refusal of an old token failed calls after a good one had come
 - [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
+- [older-backup-replaces-newer](bug-older-backup-replaces-newer.md): A backup that began first replaced the file of a later one
 - [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
 - [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard took a datacenter out of its load balancer
 - [only-copy-erased](bug-only-copy-erased.md): The only copy of acknowledged writes was erased
@@ -258,6 +260,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads made some fail
 - [replaced-founders-refound](bug-replaced-founders-refound.md): Once a shard's founders had been replaced, empty disks founded it again
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
+- [replacement-counts-lost-bytes](bug-replacement-counts-lost-bytes.md): A lost datacenter's bytes were counted again when its replacement started
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
 - [reschedule-told-no](bug-reschedule-told-no.md): A reschedule that had stopped its actor was told "no"

@@ -12,4 +12,7 @@ The lock ends with its process. Salvage takes it too, since two of those could h
 
 **Tests.** `TestABackupThatBeganFirstDoesNotReplaceALaterOne` failed before, and has a mutant. The tester's script, on separate processes, now restores the later write.
 
+**Attacked.** A tester found three faults in the first form of the lock, which are mended, each with a test in `lock_test.go`. Its file was `NAME.lock`, so a job under `flock NAME.lock` waited for itself.
+A file that root's killed command had left failed every backup of another user. And if the file was removed while it was held, the loss came back; that command now fails, and replaces nothing.
+
 **Cost.** A backup waits for another to the same name, even for one that is stopped. The folder must allow locks, or the command fails and says so. A file system that is shared between machines must pass them on.

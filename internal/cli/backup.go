@@ -269,11 +269,11 @@ func exists(path string) bool {
 
 // writeFile writes a file durably beside path, and then gives it the name that it is told, which it returns.
 func (s *Session) writeFile(ctx context.Context, path string, write func(io.Writer) error, name func() (string, error)) (string, error) {
-	unlock, err := s.lockName(ctx, path)
+	lock, err := s.lockName(ctx, path)
 	if err != nil {
 		return "", err
 	}
-	defer unlock()
+	defer lock.release()
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return "", err
@@ -284,6 +284,9 @@ func (s *Session) writeFile(ctx context.Context, path string, write func(io.Writ
 	}
 	if path, err = name(); err != nil {
 		return "", err
+	}
+	if !lock.holds() {
+		return "", fmt.Errorf("%q was removed meanwhile, so another command may have written a later file", lock.file.Name())
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return "", err

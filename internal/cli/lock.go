@@ -8,14 +8,20 @@ import (
 	"syscall"
 )
 
-// lockName waits until no other command is writing a file of that name, and keeps others waiting until unlock is called.
+// lockSuffix is not ".lock", which a job that runs this command may itself hold, and would then wait for.
+const lockSuffix = ".berth-lock"
+
+// nameLock keeps other commands from writing a file of one name.
+type nameLock struct{ file *os.File }
+
+// lockName waits until no other command is writing a file of that name.
 // Otherwise the backup that began first could end last, and replace a file that has later writes.
-func (s *Session) lockName(ctx context.Context, path string) (unlock func(), err error) {
+func (s *Session) lockName(ctx context.Context, path string) (*nameLock, error) {
 	for told := false; ; told = true {
-		if unlock, err = tryLock(path + ".lock"); err != nil {
+		if lock, err := tryLock(path + lockSuffix); err != nil {
 			return nil, fmt.Errorf("cannot lock %q: %w", path, err)
-		} else if unlock != nil {
-			return unlock, nil
+		} else if lock != nil {
+			return lock, nil
 		}
 		if !told {
 			fmt.Fprintf(s.Notes, "Waiting for another command that is writing %q.\n", path)
@@ -26,30 +32,37 @@ func (s *Session) lockName(ctx context.Context, path string) (unlock func(), err
 	}
 }
 
-// tryLock returns nil if another has the lock. A file that a killed command has left holds nobody up.
-func tryLock(path string) (unlock func(), err error) {
-	lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+// tryLock returns nil if another has the lock. A file that a killed command has left holds nobody up, even if it is another user's.
+func tryLock(path string) (*nameLock, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o644)
+	if errors.Is(err, os.ErrPermission) && exists(path) {
+		file, err = os.Open(path) // only NFS demands more
+	} else if err == nil {
+		_ = file.Chmod(0o644) // whatever the umask
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, lock.Close()
-		}
-		return nil, errors.Join(err, lock.Close())
+	lock := &nameLock{file}
+	switch err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+	case err != nil && !errors.Is(err, syscall.EWOULDBLOCK):
+		return nil, errors.Join(err, file.Close())
+	case err != nil || !lock.holds(): // its last holder may have removed it since it was opened here
+		return nil, file.Close()
 	}
-	locked, err := lock.Stat()
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+	return lock, nil
+}
+
+// holds is false once the lock's file has been removed, since another command may then lock a new one.
+func (l *nameLock) holds() bool {
+	locked, err := l.file.Stat()
+	named, nameErr := os.Stat(l.file.Name())
+	return err == nil && nameErr == nil && os.SameFile(locked, named)
+}
+
+func (l *nameLock) release() {
+	if l.holds() {
+		_ = os.Remove(l.file.Name())
 	}
-	// Its last holder may have removed it since it was opened here, and another command may hold a new one.
-	if named, err := os.Stat(path); err != nil || !os.SameFile(locked, named) {
-		return nil, lock.Close()
-	}
-	return func() {
-		if locked.Size() == 0 { // or else it is somebody's file that happens to have this name
-			_ = os.Remove(path)
-		}
-		_ = lock.Close()
-	}, nil
+	_ = l.file.Close()
 }

@@ -23,6 +23,11 @@ func (f onWrite) Write(p []byte) (int, error) {
 }
 
 func TestABackupThatBeganFirstDoesNotReplaceALaterOne(t *testing.T) {
+	t.Run("the second waits", func(t *testing.T) { overlapBackups(t, false) })
+	t.Run("the lock is removed", func(t *testing.T) { overlapBackups(t, true) })
+}
+
+func overlapBackups(t *testing.T, removeLock bool) {
 	page := func(value string) wire.Message {
 		actor := actorWith("k", &wire.Entry{Key: []byte("u"), Value: []byte(value)})
 		data := wire.Marshal(&wire.Bundle{Home: "a", Beat: 5, Actors: []*wire.ActorState{actor}})
@@ -43,10 +48,13 @@ func TestABackupThatBeganFirstDoesNotReplaceALaterOne(t *testing.T) {
 	ended := make(chan error)
 	go func() { ended <- first.Backup(t.Context(), path, 1e3, backup.Options{}) }()
 	<-begun
+	if removeLock {
+		_ = os.Remove(path + lockSuffix)
+	}
 	err := second.Backup(t.Context(), path, 1e3, backup.Options{})
 	letEnd()
-	if err := errors.Join(err, <-ended); err != nil {
-		t.Fatal(err)
+	if firstErr := <-ended; err != nil || (firstErr != nil) != removeLock {
+		t.Errorf("the first ended with %v, and the second with %v", firstErr, err)
 	}
 	if file, err := os.ReadFile(path); !bytes.Contains(file, []byte("the later write")) {
 		t.Errorf("the file lacks a write that a backup had put there: %v", err)
@@ -65,40 +73,52 @@ func TestOneCommandAtATimeHasAName(t *testing.T) {
 	for range 8 {
 		commands.Go(func() {
 			for range 500 {
-				unlock, err := tryLock(path)
+				lock, err := tryLock(path)
 				if err != nil {
 					t.Error(err)
 				}
-				if unlock == nil {
+				if lock == nil {
 					continue
 				}
 				if holders.Add(1) > 1 || !exists(path) {
 					t.Error("two hold the lock")
 				}
 				holders.Add(-1)
-				unlock()
+				lock.release()
 			}
 		})
 	}
 	commands.Wait()
 }
 
-func TestTheWaitForANameCanBeInterruptedAndLosesNoFile(t *testing.T) {
+func TestTheWaitForANameCanBeInterrupted(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
-	if err := os.WriteFile(path+".lock", []byte("somebody's"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	ctx, interrupt := context.WithCancel(t.Context())
-	s := &Session{Notes: onWrite(interrupt)}
-	unlock, err := s.lockName(ctx, path)
+	jobs, err := tryLock(path + ".lock") // as flock(1) takes it
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer jobs.release()
+	ctx, interrupt := context.WithCancel(t.Context())
+	s := &Session{Notes: onWrite(interrupt)}
+	lock, err := s.lockName(ctx, path)
+	if err != nil {
+		t.Fatalf("it waited for the lock of the job that runs it: %v", err)
+	}
+	defer lock.release()
 	if _, err := s.lockName(ctx, path); !errors.Is(err, context.Canceled) {
 		t.Errorf("the second got %v", err)
 	}
-	unlock()
-	if !exists(path + ".lock") {
-		t.Error("it removed a file that was not its own")
+}
+
+// Root may write any file, so this shows nothing when root runs it.
+func TestALockThatCannotBeWrittenIsTaken(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup"+lockSuffix)
+	if err := os.WriteFile(path, nil, 0o444); err != nil {
+		t.Fatal(err)
 	}
+	lock, err := tryLock(path)
+	if lock == nil {
+		t.Fatalf("it was not: %v", err)
+	}
+	lock.release()
 }
