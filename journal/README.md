@@ -261,6 +261,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [replaced-founders-refound](bug-replaced-founders-refound.md): Once a shard's founders had been replaced, empty disks founded it again
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
 - [replacement-counts-lost-bytes](bug-replacement-counts-lost-bytes.md): A lost datacenter's bytes were counted again when its replacement started
+- [replacement-never-counted](bug-replacement-never-counted.md): Some nodes never counted a replacement datacenter's bytes
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
 - [reschedule-told-no](bug-reschedule-told-no.md): A reschedule that had stopped its actor was told "no"

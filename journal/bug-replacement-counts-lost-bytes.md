@@ -10,4 +10,6 @@ A tester of the operator's tools found it, by following the guide for a lost dat
 
 **Tests.** `TestAReplacementDoesNotInheritTheBytesOfALostDatacenter` failed before, and has a mutant. The tester's script had no refusal in three runs, and 52 with the earlier build.
 
+**Attacked.** A tester had no false refusal in 6,716 writes, but found [an older bug](bug-replacement-never-counted.md) in the same code.
+
 **Cost.** None is known. A node that runs throughout, and yet hears nothing between the declaration and the replacement, still counts the old bytes until the replacement reports its own.

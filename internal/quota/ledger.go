@@ -33,8 +33,7 @@ type Ledger struct {
 	accounts map[string]*account
 	led      map[wire.Shard]*ledShard
 	seq      uint64
-	lost     uint32 // a bit for each datacenter
-	lostBy   map[wire.Shard]uint32
+	lostBy   map[wire.Shard]uint32 // a bit for each datacenter
 }
 
 // account is one namespace.
@@ -114,10 +113,7 @@ func (l *Ledger) Learn(from wire.DC, m *wire.UsageReport) {
 func (l *Ledger) enter(dc wire.DC, m *wire.ShardUsage) {
 	at := place{dc, wire.Shard(m.Shard)}
 	if dc == l.self && l.lostBy[at.shard] != m.Lost {
-		l.lostBy[at.shard], l.lost = m.Lost, 0
-		for _, lost := range l.lostBy {
-			l.lost |= lost
-		}
+		l.lostBy[at.shard] = m.Lost
 		l.forget(at.shard, m.Lost)
 	}
 	if dc != l.self && l.lostBy[at.shard]&(1<<dc) != 0 {
@@ -153,17 +149,16 @@ func (l *Ledger) forget(shard wire.Shard, lost uint32) {
 	}
 }
 
-// total takes actors and keys from this datacenter, which has every binding, and bytes from all that are not lost.
+// total takes actors and keys from this datacenter, which has every binding, and bytes from all.
 func (l *Ledger) total(namespace string) (total wire.Use) {
 	a := l.accounts[namespace]
 	if a == nil {
 		return total
 	}
 	for i, sum := range a.sums {
-		switch dc := wire.DC(i); {
-		case dc == l.self:
+		if wire.DC(i) == l.self {
 			total = total.Plus(sum)
-		case l.lost&(1<<dc) == 0:
+		} else {
 			total = total.Plus(wire.Use{StateBytes: sum.StateBytes, ReceiptBytes: sum.ReceiptBytes})
 		}
 	}

@@ -91,3 +91,14 @@ func TestAReplacementDoesNotInheritTheBytesOfALostDatacenter(t *testing.T) {
 		t.Fatalf("%d bytes are counted once the replacement has state", got)
 	}
 }
+
+// A shard with no keys sends no reports, so what it last said of a loss may stand for ever.
+func TestAnEmptyShardDoesNotHideAReplacementsBytes(t *testing.T) {
+	l := newLedger(0)
+	l.Record(&wire.ShardUsage{Shard: 1, Term: 1, Lost: 1 << 1})
+	l.Resign(1)
+	l.Learn(1, &wire.UsageReport{Shards: []*wire.ShardUsage{counts(0, 1, "small", 2)}})
+	if got := l.Total("small").StateBytes; got != 20 {
+		t.Fatalf("%d of the replacement's 20 bytes are counted", got)
+	}
+}
