@@ -158,7 +158,7 @@ func (s *Socket) hangUp() {
 }
 
 // Close ends the Socket with the code 1000, and waits until the actor has handled all that was sent before.
-// It returns nil only then, or if the actor itself closes the Socket with 1000 meanwhile. After a [*CloseError],
+// It returns nil only then, or if the actor itself closes the Socket meanwhile with 1000 and no reason. After a [*CloseError],
 // the last messages may have been lost. It gives up after two minutes, and discards what the actor sends while it waits.
 func (s *Socket) Close() error {
 	s.mu.Lock()
@@ -181,7 +181,8 @@ func (s *Socket) Close() error {
 	for end == nil {
 		_, end = s.read(context.Background())
 	}
-	if websocket.CloseStatus(end) == websocket.StatusNormalClosure {
+	echo := websocket.CloseError{Code: websocket.StatusNormalClosure} // a close with a reason is the actor's
+	if errors.Is(end, echo) {
 		return nil
 	}
 	return closeError(context.Background(), end)

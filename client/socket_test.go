@@ -87,6 +87,29 @@ func TestCloseWaitsForTheNodesAnswerAndReportsIt(t *testing.T) {
 	}
 }
 
+func TestAnActorsCloseDoesNotPassForTheEcho(t *testing.T) {
+	d := newDatacenter(t, 1, exists)
+	d.script(func(k knock) {
+		w := &tapped{ResponseWriter: k.w}
+		conn, err := websocket.Accept(w, k.Request, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.CloseNow() }()
+		const closeBytes = 8
+		_, _ = io.ReadFull(w.in, make([]byte, closeBytes))
+		_ = conn.Close(websocket.StatusNormalClosure, "kicked")
+	})
+	socket, err := counter(d.dial(t)).Connect(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = socket.Close()
+	if closed, ok := errors.AsType[*client.CloseError](err); !ok || *closed != (client.CloseError{Code: 1000, Reason: "kicked"}) {
+		t.Fatalf("Close returned %v; want the actor's close", err)
+	}
+}
+
 func TestAReceiveWhoseContextEndsClosesItsSocket(t *testing.T) {
 	d := newDatacenter(t, 1, exists)
 	d.door = func(k knock) {

@@ -11,7 +11,8 @@ info:
     unknown JSON fields are refused. A request that cannot be served is answered within 10 s.
 
     What is not well-formed HTTP, such as a path with a `%` that two hex digits do not follow, gets 400 `bad_request`,
-    and the connection closes. A request or a connection over [a limit](operations/limits.md) gets 429 `overloaded`.
+    and the connection closes. A request that stalls or ends before it is whole gets 504 `timeout`, 503 `unavailable`, or no answer.
+    A request or a connection over [a limit](operations/limits.md) gets 429 `overloaded`.
 
     A request needs a token, unless its namespace is open, as `default` is under `berth dev`. [security.md](security.md) says
     which token allows what. A web page must be among the origins of the node or of the namespace, or else gets 403 `forbidden`.

@@ -123,6 +123,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 **Bugs that are fixed**
 
 - [abandoned-copy-goes-first](bug-abandoned-copy-goes-first.md): The copy of a move that was given up was restored before a newer backup
+- [actors-close-passes-for-echo](bug-actors-close-passes-for-echo.md): An actor's close passed for the echo of the client's
 - [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-late-orphans](bug-afresh-misses-late-orphans.md): A release with `--afresh` never woke orphans that its datacenter heard of later
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
@@ -159,6 +160,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [cut-headers-pass-for-reply](bug-cut-headers-pass-for-reply.md): In a browser, a reply that ended within its headers passed for one with no result
 - [cut-message-passes-for-whole](bug-cut-message-passes-for-whole.md): A WebSocket message that was cut short passed for a whole one
+- [cut-request-is-final](bug-cut-request-is-final.md): A request that was cut short was refused for good
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
 - [decoder-keeps-saved-bytes](bug-decoder-keeps-saved-bytes.md): In Go, a change to bytes that a decoder had kept was lost
@@ -178,6 +180,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
 - [fence-sends-create-away](bug-fence-sends-create-away.md): A client with nodes in two datacenters could not pass either's fence
+- [fetch-ignores-timeout](bug-fetch-ignores-timeout.md): A call over `fetch` outlived its timeout and its signal
 - [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever

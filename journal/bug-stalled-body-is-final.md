@@ -4,7 +4,7 @@
 
 **Cause.** A node allows 30 s for a request's body, and took every failure to read it for the caller's mistake. But the time also runs out while the node is paused, or the network is cut.
 
-**Fix.** That case is now `timeout`: retryable, and not executed.
+**Fix.** That case is now `timeout`: retryable, and not executed. [A later fix](bug-cut-request-is-final.md) did the same for headers, and for a connection that ends.
 
 **Test.** `TestABodyThatStallsIsRefusedAsRetryable`, in `internal/httpapi`, and a mutant.
 

@@ -18,15 +18,20 @@ import (
 // script is a connection that gives at most one piece to each read, and then ends.
 type script struct {
 	net.Conn
-	pieces []string
-	early  bool // a request's first byte arrives while net/http is still serving the one before
-	closed chan struct{}
-	once   sync.Once
+	pieces  []string
+	early   bool  // a request's first byte arrives while net/http is still serving the one before
+	failure error // if it is set, every read after the last piece fails with it
+	written strings.Builder
+	closed  chan struct{}
+	once    sync.Once
 }
 
 func (s *script) Read(p []byte) (int, error) {
 	watchesForClose := cap(p) == 1
 	s.pieces = slices.DeleteFunc(s.pieces, func(piece string) bool { return piece == "" })
+	if len(s.pieces) == 0 && s.failure != nil {
+		return 0, s.failure
+	}
 	if watchesForClose && (!s.early || len(s.pieces) == 0) {
 		return 0, nil
 	}
@@ -43,7 +48,7 @@ func (s *script) Close() error {
 	return nil
 }
 
-func (*script) Write(p []byte) (int, error)      { return len(p), nil }
+func (s *script) Write(p []byte) (int, error)    { return s.written.Write(p) }
 func (*script) SetReadDeadline(time.Time) error  { return nil }
 func (*script) SetWriteDeadline(time.Time) error { return nil }
 func (*script) LocalAddr() net.Addr              { return new(net.TCPAddr) }

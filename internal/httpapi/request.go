@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -226,8 +225,8 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) (body []by
 	if errors.Is(err, errNoRoom) {
 		return nil, wire.Errorf(wire.CodeOverloaded, "%v", err)
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) { // this node or the network may have stalled, so the request must be retryable
-		return nil, wire.Errorf(wire.CodeTimeout, "the body did not arrive in time")
+	if c := connOf(r); c != nil && c.cut.Load() != nil {
+		return nil, c.cut.Load()
 	}
 	return nil, badRequest("the body cannot be read: %v", err)
 }

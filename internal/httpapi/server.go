@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,7 +90,8 @@ type conn struct {
 	net.Conn
 	tenants  *limit.Tenants
 	meter    *meter
-	handling atomic.Bool // otherwise whatever is written is net/http's own
+	handling atomic.Bool                // otherwise whatever is written is net/http's own
+	cut      atomic.Pointer[wire.Error] // the refusal for the current request, if a read of it has failed
 
 	socket    timedSocket  // nil if the listener's connections cannot tell
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
@@ -133,6 +135,7 @@ func (c *conn) enter(state http.ConnState) {
 func (c *conn) betweenRequests() {
 	c.handling.Store(false)
 	c.firstByte.Store(0)
+	c.cut.Store(nil) // net/http ends its watch for a close by making that read time out
 	c.mu.Lock()
 	c.upgrading = false
 	if c.caller.Load() == nil { // see lapse; no sooner, since a request gives memory back to the account that it took it from
@@ -276,6 +279,9 @@ func (c *conn) readText(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.meter.wasted(n)
+	if err != nil {
+		c.cut.Store(cutShort(err))
+	}
 	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.
 	if c.socket != nil && len(bytes.TrimLeft(p[:n], "\r\n")) > 0 {
 		first := c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
@@ -295,6 +301,15 @@ func (c *conn) readText(p []byte) (int, error) {
 	return n, err
 }
 
+// cutShort returns the refusal for a request that stopped arriving. The network or this node may be at fault, so it is retryable.
+// The errors of net/http would not show that: it drops that of the read, and takes half a line for a malformed one.
+func cutShort(err error) *wire.Error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return &wire.Error{Code: wire.CodeTimeout, Detail: "the request did not arrive in time"}
+	}
+	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the connection ended before the whole request had arrived"}
+}
+
 // roomForHeaders charges for text that net/http is about to parse, if the request's headers have become large.
 func (c *conn) roomForHeaders(text []byte) bool {
 	c.mu.Lock()
@@ -312,7 +327,10 @@ func (c *conn) Write(p []byte) (int, error) {
 		}
 		return c.writeResponse(p)
 	}
-	why := badRequest("the request is not well-formed HTTP/1.1; in a path, each %% must be followed by two hexadecimal digits")
+	why := c.cut.Load()
+	if why == nil {
+		why = badRequest("the request is not well-formed HTTP/1.1; in a path, each %% must be followed by two hexadecimal digits")
+	}
 	if own, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(p)), nil); err == nil {
 		if _ = own.Body.Close(); own.StatusCode == http.StatusRequestHeaderFieldsTooLarge {
 			why = wire.Errorf(wire.CodeTooLarge, "the request's line and headers exceed %d bytes", maxHeaders)

@@ -12,15 +12,19 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/wire"
 )
 
 // A node cannot tell a client that has stopped sending from a cut, or from a pause of its own.
 func TestABodyThatStallsIsRefusedAsRetryable(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now())
 		_, failure := readBody(w, r, 1<<20)
 		refuse(w, failure)
 	}))
+	server.Listener = Guard(server.Listener, nil, limit.NewTenants(8, func(string) *wire.Limits { return nil }))
+	server.Start()
 	defer server.Close()
 	for _, length := range []int{10, limit.Small + 1} {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())

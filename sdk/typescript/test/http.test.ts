@@ -3,10 +3,18 @@ import { once } from "node:events";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Client } from "../src/client/index.js";
 import { actor, raw } from "../src/index.js";
 
 const probe = actor({ name: "probe", methods: { echo: raw((_, body) => body) } });
+
+setFlagsFromString("--expose-gc");
+const collectGarbage = runInNewContext("gc") as () => void;
+/** For a test that would otherwise hang if it failed. */
+const bounded = { timeout: 60_000 };
 
 // The two ways to make a request must fail alike, since what is safe to repeat depends on how.
 for (const [name, fetch] of [
@@ -47,6 +55,28 @@ for (const [name, fetch] of [
     await Promise.all([rejects(result, { code: "aborted", executed: "maybe" }), once(response, "close")]);
   });
 
+  test(`${name}: a caller hangs up on half a reply, also after a garbage collection`, bounded, async (t) => {
+    const { server, call } = await node(t, (_, response) =>
+      response.writeHead(200, { "Content-Length": 5 }).write("wh"),
+    );
+    const controller = new AbortController();
+    const result = call.echo(new Uint8Array(), { signal: controller.signal });
+    const [, response] = await once(server, "request");
+    for (let i = 0; i < 5; i++) {
+      await sleep(20);
+      collectGarbage();
+    }
+    controller.abort();
+    await Promise.all([rejects(result, { code: "aborted", executed: "maybe" }), once(response, "close")]);
+  });
+
+  test(`${name}: a call is repeated if a proxy tires of waiting for it`, async (t) => {
+    let attempts = 0;
+    const { call } = await node(t, (_, response) => response.writeHead(++attempts > 1 ? 200 : 408).end("text"));
+    await call.echo(new Uint8Array());
+    equal(attempts, 2);
+  });
+
   test(`${name}: a refused connection has executed nothing`, async (t) => {
     const { server, call } = await node(t, () => {});
     await once(server.close(), "close");
@@ -57,3 +87,28 @@ for (const [name, fetch] of [
     );
   });
 }
+
+for (const [stalls, fetch] of Object.entries({
+  "an answer": () => new Promise<Response>(() => {}),
+  "a reply's body": async () => new Response(new ReadableStream()),
+  "a refusal's body": async () => new Response(new ReadableStream(), { status: 503 }),
+})) {
+  test(`a call times out waiting for ${stalls}, though its fetch ignores the signal`, bounded, async () => {
+    const { call } = new Client({ url: "http://a", fetch, timeout: 100 }).actor<typeof probe>("probe", "k", {
+      id: "a",
+    });
+    await rejects(call.echo(new Uint8Array()), { code: "timeout" });
+  });
+}
+
+test("a redirect is neither followed nor taken for a refusal", async (t) => {
+  const paths: unknown[] = [];
+  const server = createServer((request, response) =>
+    response.writeHead(paths.push(request.url) > 1 ? 200 : 307, { Location: "/elsewhere" }).end("text"),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  await new Client({ url, fetch }).actor<typeof probe>("probe", "k", { id: "a" }).call.echo(new Uint8Array());
+  deepEqual(paths, [paths[0], paths[0]]);
+});

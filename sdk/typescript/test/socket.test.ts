@@ -116,3 +116,18 @@ for (const code of [1000, 1012]) {
     equal((await socket.closed).code, code);
   });
 }
+
+test("an actor's close is not taken for the echo of the client's", async (t) => {
+  const mine = { code: 4001, reason: "mine" };
+  for (const answer of [mine, { code: 1000, reason: "" }, { code: 4001, reason: "kicked" }]) {
+    await t.test(JSON.stringify(answer), async (t) => {
+      const { attempts, pass, socket } = connecting(t, false);
+      await pass(0);
+      attempts[0]?.onopen?.();
+      socket.send("edit");
+      socket.close(mine.code, mine.reason);
+      attempts[0]?.onclose?.({ ...answer, wasClean: true });
+      deepEqual(await socket.closed, answer);
+    });
+  }
+});

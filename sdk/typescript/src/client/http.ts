@@ -32,13 +32,23 @@ export interface Exchange {
 
 export type Http = (url: string, question: Question) => Exchange;
 
+const REDIRECTS = new Set([301, 302, 303, 307, 308]);
+
 /** With the global fetch of the moment, unless it is given another. */
 export const overFetch =
   (ownFetch?: typeof fetch): Http =>
   (url, { method, headers, body }) => {
     const controller = new AbortController();
-    const init = { method, headers, body, signal: controller.signal, redirect: "error" } as RequestInit;
-    return { answer: (ownFetch ?? fetch)(url, init), hangUp: () => controller.abort() };
+    const hangUp = () => controller.abort();
+    // With the redirect mode "error", Node.js's fetch stops heeding the signal at the first garbage collection after the headers.
+    const init = { method, headers, body, signal: controller.signal, redirect: "manual" } as RequestInit;
+    const answer = (ownFetch ?? fetch)(url, init).then((response) => {
+      const redirects = response.type === "opaqueredirect" || REDIRECTS.has(response.status);
+      if (!redirects) return response;
+      hangUp();
+      throw new Error("the answer is a redirect, which no node sends");
+    });
+    return { answer, hangUp };
   };
 
 /** What is used of node:http and node:https. Importing them, or their types, would be too much for a browser. */

@@ -185,15 +185,21 @@ export class Nodes {
         headers,
         body,
       });
-      flight.hangUp = hangUp;
-      const response = await answer;
+      // Every wait ends with the flight. A fetch that ignored its signal would otherwise hold the caller past its timeout.
+      const ended = new Promise<never>((_, reject) => {
+        flight.hangUp = () => {
+          hangUp();
+          reject(new Error("the client hung up"));
+        };
+      });
+      const response = await Promise.race([answer, ended]);
       if (response.headers.get("Berth-Node-Slow")) this.leave(url);
       if (response.ok) {
         flight.unsaved = response.headers.get("Berth-Unsaved") !== null;
         if (Date.now() >= this.#learnAt) void this.#learn(url, attempt.headers?.Authorization);
-        return await read(response);
+        return await Promise.race([read(response), ended]);
       }
-      const text = await response.text();
+      const text = await Promise.race([response.text(), ended]);
       needWhole(response, text.length);
       const refusal = problem(text, `HTTP status ${response.status}`, response.status, attempt.streams);
       if (refusal.code === "confirm_actor") throw Object.assign(refusal, { tombstone: JSON.parse(text).tombstone });
@@ -231,7 +237,8 @@ export function problem(text: string, otherwise: string, status = 500, streams =
   } catch {
     // It is not even JSON.
   }
-  const code = status >= 500 ? "unavailable" : status === 429 ? "overloaded" : "bad_request";
+  // 408 is for a request that stalled on its way to the proxy.
+  const code = status >= 500 || status === 408 ? "unavailable" : status === 429 ? "overloaded" : "bad_request";
   return new BerthError(code, `${otherwise}, and not from a node`, { executed: "maybe", streamOpened: streams });
 }
 

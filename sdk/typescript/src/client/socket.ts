@@ -48,8 +48,9 @@ export interface SocketOptions {
   readonly onInterrupt?: (close: SocketClose) => void;
   /**
    * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` it
-   * waits for the actor to handle what `send` took. If some of that may be lost, the code is 1006 or the node's own, such as 1012,
-   * unless `onOpen` has since said `missed`.
+   * waits for the actor to handle what `send` took, and then has the code and reason that `close` was given. If some of that may be
+   * lost, it is 1006, the node's own close, such as 1012, or the actor's, unless `onOpen` has since said `missed`.
+   * To tell your close from the actor's, give it a code or reason that the actor does not use.
    * It is 1011 if `onOpen` or `onMessage` threw.
    */
   readonly onClose?: (close: SocketClose) => void;
@@ -257,8 +258,9 @@ export class Socket {
         raw.onclose = (event) => {
           // Node.js 22.0 reports a connection that breaks after a close as if an empty answer had come.
           if (event.code === 1005 && !event.wasClean) return finish({ code: 1006, reason: "" });
-          this.#unconfirmed = ![1000, 1005, signal.reason.code].includes(event.code);
-          finish(this.#unconfirmed ? event : signal.reason);
+          // The answer is reported as it came. If it is not the echo, the actor or the node closed first, and messages may be lost.
+          this.#unconfirmed = false;
+          finish(event);
         };
         wait();
       };
