@@ -253,6 +253,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
+- [remembered-id-fails-call](bug-remembered-id-fails-call.md): A call over HTTP failed in doubt at an actor that was destroyed before it began
 - [repeat-refused-before-receipt](bug-repeat-refused-before-receipt.md): A repeat of a saved call was refused before its receipt was looked for
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
 - [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
@@ -314,6 +315,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
 - [unanswered-restore-told-no](bug-unanswered-restore-told-no.md): A part of a restore that took effect was told "no"
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
+- [unpinned-connect-ends-for-good](bug-unpinned-connect-ends-for-good.md): A connect by key that raced with a destroy was refused for good
 - [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen

@@ -25,10 +25,10 @@ Heartbeats from a worker thread would keep the lease through a block. We did not
 ## Retries over HTTP
 
 The Go client sends a call unpinned, and works out the pin afterwards if it loses its gateway. That needs four things that HTTP does not offer, and a bound on a request's age, which HTTP cannot give.
-So this client takes the option that lost in [retries-and-the-next-actor.md](retries-and-the-next-actor.md): find the ID first, and pin every attempt. It remembers the IDs of 10,000 to 20,000 keys, since a stale one only costs a round trip.
+So this client takes the option that lost in [retries-and-the-next-actor.md](retries-and-the-next-actor.md): find the ID first, and pin every attempt. It remembered the IDs of 10,000 to 20,000 keys, until [a stale one failed a call](bug-remembered-id-fails-call.md). Now only calls between actors do.
 Calls between actors use the same code, and then [ask for an inquest](bug-inner-call-has-no-inquest.md) themselves.
 
-It costs a round trip on the first call to a key, and there is no inquest: a call in doubt when its actor is destroyed fails with `stale_actor` and "maybe". Its receipts last 10 minutes and not 30 s, since a frozen node may read a request very late.
+It costs a round trip on each call, and there is no inquest: a call in doubt when its actor is destroyed fails with `stale_actor` and "maybe". Its receipts last 10 minutes and not 30 s, since a frozen node may read a request very late.
 
 HTTP lacked two things. `Berth-Timeout-Ms` lets a node's own error arrive before the caller's deadline, and gives the handler that deadline. And a browser can only be refused a socket by opening and closing it, which looked like a
 connection that had opened: the client would have sent its first messages into it. The node now says which it is doing, as the subprotocol.

@@ -66,8 +66,15 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	// They are off by default because they come among the actor's messages. A client that takes them out should ask, as the TypeScript SDK does.
 	// Each idle socket then costs a small write every 2 s, which was not measured (journal/socket-failures.md).
 	client.heartbeats, _ = strconv.ParseBool(r.URL.Query().Get(ownPrefix + "heartbeat")) // false if it is absent
+	pinned := req.Id != ""
 	actor := h.connector.Connect(req, query, client)
 	reply := <-client.opened
+	if !pinned && reply.Error.GetCode() == wire.CodeStaleActor {
+		// The pin was the node's own. A client would take it for its caller's, and not go on to the key's next actor.
+		reply = &wire.Reply{Id: reply.Id, Error: &wire.Error{
+			Code: wire.CodeUnavailable, Detail: "the actor was destroyed while the socket was opened", Maybe: reply.Error.Maybe,
+		}}
+	}
 	if setActorHeaders(w, reply); reply.Error != nil {
 		refuseSocket(w, r, reply.Error)
 	} else if conn, err := accept(holdingWriter{w, client}, r, protocolAccepted); err != nil {

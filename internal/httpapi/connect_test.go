@@ -58,3 +58,25 @@ func TestSocketsByEitherRoute(t *testing.T) {
 		}
 	}
 }
+
+// destroyedActor ends while each connect to it is in doubt.
+type destroyedActor struct{ doorman }
+
+func (destroyedActor) Connect(_ *wire.Request, _ string, client sockets.Client) Socket {
+	client.Opened(&wire.Reply{Id: id, Error: &wire.Error{Code: wire.CodeStaleActor, Maybe: true}})
+	return nil
+}
+
+func TestOnlyAPinnedConnectIsRefusedAsStale(t *testing.T) {
+	server := httptest.NewServer(SocketHandler(destroyedActor{}))
+	defer server.Close()
+	for pin, want := range map[string]websocket.StatusCode{"": wire.CloseTryLater, "&berth-actor-id=" + id: wire.CloseRefused} {
+		conn, _, err := websocket.Dial(t.Context(), server.URL+actors+"k/connect?berth-refusal=close"+pin, nil) //nolint:bodyclose // there is none
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := conn.Read(t.Context()); websocket.CloseStatus(err) != want {
+			t.Errorf("a connect with the pin %q ends with %v; want %d", pin, err, want)
+		}
+	}
+}

@@ -74,7 +74,20 @@ test("a call in doubt never reaches the key's next actor", async () => {
   }
 });
 
-test("a call that did nothing does, unless its caller pinned it", async () => {
+test("a call is not left in doubt by an actor that was destroyed before it began", async () => {
+  let [current, cuts] = ["a", 0];
+  const fetch: typeof globalThis.fetch = async (_, init) => {
+    if (init?.method === "PUT") return found(current);
+    if (cuts-- > 0) throw lost();
+    return new Headers(init?.headers).get("Berth-Actor-Id") === current ? Response.json(1) : problem("stale_actor");
+  };
+  const handle = new Client({ url: "http://node", fetch }).actor<typeof probe>("probe", "k");
+  await handle.call.add();
+  [current, cuts] = ["b", 1];
+  equal(await handle.call.add(), 1);
+});
+
+test("a call that did nothing reaches the next actor, unless its caller pinned it", async () => {
   const { handle, asked } = scripted(found("a"), problem("stale_actor"), found("b"), Response.json(1));
   equal(await handle.call.add(), 1);
   deepEqual(asked, ["PUT", "POST a", "PUT", "POST b"]);
@@ -278,6 +291,6 @@ test("a client leaves a node that says that it is slow", async () => {
   const handle = new Client({ url: ["http://one", "http://two"], fetch }).actor<typeof probe>("probe", "k");
   await handle.call.add();
   await handle.call.add();
-  equal(asked.length, 3);
+  equal(asked.length, 4);
   equal(asked.lastIndexOf(asked[0] as string), 0);
 });

@@ -100,13 +100,11 @@ export class ActorHandle<D> {
   async getOrCreate(options: RequestOptions = {}): Promise<ActorInfo & { readonly created: boolean }> {
     if (this.#options.id) throw new BerthError("bad_request", "a pinned request never creates");
     const { pursuer } = this.#shared;
-    const { id, home, created } = await this.#do("getOrCreate", { home: this.#options.home }, options, async (rest) => {
-      const found = await this.#forAllCopies(false, (onSend) =>
+    const { id, home, created } = await this.#do("getOrCreate", { home: this.#options.home }, options, (rest) =>
+      this.#forAllCopies(false, (onSend) =>
         pursuer.repeat(this.#limits(rest), (left) => this.#create(left(), rest.signal, onSend)),
-      );
-      pursuer.remember(this.#path, found.id);
-      return found;
-    });
+      ),
+    );
     return { id, home, created };
   }
 
@@ -138,7 +136,6 @@ export class ActorHandle<D> {
     const { id } = await this.#do("destroy", {}, options, (rest) =>
       this.#change<{ id: string }>({ method: "DELETE", path: "" }, false, rest, readInfo, doneBefore),
     );
-    this.#shared.pursuer.forget(this.#path);
     return { id };
   }
 

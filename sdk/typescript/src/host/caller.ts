@@ -48,6 +48,7 @@ export class Caller {
         return await this.#program.pursuer.pinned({
           key,
           signal,
+          holdsInquest: true,
           timeout: deadline - host.now(),
           resolve: (left) => this.#resolve(key, left, trace),
           attempt: async (id, left, past) => {

@@ -29,6 +29,11 @@ export interface Errand<T> {
   readonly pin?: string | undefined;
   /** Each attempt may be sent twice with no sign, so no refusal shows that the errand has not reached that actor. */
   readonly mayResend?: boolean;
+  /**
+   * The caller asks what became of an errand that ends in doubt at a destroyed actor. Only then may it start with a remembered ID.
+   * Otherwise one unanswered attempt would tie it for good to an actor that may have been destroyed long before.
+   */
+  readonly holdsInquest?: boolean;
   readonly timeout: number;
   readonly signal?: AbortSignal | undefined;
   /** Finds the ID of the key's actor. */
@@ -48,9 +53,8 @@ export class Pursuer {
 
   /** Gets an errand done that changes an actor, and has the same idempotency key in every attempt. */
   pinned<T>(errand: Errand<T>): Promise<T> {
-    const { key, pin, mayResend } = errand;
-    // An errand that can never leave its first actor must not start with a remembered one, which may have been destroyed.
-    let id = pin ?? (mayResend ? undefined : (this.#recent.get(key) ?? this.#older.get(key)));
+    const { key, pin, mayResend, holdsInquest } = errand;
+    let id = holdsInquest && !pin ? (this.#recent.get(key) ?? this.#older.get(key)) : pin;
     let doubt = false;
     let fence = 0n;
     return this.repeat(errand, async (left) => {
@@ -59,7 +63,7 @@ export class Pursuer {
       } catch (error) {
         throw error instanceof BerthError ? amend(error, { executed: "no" }) : error;
       }
-      if (!pin) this.remember(key, id);
+      if (holdsInquest && !pin) this.#remember(key, id);
       try {
         return await errand.attempt(id, left(), { repeat: doubt, fence });
       } catch (error) {
@@ -70,7 +74,7 @@ export class Pursuer {
         fence = error.fence ?? fence;
         if (errand.isFinal?.(error)) throw new Final(amend(error, { actorId: id }));
         if (error.code !== "stale_actor") throw amend(error, { actorId: id });
-        this.forget(key);
+        this.#forget(key);
         if (pin || doubt || mayResend) throw new Final(amend(error, { actorId: id }));
         id = undefined; // the pin was our own, and nothing has happened under it
         throw error;
@@ -128,12 +132,12 @@ export class Pursuer {
     }
   }
 
-  remember(key: string, id: string): void {
+  #remember(key: string, id: string): void {
     if (this.#recent.size >= MAX_REMEMBERED) [this.#older, this.#recent] = [this.#recent, new Map()];
     this.#recent.set(key, id);
   }
 
-  forget(key: string): void {
+  #forget(key: string): void {
     this.#recent.delete(key);
     this.#older.delete(key);
   }

@@ -1,0 +1,16 @@
+# A call over HTTP failed in doubt at an actor that was destroyed before it began
+
+**How it showed.** A tester of the clients called a key from Node.js with `fetch`. Another client destroyed its actor and created the next. Three seconds later the first client's node was paused, and it called the key again.
+That failed with `stale_actor` and `"maybe"`, though two nodes and the new actor were healthy.
+
+**Cause.** The client started with the ID that it remembered, however old. Once an attempt has gone unanswered a call never leaves its actor, and HTTP has no inquest to show that the actor had ended before.
+
+**Fix.** Over HTTP the client finds the key's actor before every request that has no pin, as it already did in a browser. Only calls between actors, which hold an inquest, start with a remembered ID (`retry/pursue.ts: pinned`).
+The tester's script then succeeded each time. The Go client, and Node.js without `fetch`, never had the bug in their calls.
+
+A node could instead say in `stale_actor` how long ago the actor ended. That would cost no trip, but it changes the API and what a gateway answers. A routine lookup would be cheaper too, but it may itself be stale.
+
+**Test.** "a call is not left in doubt by an actor that was destroyed before it began", in `test/client.test.ts`. "a client leaves a node that says that it is slow" now counts one more request.
+
+**Cost.** On Node.js each stream, and each call over HTTP, takes two requests where all but the first to a key took one. COST
+Away from the actor's home the first of the two may need a majority of datacenters. A handle that has an `id` still takes one request.
