@@ -12,5 +12,5 @@ A node could instead say in `stale_actor` how long ago the actor ended. That wou
 
 **Test.** "a call is not left in doubt by an actor that was destroyed before it began", in `test/client.test.ts`. "a client leaves a node that says that it is slow" now counts one more request.
 
-**Cost.** On Node.js each stream, and each call over HTTP, takes two requests where all but the first to a key took one. COST
-Away from the actor's home the first of the two may need a majority of datacenters. A handle that has an `id` still takes one request.
+**Cost.** On Node.js each stream, and each call over HTTP, takes two requests where all but the first to a key took one. On a busy machine, a loop of reads over `fetch` went from 2.6 to 4.2 ms each in the actor's home, and stayed at 156 ms from across the Pacific.
+Away from the actor's home the first of the two may need a majority of datacenters, and a trip to them. A handle that has an `id` still takes one request.
