@@ -124,6 +124,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 **Bugs that are fixed**
 
 - [abandoned-copy-goes-first](bug-abandoned-copy-goes-first.md): The copy of a move that was given up was restored before a newer backup
+- [actors-close-passes-for-echo](bug-actors-close-passes-for-echo.md): An actor's close passed for the echo of the client's
 - [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-late-orphans](bug-afresh-misses-late-orphans.md): A release with `--afresh` never woke orphans that its datacenter heard of later
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
@@ -160,6 +161,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [cut-headers-pass-for-reply](bug-cut-headers-pass-for-reply.md): In a browser, a reply that ended within its headers passed for one with no result
 - [cut-message-passes-for-whole](bug-cut-message-passes-for-whole.md): A WebSocket message that was cut short passed for a whole one
+- [cut-request-is-final](bug-cut-request-is-final.md): A request that was cut short was refused for good
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
 - [decoder-keeps-saved-bytes](bug-decoder-keeps-saved-bytes.md): In Go, a change to bytes that a decoder had kept was lost
@@ -179,6 +181,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
 - [fence-sends-create-away](bug-fence-sends-create-away.md): A client with nodes in two datacenters could not pass either's fence
+- [fetch-ignores-timeout](bug-fetch-ignores-timeout.md): A call over `fetch` outlived its timeout and its signal
 - [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
@@ -254,6 +257,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
+- [remembered-id-fails-call](bug-remembered-id-fails-call.md): A call over HTTP failed in doubt at an actor that was destroyed before it began
 - [repeat-refused-before-receipt](bug-repeat-refused-before-receipt.md): A repeat of a saved call was refused before its receipt was looked for
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
 - [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
@@ -318,6 +322,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
 - [unanswered-restore-told-no](bug-unanswered-restore-told-no.md): A part of a restore that took effect was told "no"
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
+- [unpinned-connect-ends-for-good](bug-unpinned-connect-ends-for-good.md): A connect by key that raced with a destroy was refused for good
 - [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen
