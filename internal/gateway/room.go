@@ -52,7 +52,7 @@ func (t *tenant) roomAt(now time.Duration, host wire.Addr) *hostRoom {
 	return h
 }
 
-// nodeLag leaves out the wait to be read. Over HTTP that includes the upload, so callers on slow links would keep the room small.
+// nodeLag leaves out the wait to be read. From a Go or Node.js client that includes the upload, so those on slow links would keep the room small.
 // A node that is behind with its reading is as late with its hosts' replies, which shows in their lag.
 func (g *Gateway) nodeLag() time.Duration { return max(g.leaderWait(), runWaitWeight*g.runWait()) }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -200,7 +199,7 @@ func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
 		if step < 16 {
 			m = largeCallOf(step)
 		}
-		m.TimeoutFrom = int64(c.now - 120*ms) // as over HTTP, from its first byte
+		m.TimeoutFrom = int64(c.now - 120*ms) // as on a client's slow link
 		c.submit(m)
 		c.wait(50 * ms)
 		for _, f := range c.take() {
@@ -218,7 +217,6 @@ func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
 
 // Each call takes 0.2 s to upload, and 0.4 s in its handler. Nothing is behind.
 func TestSlowUploadsAreNotTakenForOverload(t *testing.T) {
-	knownbug.Expect(t, "slow-uploads-look-like-overload")
 	if refused := refusalsOfUploads(t, 200*ms); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}
@@ -240,6 +238,7 @@ func refusalsOfUploads(t *testing.T, upload time.Duration) (refused int) {
 		if step < calls {
 			m := callOf(step % crowdSize)
 			m.Body, m.TimeoutFrom = make([]byte, 200_000), int64(c.now-upload)
+			m.DeductUpload(upload, defaultTimeout) // as package httpapi does
 			c.submit(m)
 		}
 		c.wait(every)

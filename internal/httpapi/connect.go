@@ -226,5 +226,6 @@ func parseConnect(r *http.Request, t target) (*wire.Request, string, *wire.Error
 			return nil, "", badRequest("the parameter %.64q is unknown, or cannot have that value", name)
 		}
 	}
+	deductUpload(r, req)
 	return req, query.Encode(), nil
 }

@@ -46,7 +46,11 @@ func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) 
 	if err := parseQuery(r.URL.RawQuery, req); err != nil {
 		return nil, err
 	}
-	return req, parseBody(w, r, req)
+	if err := parseBody(w, r, req); err != nil {
+		return nil, err
+	}
+	deductUpload(r, req)
+	return req, nil
 }
 
 func parseHeaders(h http.Header, req *wire.Request) *wire.Error {

@@ -93,6 +93,7 @@ type conn struct {
 
 	socket    timedSocket  // nil if the listener's connections cannot tell
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
+	upload    atomic.Int64 // how long reads have waited since then for the caller to send the rest
 
 	mu        sync.Mutex
 	caller    atomic.Pointer[limit.Caller] // written under mu
@@ -133,6 +134,7 @@ func (c *conn) enter(state http.ConnState) {
 func (c *conn) betweenRequests() {
 	c.handling.Store(false)
 	c.firstByte.Store(0)
+	c.upload.Store(0)
 	c.mu.Lock()
 	c.upgrading = false
 	if c.caller.Load() == nil { // see lapse; no sooner, since a request gives memory back to the account that it took it from
@@ -155,6 +157,13 @@ func arrivalOf(r *http.Request) time.Duration {
 		return time.Duration(first)
 	}
 	return c.socket.Arrived() // it was pipelined, and read together with the request before
+}
+
+// deductUpload is for a request that has been read whole.
+func deductUpload(r *http.Request, req *wire.Request) {
+	if c := connOf(r); c != nil {
+		req.DeductUpload(time.Duration(c.upload.Load()), maxTimeoutMs*time.Millisecond)
+	}
 }
 
 // abandoned reports whether a request has waited for longer than any may take.
@@ -274,7 +283,7 @@ func (c *conn) readText(p []byte) (int, error) {
 	if !c.meter.payForWaste() {
 		return 0, io.EOF
 	}
-	n, err := c.Conn.Read(p)
+	n, err := c.readTimed(p)
 	c.meter.wasted(n)
 	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.
 	if c.socket != nil && len(bytes.TrimLeft(p[:n], "\r\n")) > 0 {
@@ -292,6 +301,18 @@ func (c *conn) readText(p []byte) (int, error) {
 		writeProblem(plain.Conn, badRequest("this port serves only HTTPS"))
 		err = io.EOF
 	}
+	return n, err
+}
+
+// readTimed adds to the upload how long a read in the middle of a request waits for its bytes to arrive.
+// That leaves out a stall of this process, and whatever the request waits for between reads: its turn, memory or CPU time.
+func (c *conn) readTimed(p []byte) (int, error) {
+	if c.firstByte.Load() == 0 {
+		return c.Conn.Read(p)
+	}
+	began := clock.Now()
+	n, err := c.Conn.Read(p)
+	c.upload.Add(int64(max(0, c.socket.Arrived()-began)))
 	return n, err
 }
 

@@ -90,7 +90,7 @@ func TestATimeoutCountsFromTheFirstByteOfItsRequest(t *testing.T) {
 				if status := send(first+time.Second, "body"); status != http.StatusOK {
 					t.Fatalf("got %d", status)
 				}
-				if got := time.Duration((<-b.requests).TimeoutFrom); got != first {
+				if got := deadlineOf(<-b.requests) - maxTimeoutMs*time.Millisecond; got != first {
 					t.Errorf("the timeout counts from %v, want %v", got, first)
 				}
 			}
