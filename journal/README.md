@@ -112,7 +112,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
-- [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP are taken for overload
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -285,6 +284,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
 - [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
+- [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP were taken for overload
 - [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control

@@ -105,7 +105,7 @@ Of 3,016 large calls and streams under moves, host kills and a cut, none was los
 | Of 480 of 200 KB in 12 s, with handlers of 2 s, each taking 0.2 s to upload | 5, 4 | 195, 198 | 58, 16 |
 
 A call was asked only on arrival whether it had a second to wait, and the limit may need longer to fit a burst. Now one that has under a second left to wait is sent, unless something lags.
-And the node's lag included the wait to be read, which over HTTP includes the upload. It no longer does (`gateway/room.go: nodeLag`). The admission queue still counts it, and the refusals that remain were not for room.
+And the node's lag included the wait to be read, which over HTTP includes the upload. It no longer does (`gateway/room.go: nodeLag`). The admission queue still counted it, and the refusals that remained were [not for room](bug-slow-uploads-look-like-overload.md).
 Each change has a test in `room_test.go`, and a mutant. No format changed. The cost is that a call which is sent late is not counted against the limit.
 
 With 600 writers over HTTP for 20 s, and a datacenter held to two or three cores of a busy machine, these many timed out: 0, 79 and 104 with no limit; 2, 0, 121 and 34 before these changes; and 0, 0, 1 and 131 now.

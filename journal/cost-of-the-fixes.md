@@ -48,7 +48,7 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | Work really kills hosts | It kills [seven in its first two hours](bug-innocent-quarantine.md), and not three. |
 | A Go actor has typed state | Each call [decodes it once more](bug-read-erases-fields.md), and a write twice more. |
 | The client is in a browser | Most errors say `"maybe"`, and each request [takes one more trip](bug-resent-request-told-no.md). A read [waits for a commit](bug-resent-read-writes-later.md), and a stream [first gets a ticket](bug-resent-stream-starts-twice.md). |
-| A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. Since that limit, more [slow uploads are refused](bug-slow-uploads-look-like-overload.md). |
+| A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. |
 | An actor with an alarm is being written to | Each alarm, and the calls behind it, [wait for up to two commits](bug-unsaved-alarm-rings.md). |
 | A backup or a move | [One more local commit](bug-thawed-disk-passes-for-newer.md) for each shard of a backup and each page of a move. A backup takes [two more reads and about 10 bytes](bug-clocks-order-backups.md) for each actor. |
 | A restore of several files | It first [reads them once more for each 500,000 actors](bug-backup-ranked-by-start.md), in some 100 MB of memory. |
