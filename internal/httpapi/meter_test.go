@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -82,6 +83,27 @@ func TestUnfinishedPayloadsShareTheirNamespacesRoom(t *testing.T) {
 			if err := read(strings.NewReader(large)); err != nil {
 				t.Errorf("once the others had gone: %v", err)
 			}
+		}
+	})
+}
+
+func TestABodyThatFindsNoRoomIsRefusedInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := tenantsMeter(wire.MaxBody)
+		m.account().TryReserve(wire.MaxBody)
+		waited := func() time.Duration {
+			began := time.Now()
+			if _, _, err := readPayload(m, strings.NewReader(strings.Repeat("x", 2*limit.Small)), wire.MaxBody); !errors.Is(err, errNoRoom) {
+				t.Errorf("got %v", err)
+			}
+			return time.Since(began)
+		}
+		if got := waited(); maxStrangersWait+got >= maxTimeoutMs*time.Millisecond {
+			t.Errorf("a body was refused after %v, which on a new connection is too late", got)
+		}
+		m.upgraded.Store(true)
+		if got := waited(); got != maxWait {
+			t.Errorf("a WebSocket's message was refused after %v", got)
 		}
 	})
 }
