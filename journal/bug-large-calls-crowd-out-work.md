@@ -121,3 +121,7 @@ Of 288 more in bursts before and afterwards, none was refused. One timed out, wi
 **What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
 The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/transport`, is expected to fail.
 We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.
+
+**It is open over HTTP too,** for a larger crowd. Of 2,000 writers of 512 KiB to a node and host on one core, about 2,000 calls in 12 s timed out or had no answer in 11 s. A body waits up to 10 s for memory to be read into (`httpapi/meter.go: readPayload`).
+We tried refusing it after 4 s, which left 0 to 19 such calls in four runs. But a refusal with its body unread closes the connection, and the callers' new ones then crowd each other out.
+With 1,500 calls of 200 KB a second, 3,848 and 4,800 lost their connections with no answer, against none, and a third fewer were served. So we undid it. `TestABodyThatFindsNoRoomIsRefusedInTime`, in `internal/httpapi`, is expected to fail.

@@ -27,9 +27,6 @@ const (
 	// maxStrangersWait bounds each wait for the strangers' budget. Under overload callers open connections faster than that
 	// admits them. Those must be turned away while their requests still have time, and not be left to time out.
 	maxStrangersWait = wire.MaxTimeout / 2
-	// maxBodyWait bounds a body's wait for memory. Bodies get that in order, so in a crowd each would otherwise wait until it had
-	// no time left to be served or refused. A new connection may have waited for maxStrangersWait already.
-	maxBodyWait = 4 * time.Second
 )
 
 // meter lies beneath TLS. It charges a connection's work to whoever causes it, before that work is done.
@@ -120,7 +117,7 @@ func (m *meter) pay(price time.Duration) bool {
 			writeProblem(m.Conn, wire.Errorf(wire.CodeOverloaded, "too many new connections are waiting for this node"))
 		}
 	} else if !tenant.TryPay(price) {
-		err = m.wait(maxWait, func(ctx context.Context) error { return tenant.Pay(ctx, price) })
+		err = m.wait(func(ctx context.Context) error { return tenant.Pay(ctx, price) })
 	}
 	if err != nil {
 		_ = m.Close() // it may be closed already
@@ -128,13 +125,13 @@ func (m *meter) pay(price time.Duration) bool {
 	return err == nil
 }
 
-// wait runs something that blocks, for at most a timeout, and for no longer than the connection is open.
-func (m *meter) wait(timeout time.Duration, block func(context.Context) error) error {
+// wait runs something that blocks, for at most maxWait, and for no longer than the connection is open.
+func (m *meter) wait(block func(context.Context) error) error {
 	open := context.Background()
 	if m != nil {
 		open = m.open
 	}
-	ctx, cancel := context.WithTimeout(open, timeout)
+	ctx, cancel := context.WithTimeout(open, maxWait)
 	defer cancel()
 	return block(ctx)
 }
@@ -186,11 +183,8 @@ func readPayload(m *meter, r io.Reader, maxBytes int) (data []byte, reserved int
 	if err != nil || len(data) <= limit.Small {
 		return data, 0, err
 	}
-	account, timeout := m.account(), maxBodyWait
-	if m != nil && m.upgraded.Load() { // a message has no deadline, and its socket closes if it finds no room
-		timeout = maxWait
-	}
-	if m.wait(timeout, func(ctx context.Context) error { return account.Reserve(ctx, maxBytes) }) != nil {
+	account := m.account()
+	if m.wait(func(ctx context.Context) error { return account.Reserve(ctx, maxBytes) }) != nil {
 		return nil, 0, errNoRoom
 	}
 	for err == nil {
