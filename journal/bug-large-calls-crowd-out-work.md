@@ -105,7 +105,7 @@ Of 3,016 large calls and streams under moves, host kills and a cut, none was los
 | Of 480 of 200 KB in 12 s, with handlers of 2 s, each taking 0.2 s to upload | 5, 4 | 195, 198 | 58, 16 |
 
 A call was asked only on arrival whether it had a second to wait, and the limit may need longer to fit a burst. Now one that has under a second left to wait is sent, unless something lags.
-And the node's lag included the wait to be read, which over HTTP includes the upload. It no longer does (`gateway/room.go: nodeLag`). The admission queue still counts it, and the refusals that remain were not for room.
+And the node's lag included the wait to be read, which over HTTP includes the upload. It no longer does (`gateway/room.go: nodeLag`). The admission queue still counted it, and the refusals that remained were [not for room](bug-slow-uploads-look-like-overload.md).
 Each change has a test in `room_test.go`, and a mutant. No format changed. The cost is that a call which is sent late is not counted against the limit.
 
 With 600 writers over HTTP for 20 s, and a datacenter held to two or three cores of a busy machine, these many timed out: 0, 79 and 104 with no limit; 2, 0, 121 and 34 before these changes; and 0, 0, 1 and 131 now.
@@ -121,3 +121,7 @@ Of 288 more in bursts before and afterwards, none was refused. One timed out, wi
 **What is open.** A node must read a call to refuse it. In the last two rows, most calls that we traced first lost their connection: with 1,000 clients, after 3 to 4 s. A client's pings wait behind its call, and a connection that has heard nothing fresh for `wire.MaxFrameAge` must close.
 The call is then in doubt, so its client sends the body again, and keeps the node as busy. Under the race detector the shards also lost their leaders. `TestALargeCallThatANodeHasNoRoomToReadIsRefused`, in `internal/transport`, is expected to fail.
 We did not lengthen that age, since it keeps a late frame from acting. A fix needs a client to ask for room before it sends a large body, which is a new version of the protocol. A gateway also still repeats a large call to a home abroad every 2.5 s.
+
+**It is open over HTTP too,** for a larger crowd. Of 2,000 writers of 512 KiB to a node and host on one core, about 2,000 calls in 12 s timed out or had no answer in 11 s. A body waits up to 10 s for memory to be read into (`httpapi/meter.go: readPayload`).
+We tried refusing it after 4 s, which left 0 to 19 such calls in four runs. But a refusal with its body unread closes the connection, and the callers' new ones then crowd each other out.
+With 1,500 calls of 200 KB a second, 3,848 and 4,800 lost their connections with no answer, against none, and a third fewer were served. So we undid it. `TestABodyThatFindsNoRoomIsRefusedInTime`, in `internal/httpapi`, is expected to fail.

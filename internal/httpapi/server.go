@@ -95,6 +95,7 @@ type conn struct {
 
 	socket    timedSocket  // nil if the listener's connections cannot tell
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
+	upload    atomic.Int64 // how long reads have waited since then for the caller to send the rest
 
 	mu        sync.Mutex
 	caller    atomic.Pointer[limit.Caller] // written under mu
@@ -136,6 +137,7 @@ func (c *conn) betweenRequests() {
 	c.handling.Store(false)
 	c.firstByte.Store(0)
 	c.cut.Store(nil) // net/http ends its watch for a close by making that read time out
+	c.upload.Store(0)
 	c.mu.Lock()
 	c.upgrading = false
 	if c.caller.Load() == nil { // see lapse; no sooner, since a request gives memory back to the account that it took it from
@@ -158,6 +160,13 @@ func arrivalOf(r *http.Request) time.Duration {
 		return time.Duration(first)
 	}
 	return c.socket.Arrived() // it was pipelined, and read together with the request before
+}
+
+// deductUpload is for a request that has been read whole.
+func deductUpload(r *http.Request, req *wire.Request) {
+	if c := connOf(r); c != nil {
+		req.DeductUpload(time.Duration(c.upload.Load()), maxTimeoutMs*time.Millisecond)
+	}
 }
 
 // abandoned reports whether a request has waited for longer than any may take.
@@ -277,7 +286,7 @@ func (c *conn) readText(p []byte) (int, error) {
 	if !c.meter.payForWaste() {
 		return 0, io.EOF
 	}
-	n, err := c.Conn.Read(p)
+	n, err := c.readTimed(p)
 	c.meter.wasted(n)
 	if err != nil {
 		c.cut.Store(cutShort(err))
@@ -308,6 +317,18 @@ func cutShort(err error) *wire.Error {
 		return &wire.Error{Code: wire.CodeTimeout, Detail: "the request did not arrive in time"}
 	}
 	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the connection ended before the whole request had arrived"}
+}
+
+// readTimed adds to the upload how long a read in the middle of a request waits for its bytes to arrive.
+// That leaves out a stall of this process, and whatever the request waits for between reads: its turn, memory or CPU time.
+func (c *conn) readTimed(p []byte) (int, error) {
+	if c.firstByte.Load() == 0 {
+		return c.Conn.Read(p)
+	}
+	began := clock.Now()
+	n, err := c.Conn.Read(p)
+	c.upload.Add(int64(max(0, c.socket.Arrived()-began)))
+	return n, err
 }
 
 // roomForHeaders charges for text that net/http is about to parse, if the request's headers have become large.
