@@ -62,7 +62,7 @@ func (c *checker) checkRefusals(e *expectation) {
 		}
 		if o.End < e.Until && o.authoritative() && (o.DC == e.DC || o.Home == e.DC) {
 			c.judge(waitsForVoucher)
-			if o.ok() && o.Home == e.DC && (o.call() || o.Kind == connect) {
+			if o.ok() && o.Home == e.DC && (o.call() || o.Kind == connect) && !c.readBefore(o, e.LeasesEnd) {
 				c.violate(waitsForVoucher, e, o)
 			}
 		}
@@ -79,6 +79,12 @@ func (c *checker) checkRefusals(e *expectation) {
 	if c.timed {
 		c.measured = append(c.measured, fmt.Sprintf("slowest refusal %.2f s (load %s)", slowest.Seconds(), e.Load))
 	}
+}
+
+// readBefore reports whether a call only read, and ran before some moment. A host answers such a call on its lease alone.
+func (c *checker) readBefore(o *op, end moment) bool {
+	run := c.byRun[o.Run]
+	return o.Kind == get && run != nil && run.At < end
 }
 
 func (c *checker) checkReason(e *expectation) {

@@ -79,6 +79,13 @@ func (t *tale) expectRefusal() (*op, *status) {
 	return o, s
 }
 
+// callWhileWaiting has a call answered while the datacenter must refuse. The hosts' leases end so long after it ran.
+func (t *tale) callWhileWaiting(method string, leaseLeft time.Duration) {
+	t.expectRefusal()
+	_, e := t.call(method)
+	t.Expectations[0].LeasesEnd = e.At + leaseLeft
+}
+
 func (t *tale) finalStatus(problems ...problem) {
 	t.Statuses = append(t.Statuses, &status{Asked: "west", At: t.now, Final: true, Problems: problems})
 }
@@ -102,6 +109,7 @@ var diskDoctorings = []doctoring{
 	{"an actor with no hook serves older state that was accepted", "", func(t *tale) { t.accept(bare) }},
 	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
 	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
+	{"a host answers a read on the rest of its lease", "", func(t *tale) { t.callWhileWaiting(get, time.Millisecond) }},
 
 	{"older state is served untold", noLostEdits, func(t *tale) { first, _ := t.rollBack(); t.state = first.Run; t.call(get) }},
 	{"older state is served before it is accepted", noLostEdits, func(t *tale) { t.accept(bare).Accepted = never }},
@@ -136,6 +144,8 @@ var diskDoctorings = []doctoring{
 	{"it serves late", servesAgain, func(t *tale) { t.expectService(9 * time.Second) }},
 	{"it never serves", servesAgain, func(t *tale) { t.expectService(0); refuse(t.Ops[3], "unavailable", true) }},
 	{"disks vouch for themselves", waitsForVoucher, func(t *tale) { t.expectRefusal(); t.call(get) }},
+	{"a read is answered once every lease has ended", waitsForVoucher, func(t *tale) { t.callWhileWaiting(get, 0) }},
+	{"a write is answered on a lease alone", waitsForVoucher, func(t *tale) { t.callWhileWaiting(add, time.Second) }},
 	{"a refusal takes seconds", refusesAtOnce, func(t *tale) { o, _ := t.expectRefusal(); o.End += 9 * time.Second }},
 	{"all is well while nothing serves", saysWhy, func(t *tale) { _, s := t.expectRefusal(); s.Problems = nil }},
 	{"the operator's word is refused", operatorVouches, func(t *tale) { t.Complaints = []complaint{{operatorVouches, "exit status 7"}} }},

@@ -15,9 +15,10 @@ type expectation struct {
 	Keys   []string // that must each take a write
 	Waited moment   // after From, until the status asked for an operator's word and got it
 
-	Refuses bool
-	Nodes   []string // that were running
-	Why     string   // a word that the status must use
+	Refuses   bool
+	Nodes     []string // that were running
+	Why       string   // a word that the status must use
+	LeasesEnd moment   // the latest end of a host's lease from before the fault, if a node still has routes to the hosts
 }
 
 func (e *expectation) String() string {

@@ -212,7 +212,7 @@ func (s *stage) returnsAsAnotherGoes(verb string) {
 		s.down(verb, goes)
 		s.servesOrWaitsFor(goes, rowReturn, stopped) // the other may have become a voter in time
 	} else {
-		s.down(verb, goes)
+		s.stopCommits(verb, goes)
 		s.wait(gap)
 		s.up(away)
 		s.waitsFor(goes, stopped)

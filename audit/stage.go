@@ -26,6 +26,7 @@ const (
 	replicaLag = time.Second // how far the disk of a running replica is taken to be behind, at most
 	probes     = 64          // residents that must take a write, enough to meet nearly every shard
 	probeEvery = 250 * time.Millisecond
+	hostLease  = 3 * time.Second // the longest, which a late host gets; none ends later than this after its shard's last commit
 )
 
 // A stage is the cluster of one scenario, and the datacenter that it strikes.
@@ -36,6 +37,8 @@ type stage struct {
 	members []node   // of dc, shuffled
 	others  []string // the other datacenters, shuffled
 	broken  bool     // the cluster did not settle
+
+	leasesEnd moment // see stopCommits
 
 	background sync.WaitGroup
 	batches    int
@@ -107,6 +110,13 @@ func (s *stage) down(verb string, nodes ...node) {
 		s.stageMu.Unlock()
 		s.fault(verb, n.Name)
 	})
+}
+
+// stopCommits takes down nodes without which nothing commits, beside one that keeps its routes to the hosts.
+// The hosts may answer reads through that one until their leases end, since no other copy of an actor can run before then.
+func (s *stage) stopCommits(verb string, nodes ...node) {
+	s.down(verb, nodes...)
+	s.leasesEnd = s.now() + hostLease
 }
 
 func (s *stage) damage(disk string, nodes ...node) {
@@ -236,7 +246,7 @@ func (s *stage) expectService(row string, from moment, stopped *fault) *expectat
 
 // expectRefusal waits while the datacenter must refuse everything, and asks it why. The load makes the requests.
 func (s *stage) expectRefusal(length time.Duration, why string) {
-	e := &expectation{Refuses: true, DC: s.dc, From: s.now(), Why: why, Load: loadAverage()}
+	e := &expectation{Refuses: true, DC: s.dc, From: s.now(), Why: why, LeasesEnd: s.leasesEnd, Load: loadAverage()}
 	for _, n := range s.running() {
 		e.Nodes = append(e.Nodes, n.Name)
 	}

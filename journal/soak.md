@@ -83,3 +83,31 @@ At 97de0bd7, `TestMixedFeatures` passed 8,000 fresh seeds and `TestRealStore` 20
 
 At 3438b294 and shortly before it, 33,475 fresh seeds passed: 15,000 with alarms and wrong clocks, 11,375 with restores, and 7,100 with mixed features.
 An earlier sweep had one failure, which was [the simulator's own](bug-simulator-repeats-refused-change.md).
+
+## A scenario that forbade a read under a lease
+
+**`returns-as-one-dies`, seed 532566726,** broke `waits-for-a-voucher` once. One of a shard's two voters had stopped, the third node was started, and 21 ms into the required refusal a get was answered.
+
+The scenario was wrong. A host answers a call that only reads on its lease alone, without the store (`host/run.go: release`). No lease ends more than 3 s after the shard's last commit, and a later leader waits them out (`home/lease.go`), so the answer is right.
+[P7](../docs/guarantees.md) promises a wait where that and a right answer conflict, and [refusals begin](../docs/operations.md) after 3 s without a leader. The scenario demanded them from the third node's start, which may follow the voter's end at once.
+In the scenarios that restart every node, no gateway has a route to a host. Here one runs on. The load hid this, since a read waits behind any unsaved write to its actor.
+
+| Seconds | What the record and the logs show |
+|---|---|
+| 27.33 | The voter's process ended. No new write that began later was answered before the vouch. |
+| 27.84 | The third node had been started, and the required refusal began. |
+| 27.89 | The get ran. It read the actor's last saved write, from which the actor went on after the vouch. |
+| 28.62 | The last handler ran in that datacenter, 1.29 s after the voter's end. The usual horizon of leases is 1.3 s. |
+| 37.9 | The shards were taken over, on the operator's word. |
+
+It needs no returning node. With one node suspended and a second killed, an idle counter answered 50 gets through the third, the last after 1.04 s, and no add.
+
+The scenario now records when the last lease must have ended: 3 s after the voter has gone, since a late host's is that long. A get that ran before then may be answered, and every other rule still judges its answer.
+A get that ran later is a violation, and so is any write or new socket from the first moment, as before. The timing, the draws and the load are unchanged. This applies only to `returns-as-one-*`, when the voter goes first.
+Starting the required refusal 3 s later would have been simpler, but would have let writes pass meanwhile.
+
+Three doctored records cover a read just before that moment, a read at it, and a write before it. The kept record passes once it has that moment, and the seed passes on real processes.
+Against a Berth that takes over without a missing voter (the mutant `store_takes_over_without_a_voter`), the same seed breaks the rule 779 times.
+The machine's wall clock ran 0.5% fast during those two runs, so they were made with the audit's check of that clock turned off.
+
+The same soak's next scenarios ended with "the wall clock was set", and so with no verdict. The machine's wall clock had begun to jump forward by 20 to 40 s, and to run fast between the jumps. That check is right, and is unchanged.
