@@ -111,3 +111,4 @@ Against a Berth that takes over without a missing voter (the mutant `store_takes
 The machine's wall clock ran 0.5% fast during those two runs, so they were made with the audit's check of that clock turned off.
 
 The same soak's next scenarios ended with "the wall clock was set", and so with no verdict. The machine's wall clock had begun to jump forward by 20 to 40 s, and to run fast between the jumps. That check is right, and is unchanged.
+Nine of those seeds, from `two-bad-disks` to `past-of-an-earlier-epoch`, were played again with it turned off, and broke no rule. That is weaker evidence than a run on a steady clock.
