@@ -246,6 +246,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [ready-before-catching-up](bug-ready-before-catching-up.md): A node that had been full said that it was ready before it had caught up
 - [receive-leaves-socket-open](bug-receive-leaves-socket-open.md): A Go socket read a message's bytes as frames after a `Receive` timed out
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
+- [refused-inner-call-writes-twice](bug-refused-inner-call-writes-twice.md): A call by an actor that was refused and retried wrote twice
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen

@@ -20,7 +20,7 @@ The inner idempotency key is a hash of the outer one and of these.
 
 - The actor's key, not its ID: after an inquest a call runs again on the key's next actor. See below for what that costs.
 - The target, the method, and a count of calls to those two. One count for all would change if a handler's goroutines ran in another order.
-- The body, though it may hold the time. Leaving it out [lost data](bug-inner-call-wrong-receipt.md). The count is among calls with the same body.
+- The body, though it may hold the time. Leaving it out [lost data](bug-inner-call-wrong-receipt.md). The count is among calls with the same body, and [leaves out those that were refused](bug-refused-inner-call-writes-twice.md).
 
 `TestStreamsCallsAndHooks` has a host die between the inner call and its own save. The counter that it called counts once.
 

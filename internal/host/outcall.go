@@ -23,7 +23,28 @@ const (
 // outcalls is what a running handler has asked of other actors.
 type outcalls struct {
 	waiting []*outcall
-	made    map[callIdentity]int
+	numbers map[callIdentity]*callNumbers
+}
+
+// callNumbers tells a run's identical calls apart. Each takes the lowest number that is free.
+type callNumbers struct {
+	next     int
+	returned []int // in order, and all below next
+}
+
+func (n *callNumbers) take() int {
+	if len(n.returned) == 0 {
+		n.next++
+		return n.next - 1
+	}
+	lowest := n.returned[0]
+	n.returned = n.returned[1:]
+	return lowest
+}
+
+func (n *callNumbers) giveBack(number int) {
+	i, _ := slices.BinarySearch(n.returned, number)
+	n.returned = slices.Insert(n.returned, i, number)
 }
 
 // callIdentity is what two runs of a handler must agree on for their calls to count as one.
@@ -36,6 +57,9 @@ type callIdentity struct {
 type outcall struct {
 	plan planning.Plan
 	done func(*wire.Reply)
+
+	number  int
+	numbers *callNumbers // where that came from
 
 	caller *actor
 	seq    uint64 // of the attempt in flight, or 0
@@ -54,17 +78,23 @@ func (s *Shard) Call(now time.Duration, c *Call, key, method string, body []byte
 	}
 	w, to := c.actor.work, callIdentity{key, method, sha256.Sum256(body)}
 	if w.outcalls == nil {
-		w.outcalls = &outcalls{made: map[callIdentity]int{}}
+		w.outcalls = &outcalls{numbers: map[callIdentity]*callNumbers{}}
 	}
+	numbers := w.outcalls.numbers[to]
+	if numbers == nil {
+		numbers = new(callNumbers)
+		w.outcalls.numbers[to] = numbers
+	}
+	number := numbers.take()
 	intent := planning.Intent{
 		Op: wire.Op_CALL, Key: key, Method: method, Body: body, Trace: trace,
-		IdempotencyKey: c.innerKey(to, w.outcalls.made[to]), KeepReceipt: c.Request.KeepReceipt,
+		IdempotencyKey: c.innerKey(to, number), KeepReceipt: c.Request.KeepReceipt,
 		Repeat: now < c.actor.doubtUntil,
 	}
-	w.outcalls.made[to]++
 	jitter := func() uint64 { return uint64(s.now) }
 	w.outcalls.waiting = append(w.outcalls.waiting, &outcall{
 		plan: planning.New(intent, now, max(c.Deadline-now, 0), jitter), done: done, caller: c.actor,
+		number: number, numbers: numbers,
 	})
 	s.pursue(c.actor)
 }
@@ -86,7 +116,7 @@ func (c *Call) mayCall(key string, body []byte) *wire.Error {
 // innerKey is the same in every run of a handler for one call. It names the actor's key and not its ID,
 // since a call may run on two actors of a key. It names the body, or a run that sent more than
 // the last, or sent the same in another order, would be told of a success that was another body's.
-func (c *Call) innerKey(to callIdentity, earlier int) string {
+func (c *Call) innerKey(to callIdentity, number int) string {
 	outer := c.Request.IdempotencyKey
 	switch {
 	case outer != "":
@@ -100,7 +130,7 @@ func (c *Call) innerKey(to callIdentity, earlier int) string {
 	default:
 		outer = fmt.Sprintf("%s/%s/%d", c.actor.id, c.Request.Method, c.actor.generation)
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s\x00%s\x00%s\x00%s\x00%x\x00%d\x00", c.actor.key, outer, to.key, to.method, to.body, earlier))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s\x00%s\x00%s\x00%s\x00%x\x00%d\x00", c.actor.key, outer, to.key, to.method, to.body, number))
 	return hex.EncodeToString(sum[:])
 }
 
@@ -189,7 +219,19 @@ func (s *Shard) conclude(o *outcall, result *wire.Reply) {
 	if result.Error.GetMaybe() {
 		o.caller.doubtUntil = s.now + attemptLife
 	}
+	if refused(result.Error) {
+		// The handler's retry must have the same key, or a run that was refused and one that was not would each write.
+		o.numbers.giveBack(o.number)
+	}
 	o.done(result)
+}
+
+// refused reports whether a call did nothing, and not by its handler's choice. No other may leave its key to a later call.
+// One in doubt may have a receipt, which would answer for a write that was meant to follow others. And a handler that
+// failed may have undone its own calls, which under the same key would succeed again with no effect.
+func refused(err *wire.Error) bool {
+	return err != nil && !err.Maybe &&
+		err.Code != wire.CodeActorError && err.Code != wire.CodeActorPanic && err.Code != wire.CodeBadRequest
 }
 
 // dropOutcalls ends those of a handler whose turn is over.

@@ -129,3 +129,54 @@ func TestInnerKeysAreTheSameOnTheKeysNextActor(t *testing.T) {
 		t.Errorf("the call to the ledger has the key %.8s, and from the next actor %.8s", last, next)
 	}
 }
+
+// Each case makes identical calls. Its result is their keys' places among those of a run in which all succeed.
+func TestARefusedInnerCallLeavesItsKeyToTheNext(t *testing.T) {
+	var (
+		success = []*wire.Error{nil}
+		refusal = []*wire.Error{{Code: wire.CodeOverloaded}}
+		noQuota = []*wire.Error{{Code: wire.CodeQuotaExceeded}}
+		failure = []*wire.Error{{Code: wire.CodeActorError}}
+		doubt   = []*wire.Error{{Code: wire.CodeStaleActor, Maybe: true}, {Code: wire.CodeStaleActor}} // the second is to an inquest
+	)
+	// run makes each round's calls at once, and answers the last of them first.
+	run := func(rounds ...[][]*wire.Error) (keys []string) {
+		s := awakeStory(t)
+		s.call("a")
+		for _, round := range rounds {
+			var seqs []uint64
+			for range round {
+				s.callOut("ledger")
+				keys, seqs = append(keys, s.inner.IdempotencyKey), append(seqs, s.inner.Seq)
+			}
+			for i, errs := range slices.Backward(round) {
+				for _, err := range errs {
+					s.hear(nodeA, &wire.Reply{Seq: seqs[i], Error: err})
+					seqs[i] = s.inner.Seq
+				}
+			}
+			if left := len(s.running.actor.work.outcalls.waiting); left > 0 {
+				t.Fatalf("%d calls have not ended", left)
+			}
+		}
+		return keys
+	}
+	type round = [][]*wire.Error
+	plain := run(round{success, success, success, success})
+	for name, c := range map[string]struct {
+		rounds []round
+		want   []int
+	}{
+		"refused":     {[]round{{refusal}, {noQuota}, {success}, {success}}, []int{0, 0, 0, 1}},
+		"at once":     {[]round{{refusal, success, refusal}, {success, success, success}}, []int{0, 1, 2, 0, 2, 3}},
+		"not refused": {[]round{{failure}, {doubt}, {success}}, []int{0, 1, 2}},
+	} {
+		var got []int
+		for _, key := range run(c.rounds...) {
+			got = append(got, slices.Index(plain, key))
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: the calls have the numbers %v; want %v", name, got, c.want)
+		}
+	}
+}

@@ -2,6 +2,7 @@
 
 import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { type ActorDefinition, actor } from "../src/index.js";
 import { TestCluster } from "../src/testing/index.js";
@@ -131,4 +132,57 @@ test("an unanswered inner call goes to the next actor only once a finding covers
   deepEqual([call?.op, call?.id, call?.idempotencyKey], [wire.Op.CALL, "next", again?.idempotencyKey]);
   await answer({ body: Buffer.from("1") });
   equal(result(), "1");
+});
+
+const OUTCOMES = {
+  success: undefined,
+  refusal: { code: "disk_full" },
+  noQuota: { code: "quota_exceeded" },
+  failure: { code: "actor_error" },
+  doubt: { code: "stale_actor", maybe: true },
+};
+type Outcome = keyof typeof OUTCOMES;
+
+/** Has a handler make each round's identical calls at once, gives them these outcomes, and returns their keys. */
+async function keysOfRun(...rounds: Outcome[][]): Promise<string[]> {
+  let outcomes: Outcome[] = [];
+  let keys: string[] = [];
+  const all: string[] = [];
+  const relay = actor({
+    name: "relay",
+    methods: {
+      async run(c) {
+        const ledger = c.actor<ActorDefinition<"ledger", object, { credit(): void }>>("ledger", "k");
+        for (outcomes of rounds) {
+          keys = [];
+          await Promise.allSettled(outcomes.map(() => ledger.call.credit()));
+          all.push(...keys);
+        }
+      },
+    },
+  });
+  const story = await Story.awake(relay);
+  await story.call("run");
+  while (story.replies.length === 0) {
+    const request = story.requests.shift();
+    if (!request) {
+      await sleep(5);
+      continue;
+    }
+    const { op, seq, idempotencyKey } = request;
+    if (op === wire.Op.CALL && !keys.includes(idempotencyKey)) keys.push(idempotencyKey);
+    const error =
+      op === wire.Op.GET_OR_CREATE ? undefined : OUTCOMES[outcomes[keys.indexOf(idempotencyKey)] as Outcome];
+    await story.hear(create(wire.ReplySchema, { seq, id: "ledger", error }));
+  }
+  return all;
+}
+
+test("a refused inner call leaves its key to the next", async (t) => {
+  t.mock.method(performance, "now", () => 0); // the waits between attempts are real, but use up no deadline
+  const plain = await keysOfRun(["success", "success", "success", "success"]);
+  const numbers = async (...rounds: Outcome[][]) => (await keysOfRun(...rounds)).map((key) => plain.indexOf(key));
+  deepEqual(await numbers(["refusal"], ["noQuota"], ["success"], ["success"]), [0, 0, 0, 1]);
+  deepEqual(await numbers(["refusal", "success", "refusal"], ["success", "success", "success"]), [0, 1, 2, 0, 2, 3]);
+  deepEqual(await numbers(["failure"], ["doubt"], ["success"]), [0, 1, 2]);
 });

@@ -10,12 +10,28 @@ import type { Program } from "./context.js";
 
 type Asked = Exclude<MessageInitShape<typeof RequestSchema>, Request>;
 
+/** Tells a run's identical calls apart. Each takes the lowest number that is free. */
+class CallNumbers {
+  #next = 0;
+  /** In order, and all below #next. */
+  readonly #returned: number[] = [];
+
+  take(): number {
+    return this.#returned.shift() ?? this.#next++;
+  }
+
+  giveBack(number: number): void {
+    this.#returned.push(number);
+    this.#returned.sort((a, b) => a - b);
+  }
+}
+
 /** Makes one turn's calls to other actors. The host is their client, and the leader of the turn's shard their gateway. */
 export class Caller {
   readonly #turn: Turn;
   readonly #program: Program;
-  /** How many it has made, by target, method and body. */
-  readonly #made = new Map<string, number>();
+  /** By target, method and body. */
+  readonly #numbers = new Map<string, CallNumbers>();
 
   constructor(turn: Turn, program: Program) {
     this.#turn = turn;
@@ -23,23 +39,38 @@ export class Caller {
   }
 
   async call(name: string, targetKey: string, method: string, body: Uint8Array, trace?: Trace): Promise<Uint8Array> {
-    const { actor, call, task, signal } = this.#turn;
+    const { actor, call, task } = this.#turn;
     const key = `${this.#program.namespace}/${name}/${targetKey}`;
     if (name.includes("/")) throw new BerthError("bad_request", `"${name}" is not an actor name`);
     if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
     if (key === actor.key) throw new BerthError("call_cycle", "an actor cannot call itself");
     if (body.length > MAX_BODY) throw new BerthError("too_large", `a body is at most ${MAX_BODY} bytes`);
+    const identity = `${key}\0${method}\0${createHash("sha256").update(body).digest("hex")}`;
+    const numbers = this.#numbers.get(identity) ?? new CallNumbers();
+    this.#numbers.set(identity, numbers);
+    const number = numbers.take();
     const request = {
       op: Op.CALL,
       key,
       method,
       body: Buffer.from(body),
       trace,
-      idempotencyKey: this.#nextKey(key, method, body),
+      idempotencyKey: this.#innerKey(identity, number),
       failsOver: true, // so that its gateway takes no stray attempt past a fence
       keepReceipt: call?.request.keepReceipt || task.job.type === "alarm",
       chain: [...((call ?? task.before)?.request.chain ?? []), actor.id],
     };
+    try {
+      return await this.#pursue(key, request, trace);
+    } catch (error) {
+      // The handler's retry must have the same key, or a run that was refused and one that was not would each write.
+      if (refused(error)) numbers.giveBack(number);
+      throw error;
+    }
+  }
+
+  async #pursue(key: string, request: Asked, trace: Trace | undefined): Promise<Uint8Array> {
+    const { actor, signal } = this.#turn;
     const { host } = actor.shard;
     const deadline = Math.min(this.#turn.deadline, host.now() + MAX_TIMEOUT);
     for (;;) {
@@ -97,12 +128,9 @@ export class Caller {
    * The same in every run of the handler for one call, on a host of any language. It names the body, or a run that
    * sent more than the last, or sent the same in another order, would be told of a success that was another body's.
    */
-  #nextKey(key: string, method: string, body: Uint8Array): string {
-    const target = `${key}\0${method}\0${createHash("sha256").update(body).digest("hex")}`;
-    const earlier = this.#made.get(target) ?? 0;
-    this.#made.set(target, earlier + 1);
+  #innerKey(identity: string, number: number): string {
     return createHash("sha256")
-      .update(`${this.#turn.actor.key}\0${this.#outerKey()}\0${target}\0${earlier}\0`)
+      .update(`${this.#turn.actor.key}\0${this.#outerKey()}\0${identity}\0${number}\0`)
       .digest("hex");
   }
 
@@ -115,6 +143,16 @@ export class Caller {
     // If a destroy fails and the actor lives on and changes, the next one's calls are new, even with the same bodies.
     return `${actor.id}/${job.name}/${job.name === "$destroy" ? actor.storage.changedIn : actor.generation}`;
   }
+}
+
+/**
+ * Whether a call did nothing, and not by its handler's choice. No other may leave its key to a later call.
+ * One in doubt may have a receipt, which would answer for a write that was meant to follow others. And a handler that
+ * failed may have undone its own calls, which under the same key would succeed again with no effect.
+ */
+function refused(error: unknown): boolean {
+  if (!(error instanceof BerthError) || error.executed !== "no") return false;
+  return error.code !== "actor_error" && error.code !== "actor_panic" && error.code !== "bad_request";
 }
 
 function succeeded(reply: Reply): Reply {
