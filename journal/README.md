@@ -112,7 +112,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
-- [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP are taken for overload
+- [shared-object-is-split](bug-shared-object-is-split.md): An object that the typed state holds twice comes back as two
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
@@ -123,6 +123,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 **Bugs that are fixed**
 
 - [abandoned-copy-goes-first](bug-abandoned-copy-goes-first.md): The copy of a move that was given up was restored before a newer backup
+- [actors-close-passes-for-echo](bug-actors-close-passes-for-echo.md): An actor's close passed for the echo of the client's
 - [added-node-goes-unlisted](bug-added-node-goes-unlisted.md): Two commands that added nodes at once left one out of `cluster.json`
 - [afresh-misses-late-orphans](bug-afresh-misses-late-orphans.md): A release with `--afresh` never woke orphans that its datacenter heard of later
 - [afresh-misses-released-loss](bug-afresh-misses-released-loss.md): A release with `--afresh` succeeded, and did nothing
@@ -159,6 +160,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
 - [cut-headers-pass-for-reply](bug-cut-headers-pass-for-reply.md): In a browser, a reply that ended within its headers passed for one with no result
 - [cut-message-passes-for-whole](bug-cut-message-passes-for-whole.md): A WebSocket message that was cut short passed for a whole one
+- [cut-request-is-final](bug-cut-request-is-final.md): A request that was cut short was refused for good
 - [damaged-file-crash-loop](bug-damaged-file-crash-loop.md): A damaged file crashed its node at every start
 - [dead-link-blocks-takeover](bug-dead-link-blocks-takeover.md): After a power cut, one dead link kept a datacenter down
 - [decoder-keeps-saved-bytes](bug-decoder-keeps-saved-bytes.md): In Go, a change to bytes that a decoder had kept was lost
@@ -178,9 +180,11 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [failed-flush-hangs](bug-failed-flush-hangs.md): A flush that failed left its node hung
 - [false-vouch-loss-untold](bug-false-vouch-loss-untold.md): After a false vouch, a moved actor lost writes and was not told
 - [fence-sends-create-away](bug-fence-sends-create-away.md): A client with nodes in two datacenters could not pass either's fence
+- [fetch-ignores-timeout](bug-fetch-ignores-timeout.md): A call over `fetch` outlived its timeout and its signal
 - [foreign-bytes-sent-as-json](bug-foreign-bytes-sent-as-json.md): A TypeScript caller sent bytes from another realm as JSON
 - [founded-twice](bug-founded-twice.md): A shard that was founded again overwrote the only copy of its first history
 - [four-datacenters-wait](bug-four-datacenters-wait.md): In a cluster of four, two emptied datacenters waited for ever
+- [full-datacenter-misses-revocation](bug-full-datacenter-misses-revocation.md): A datacenter with full disks never learned a revocation that it had missed
 - [full-disk-and-reboot](bug-full-disk-and-reboot.md): One full disk and a reboot of another node stopped a datacenter
 - [half-closed-stream-succeeds](bug-half-closed-stream-succeeds.md): A stream that never ran was answered with an empty success
 - [held-requests-fill-node](bug-held-requests-fill-node.md): Requests that had expired behind a slow destroy filled a node's memory
@@ -214,6 +218,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [many-readers-need-room](bug-many-readers-need-room.md): On a full disk, repeated reads of thousands of actors made some fail
 - [method-list-full](bug-method-list-full.md): One bad host could fill its namespace's list of methods
 - [minority-misses-revocation](bug-minority-misses-revocation.md): Two of five nodes that led a shard served a revoked subject
+- [missed-resume-gives-final-refusal](bug-missed-resume-gives-final-refusal.md): A node that had missed a resume gave a final refusal
 - [moved-pointer-is-lost](bug-moved-pointer-is-lost.md): In Go, a pointer that was moved to an equal value was not saved
 - [name-leads-to-two-machines](bug-name-leads-to-two-machines.md): A name that led to two running machines let both act as one node
 - [new-epoch-forgets-floor](bug-new-epoch-forgets-floor.md): A half-refilled disk passed for a whole one after a takeover
@@ -224,6 +229,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [old-hosts-skip-destroy-hook](bug-old-hosts-skip-destroy-hook.md): A destroy skipped its hook when every host was too old
 - [old-refusal-fails-calls](bug-old-refusal-fails-calls.md): A refusal of an old token failed calls after a good one had come
 - [older-backup-prevails](bug-older-backup-prevails.md): An older backup beat newer state
+- [older-backup-replaces-newer](bug-older-backup-replaces-newer.md): A backup that began first replaced the file of a later one
 - [one-bad-disk](bug-one-bad-disk.md): One bad disk and one absent node lost acknowledged writes
 - [one-shard-unreadies-all](bug-one-shard-unreadies-all.md): One stopped shard took a datacenter out of its load balancer
 - [only-copy-erased](bug-only-copy-erased.md): The only copy of acknowledged writes was erased
@@ -251,12 +257,15 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
+- [remembered-id-fails-call](bug-remembered-id-fails-call.md): A call over HTTP failed in doubt at an actor that was destroyed before it began
 - [repeat-refused-before-receipt](bug-repeat-refused-before-receipt.md): A repeat of a saved call was refused before its receipt was looked for
 - [repeated-destroy](bug-repeated-destroy.md): A repeated destroy destroyed the key's next actor
 - [repeated-destroy-names-older-actor](bug-repeated-destroy-names-older-actor.md): A repeated destroy was answered with an older actor's ID
 - [repeated-read-needs-room](bug-repeated-read-needs-room.md): On a full disk, a flood of repeated reads made some fail
 - [replaced-founders-refound](bug-replaced-founders-refound.md): Once a shard's founders had been replaced, empty disks founded it again
 - [replaced-machine-returns](bug-replaced-machine-returns.md): A replaced machine that booted again was a second copy of its node
+- [replacement-counts-lost-bytes](bug-replacement-counts-lost-bytes.md): A lost datacenter's bytes were counted again when its replacement started
+- [replacement-never-counted](bug-replacement-never-counted.md): Some nodes never counted a replacement datacenter's bytes
 - [replacement-taken-for-lost](bug-replacement-taken-for-lost.md): An empty datacenter took running replacements for lost
 - [replica-move-never-ends](bug-replica-move-never-ends.md): The move of a replica might never end
 - [reschedule-told-no](bug-reschedule-told-no.md): A reschedule that had stopped its actor was told "no"
@@ -286,6 +295,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
 - [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
+- [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP were taken for overload
 - [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
@@ -304,6 +314,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [tenant-fakes-outage](bug-tenant-fakes-outage.md): A tenant could make a datacenter look down
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor
+- [thawed-leader-passes-for-leader](bug-thawed-leader-passes-for-leader.md): A deposed leader that had just thawed let a revoked subject in
 - [token-signed-by-withdrawn-key](bug-token-signed-by-withdrawn-key.md): `berth token` signed with a withdrawn key
 - [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back
@@ -312,6 +323,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [typed-state-loses-fields](bug-typed-state-loses-fields.md): In Go, a typed state lost fields with no error
 - [unanswered-restore-told-no](bug-unanswered-restore-told-no.md): A part of a restore that took effect was told "no"
 - [undefined-state-comes-back](bug-undefined-state-comes-back.md): In TypeScript, a state that was set to `undefined` came back, and -0 lost its sign
+- [unpinned-connect-ends-for-good](bug-unpinned-connect-ends-for-good.md): A connect by key that raced with a destroy was refused for good
 - [unsaved-alarm-rings](bug-unsaved-alarm-rings.md): An alarm could ring before its setting was saved
 - [vouch-outlasts-return](bug-vouch-outlasts-return.md): The word that a node was off outlasted its return
 - [vouch-reports-false-loss](bug-vouch-reports-false-loss.md): A true `--off` reported a loss that did not happen

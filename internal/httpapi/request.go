@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,7 +45,11 @@ func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) 
 	if err := parseQuery(r.URL.RawQuery, req); err != nil {
 		return nil, err
 	}
-	return req, parseBody(w, r, req)
+	if err := parseBody(w, r, req); err != nil {
+		return nil, err
+	}
+	deductUpload(r, req)
+	return req, nil
 }
 
 func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
@@ -226,8 +229,8 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) (body []by
 	if errors.Is(err, errNoRoom) {
 		return nil, wire.Errorf(wire.CodeOverloaded, "%v", err)
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) { // this node or the network may have stalled, so the request must be retryable
-		return nil, wire.Errorf(wire.CodeTimeout, "the body did not arrive in time")
+	if c := connOf(r); c != nil && c.cut.Load() != nil {
+		return nil, c.cut.Load()
 	}
 	return nil, badRequest("the body cannot be read: %v", err)
 }

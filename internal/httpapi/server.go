@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,10 +90,12 @@ type conn struct {
 	net.Conn
 	tenants  *limit.Tenants
 	meter    *meter
-	handling atomic.Bool // otherwise whatever is written is net/http's own
+	handling atomic.Bool                // otherwise whatever is written is net/http's own
+	cut      atomic.Pointer[wire.Error] // the refusal for the current request, if a read of it has failed
 
 	socket    timedSocket  // nil if the listener's connections cannot tell
 	firstByte atomic.Int64 // when that of the current request arrived, or 0 if nothing has been read since the last
+	upload    atomic.Int64 // how long reads have waited since then for the caller to send the rest
 
 	mu        sync.Mutex
 	caller    atomic.Pointer[limit.Caller] // written under mu
@@ -133,6 +136,8 @@ func (c *conn) enter(state http.ConnState) {
 func (c *conn) betweenRequests() {
 	c.handling.Store(false)
 	c.firstByte.Store(0)
+	c.cut.Store(nil) // net/http ends its watch for a close by making that read time out
+	c.upload.Store(0)
 	c.mu.Lock()
 	c.upgrading = false
 	if c.caller.Load() == nil { // see lapse; no sooner, since a request gives memory back to the account that it took it from
@@ -155,6 +160,13 @@ func arrivalOf(r *http.Request) time.Duration {
 		return time.Duration(first)
 	}
 	return c.socket.Arrived() // it was pipelined, and read together with the request before
+}
+
+// deductUpload is for a request that has been read whole.
+func deductUpload(r *http.Request, req *wire.Request) {
+	if c := connOf(r); c != nil {
+		req.DeductUpload(time.Duration(c.upload.Load()), maxTimeoutMs*time.Millisecond)
+	}
 }
 
 // abandoned reports whether a request has waited for longer than any may take.
@@ -274,8 +286,11 @@ func (c *conn) readText(p []byte) (int, error) {
 	if !c.meter.payForWaste() {
 		return 0, io.EOF
 	}
-	n, err := c.Conn.Read(p)
+	n, err := c.readTimed(p)
 	c.meter.wasted(n)
+	if err != nil {
+		c.cut.Store(cutShort(err))
+	}
 	// An empty line may follow a body. It is no part of the next request, which would otherwise be charged for the idle time.
 	if c.socket != nil && len(bytes.TrimLeft(p[:n], "\r\n")) > 0 {
 		first := c.firstByte.CompareAndSwap(0, int64(c.socket.Arrived()))
@@ -292,6 +307,27 @@ func (c *conn) readText(p []byte) (int, error) {
 		writeProblem(plain.Conn, badRequest("this port serves only HTTPS"))
 		err = io.EOF
 	}
+	return n, err
+}
+
+// cutShort returns the refusal for a request that stopped arriving. The network or this node may be at fault, so it is retryable.
+// The errors of net/http would not show that: it drops that of the read, and takes half a line for a malformed one.
+func cutShort(err error) *wire.Error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return &wire.Error{Code: wire.CodeTimeout, Detail: "the request did not arrive in time"}
+	}
+	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the connection ended before the whole request had arrived"}
+}
+
+// readTimed adds to the upload how long a read in the middle of a request waits for its bytes to arrive.
+// That leaves out a stall of this process, and whatever the request waits for between reads: its turn, memory or CPU time.
+func (c *conn) readTimed(p []byte) (int, error) {
+	if c.firstByte.Load() == 0 {
+		return c.Conn.Read(p)
+	}
+	began := clock.Now()
+	n, err := c.Conn.Read(p)
+	c.upload.Add(int64(max(0, c.socket.Arrived()-began)))
 	return n, err
 }
 
@@ -312,7 +348,10 @@ func (c *conn) Write(p []byte) (int, error) {
 		}
 		return c.writeResponse(p)
 	}
-	why := badRequest("the request is not well-formed HTTP/1.1; in a path, each %% must be followed by two hexadecimal digits")
+	why := c.cut.Load()
+	if why == nil {
+		why = badRequest("the request is not well-formed HTTP/1.1; in a path, each %% must be followed by two hexadecimal digits")
+	}
 	if own, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(p)), nil); err == nil {
 		if _ = own.Body.Close(); own.StatusCode == http.StatusRequestHeaderFieldsTooLarge {
 			why = wire.Errorf(wire.CodeTooLarge, "the request's line and headers exceed %d bytes", maxHeaders)
