@@ -279,6 +279,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [second-loss-frees-file](bug-second-loss-frees-file.md): The release of a second loss freed a file that the first needed
 - [second-loss-hides-backup](bug-second-loss-hides-backup.md): After two losses in a row, a restore took older state for newer than the backup
 - [send-leaves-socket-open](bug-send-leaves-socket-open.md): A Go socket sent on after a `Send` had timed out
+- [simulator-counts-on-a-shard-that-must-stop](bug-simulator-counts-on-a-shard-that-must-stop.md): The simulator required a quorum to serve though one member had to stop
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [simulator-repeats-refused-change](bug-simulator-repeats-refused-change.md): The simulator's network repeated a destroy that had been refused

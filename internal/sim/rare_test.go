@@ -48,12 +48,13 @@ var rareBranches = map[string]direction{
 			}
 		})
 	}},
-	"refused a repeat for certain":               {spaceSeeds, fillDisksAmidFaults},
-	"fenced a key against creates":               {spaceSeeds, fillDisksAmidFaults},
-	"took back a doubt after late refusals":      {0, crowdSlowActors},
-	"quarantined an actor":                       {0, loseHostsInTrials},
-	"cleared an actor that had been quarantined": {0, loseHostsInTrials},
-	"stopped counting a host that came back":     {0, loseHostsInTrials},
+	"sim: a quorum had a late witness of a member's loss": {0, rollBackBehindOneWitness},
+	"refused a repeat for certain":                        {spaceSeeds, fillDisksAmidFaults},
+	"fenced a key against creates":                        {spaceSeeds, fillDisksAmidFaults},
+	"took back a doubt after late refusals":               {0, crowdSlowActors},
+	"quarantined an actor":                                {0, loseHostsInTrials},
+	"cleared an actor that had been quarantined":          {0, loseHostsInTrials},
+	"stopped counting a host that came back":              {0, loseHostsInTrials},
 	"sim: a survey outgrew a page": {0, func(w *world) {
 		onlyFaults(w, 3*time.Second, "wipe")
 		w.plan.bigSurvey = true
@@ -74,6 +75,31 @@ func onlyFaults(w *world, gap time.Duration, names ...string) {
 	if p.faultGap = gap; len(names) > 0 {
 		p.faults = named(names...)
 	}
+}
+
+// rollBackBehindOneWitness loses a second that only one other datacenter has heard of, and cuts that one off until the end.
+// No actor exists yet, so no host is an earlier witness.
+func rollBackBehindOneWitness(w *world) {
+	onlyFaults(w, time.Hour)
+	p := &w.plan
+	p.datacenters, p.nodes, p.length, p.opGap, p.quorumFirst = 5, 1, 10*time.Second, time.Hour, true
+	p.ops, p.bigState, p.bigSurvey = []wire.Op{wire.Op_LOOKUP}, false, false
+	w.after(warmUp+time.Second, func() {
+		dc, witness := w.datacenters[0], w.datacenters[1]
+		pair := dc.set() | witness.set()
+		cut := w.inflict(w.cut(check.Cut, pair, w.everyone()&^pair))
+		var old []durable
+		for _, g := range dc.groups {
+			old = append(old, g.snapshot())
+		}
+		w.after(time.Second, func() {
+			dc.damaged = true
+			w.replaceDisks(check.Rollback, dc, old)
+			w.end(w.faults[len(w.faults)-1])
+			w.isolate(witness)
+			w.endAfter(wire.MaxFrameAge, cut) // or a frame that was held up would make another witness
+		})
+	})
 }
 
 // fillDisksAmidFaults has room come and go while attempts are held up.

@@ -79,6 +79,7 @@ func (e errands) do(dc *datacenter, k *key, kind wire.Op) {
 // finish every version and serve all that it is home to; the others must serve their own.
 //
 // A datacenter that may have lost data may need everyone, so it cannot be one of the majority.
+// One that learns of its loss only from that majority must stop, and another majority is then drawn.
 func (w *world) healQuorum() {
 	sound := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return !dc.sound() })
 	majority := w.cluster.Majority()
@@ -93,6 +94,13 @@ func (w *world) healQuorum() {
 			w.inflict(w.cut(check.Cut, dc.set(), w.everyone()&^dc.set()))
 		}
 	}
+	if g := w.awaitingWitness(quorum); g != nil {
+		w.note("sim: a quorum had a late witness of a member's loss")
+		g.requireStop()
+		w.undoFaults()
+		w.healQuorum()
+		return
+	}
 	w.awaitAlarms(sound)
 	fresh := w.newKey()
 	w.require(func(e errands) {
@@ -105,6 +113,34 @@ func (w *world) healQuorum() {
 	})
 	w.require(func(e errands) { e.do(pick(w, quorum...), fresh, wire.Op_DESTROY) })
 	w.undoFaults()
+}
+
+// awaitingWitness returns a shard of these datacenters whose disks did go back, and which rejoined without another of them
+// that remembers a beat which those disks lack. It returns nil if there is none.
+func (w *world) awaitingWitness(dcs []*datacenter) *group {
+	for _, dc := range dcs {
+		rolledBack := slices.ContainsFunc(w.faults, func(f *fault) bool { return f.Kind == check.Rollback && f.In == dc.set() })
+		for _, g := range dc.groups {
+			for _, other := range dcs {
+				kept, heard := g.data.seat(other.index), other.groups[g.shard].data.seat(dc.index)
+				if rolledBack && kept.GetUnsurveyed() != nil && heard.GetBeat() > kept.GetTold() {
+					return g
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// requireStop requires that a shard takes note of its loss and rejoins. That may end at once, if all who are cut off are lost.
+func (g *group) requireStop() {
+	life := g.data.seat(g.dc.index).GetLife()
+	g.w.await(recoveryTime, "hidden loss", func() string {
+		if p := g.data.progress(); p.Rejoining && p.LossWitnessed || p.LossReportedIn > life {
+			return ""
+		}
+		return fmt.Sprintf("shard %d of %s goes on, though it reaches a witness of its loss", g.shard, g.dc.name)
+	})
 }
 
 // serveAmong calls with whatever the datacenter believes of the key. An authoritative lookup would correct that, and so comes last.
