@@ -13,4 +13,8 @@ A node could instead say in `stale_actor` how long ago the actor ended. That wou
 **Test.** "a call is not left in doubt by an actor that was destroyed before it began", in `test/client.test.ts`. "a client leaves a node that says that it is slow" now counts one more request.
 
 **Cost.** On Node.js each stream, and each call over HTTP, takes two requests where all but the first to a key took one. On a busy machine, a loop of reads over `fetch` went from 2.6 to 4.2 ms each in the actor's home, and stayed at 156 ms from across the Pacific.
-Away from the actor's home the first of the two may need a majority of datacenters, and a trip to them. A handle that has an `id` still takes one request.
+A handle that has an `id` still takes one request. A tester of the fix found no wrong answer, and measured three more costs, which browsers already paid:
+
+- Both requests count towards a rate limit. With a limit of 20 a second and 15 calls offered, 94 of 180 were refused, and none before.
+- A handle with `create: false` asks a majority each time, unless it is in the actor's home. Its calls went from 70 to 152 ms, and in a minority they fail with `no_majority`, though the home is in reach. Other handles make no more trips abroad.
+- With two of the caller's three nodes dead, the third no longer serves such calls to actors abroad from its cache.

@@ -13,6 +13,8 @@ The shard is then required to stop and record its loss, which nothing required b
 
 **Tests.** The seed is in `TestSeedsThatOnceFailed`. A direction of `TestRareBranches` reaches the case in three seeds of ten, and catches the mutant `directory_serves_on_after_a_late_witness`.
 
+**Checked independently.** Five doctored builds of Berth fail the new check, among them one that never finishes its rejoin and one whose bare majority refuses. The check also confirmed that Berth was right in the second case below.
+
 **What is left.** These can fail a run in which Berth is right, and cannot pass one in which it is wrong. Neither came up in those 100,000 seeds.
 
 - A late witness that shows a loss by something other than a beat is not foreseen.
