@@ -48,6 +48,9 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | Work really kills hosts | It kills [seven in its first two hours](bug-innocent-quarantine.md), and not three. |
 | A Go actor has typed state | Each call [decodes it once more](bug-read-erases-fields.md), and a write twice more. |
 | The client is in a browser | Most errors say `"maybe"`, and each request [takes one more trip](bug-resent-request-told-no.md). A read [waits for a commit](bug-resent-read-writes-later.md), and a stream [first gets a ticket](bug-resent-stream-starts-twice.md). |
+| A Node.js client opens a stream, or calls over HTTP | It [takes one more request](bug-remembered-id-fails-call.md), which counts towards rate limits. With `create: false`, away from the home, that needs a majority. |
+| Two backups have one name | The second [waits for the first](bug-older-backup-replaces-newer.md). |
+| A node is overloaded over HTTP | It serves [about 5% fewer calls of 30 KB](bug-slow-uploads-look-like-overload.md). |
 | A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. |
 | An actor with an alarm is being written to | Each alarm, and the calls behind it, [wait for up to two commits](bug-unsaved-alarm-rings.md). |
 | A backup or a move | [One more local commit](bug-thawed-disk-passes-for-newer.md) for each shard of a backup and each page of a move. A backup takes [two more reads and about 10 bytes](bug-clocks-order-backups.md) for each actor. |
