@@ -82,9 +82,10 @@ func (c *checker) checkRefusals(e *expectation) {
 }
 
 // readBefore reports whether a call only read, and ran before some moment. A host answers such a call on its lease alone.
+// The answer needs the lease too, so it may come later only by its time on the way. Otherwise a host could let it out at any time in the wait.
 func (c *checker) readBefore(o *op, end moment) bool {
 	run := c.byRun[o.Run]
-	return o.Kind == get && run != nil && run.At < end
+	return o.Kind == get && run != nil && run.At < end && (!c.timed || o.End < end+atOnce)
 }
 
 func (c *checker) checkReason(e *expectation) {

@@ -80,10 +80,11 @@ func (t *tale) expectRefusal() (*op, *status) {
 }
 
 // callWhileWaiting has a call answered while the datacenter must refuse. The hosts' leases end so long after it ran.
-func (t *tale) callWhileWaiting(method string, leaseLeft time.Duration) {
+func (t *tale) callWhileWaiting(method string, leaseLeft time.Duration) *op {
 	t.expectRefusal()
-	_, e := t.call(method)
+	o, e := t.call(method)
 	t.Expectations[0].LeasesEnd = e.At + leaseLeft
+	return o
 }
 
 func (t *tale) finalStatus(problems ...problem) {
@@ -145,6 +146,8 @@ var diskDoctorings = []doctoring{
 	{"it never serves", servesAgain, func(t *tale) { t.expectService(0); refuse(t.Ops[3], "unavailable", true) }},
 	{"disks vouch for themselves", waitsForVoucher, func(t *tale) { t.expectRefusal(); t.call(get) }},
 	{"a read is answered once every lease has ended", waitsForVoucher, func(t *tale) { t.callWhileWaiting(get, 0) }},
+	{"a read that ran on a lease is let out after its end", waitsForVoucher, func(t *tale) { t.callWhileWaiting(get, time.Millisecond).End += atOnce }},
+	{"a stale read is answered on a lease", noLostEdits, func(t *tale) { t.state = t.Ops[1].Run; t.callWhileWaiting(get, time.Millisecond) }},
 	{"a write is answered on a lease alone", waitsForVoucher, func(t *tale) { t.callWhileWaiting(add, time.Second) }},
 	{"a refusal takes seconds", refusesAtOnce, func(t *tale) { o, _ := t.expectRefusal(); o.End += 9 * time.Second }},
 	{"all is well while nothing serves", saysWhy, func(t *tale) { _, s := t.expectRefusal(); s.Problems = nil }},

@@ -103,10 +103,10 @@ In the scenarios that restart every node, no gateway has a route to a host. Here
 It needs no returning node. With one node suspended and a second killed, an idle counter answered 50 gets through the third, the last after 1.04 s, and no add.
 
 The scenario now records when the last lease must have ended: 3 s after the voter has gone, since a late host's is that long. A get that ran before then may be answered, and every other rule still judges its answer.
-A get that ran later is a violation, and so is any write or new socket from the first moment, as before. The timing, the draws and the load are unchanged. This applies only to `returns-as-one-*`, when the voter goes first.
+A get that ran later is a violation. So is one that is answered over a second later, in a timed run, since a host needs its lease to answer too; and so is any write or new socket from the first moment, as before. The timing, the draws and the load are unchanged. This applies only to `returns-as-one-*`, when the voter goes first.
 Starting the required refusal 3 s later would have been simpler, but would have let writes pass meanwhile.
 
-Three doctored records cover a read just before that moment, a read at it, and a write before it. The kept record passes once it has that moment, and the seed passes on real processes.
+Five doctored records cover a read just before that moment, a read at it, a late answer, a stale read, and a write before it. The kept record passes once it has that moment, and the seed passes on real processes.
 Against a Berth that takes over without a missing voter (the mutant `store_takes_over_without_a_voter`), the same seed breaks the rule 779 times.
 The machine's wall clock ran 0.5% fast during those two runs, so they were made with the audit's check of that clock turned off.
 
