@@ -166,7 +166,9 @@ func (k *connect) attempt(ctx context.Context) (*Socket, *wire.Reply) {
 	}
 	shake := &handshake{conn: wire.SocketConn{Conn: way.Stream()}}
 	//nolint:bodyclose // it is in memory
-	conn, response, err := websocket.Dial(ctx, k.address(), &websocket.DialOptions{HTTPClient: &http.Client{Transport: shake}, HTTPHeader: header})
+	conn, response, err := websocket.Dial(ctx, k.address(), &websocket.DialOptions{
+		HTTPClient: &http.Client{Transport: shake}, HTTPHeader: header, Subprotocols: []string{wire.MarkCloses},
+	})
 	if err == nil {
 		return c.newSocket(ctx, conn, shake.conn, present, response.Header, token), nil
 	}

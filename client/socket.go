@@ -158,7 +158,7 @@ func (s *Socket) hangUp() {
 }
 
 // Close ends the Socket with the code 1000, and waits until the actor has handled all that was sent before.
-// It returns nil only then, or if the actor itself closes the Socket meanwhile with 1000 and no reason. After a [*CloseError],
+// It returns nil only then. After a [*CloseError], even one with the code 1000, which is the actor's own close,
 // the last messages may have been lost. It gives up after two minutes, and discards what the actor sends while it waits.
 func (s *Socket) Close() error {
 	s.mu.Lock()
@@ -181,7 +181,7 @@ func (s *Socket) Close() error {
 	for end == nil {
 		_, end = s.read(context.Background())
 	}
-	echo := websocket.CloseError{Code: websocket.StatusNormalClosure} // a close with a reason is the actor's
+	echo := websocket.CloseError{Code: websocket.StatusNormalClosure} // the actor's close has a reason, if only wire.CloseMark
 	if errors.Is(end, echo) {
 		return nil
 	}
@@ -202,7 +202,8 @@ func (s *Socket) writeClose() {
 
 func closeError(ctx context.Context, err error) error {
 	if closed, ok := errors.AsType[websocket.CloseError](err); ok {
-		return &CloseError{Code: int(closed.Code), Reason: closed.Reason, Retryable: closed.Code == CloseLost || closed.Code == CloseTooSlow}
+		reason := strings.TrimPrefix(closed.Reason, wire.CloseMark)
+		return &CloseError{Code: int(closed.Code), Reason: reason, Retryable: closed.Code == CloseLost || closed.Code == CloseTooSlow}
 	}
 	if err == nil {
 		return nil

@@ -110,6 +110,33 @@ func TestAnActorsCloseDoesNotPassForTheEcho(t *testing.T) {
 	}
 }
 
+func TestAnActorsCloseWithNoReasonDoesNotPassForTheEcho(t *testing.T) {
+	d := newDatacenter(t, 1, exists)
+	d.script(func(k knock) {
+		w := &tapped{ResponseWriter: k.w}
+		conn, err := websocket.Accept(w, k.Request, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.CloseNow() }()
+		reason := ""
+		if k.Header.Get("Sec-WebSocket-Protocol") == "berth.mark-closes" {
+			reason = "\x00"
+		}
+		const closeBytes = 8
+		_, _ = io.ReadFull(w.in, make([]byte, closeBytes))
+		_ = conn.Close(websocket.StatusNormalClosure, reason)
+	})
+	socket, err := counter(d.dial(t)).Connect(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = socket.Close()
+	if closed, ok := errors.AsType[*client.CloseError](err); !ok || *closed != (client.CloseError{Code: 1000}) {
+		t.Fatalf("Close returned %v; want the actor's close, as it was given", err)
+	}
+}
+
 func TestAReceiveWhoseContextEndsClosesItsSocket(t *testing.T) {
 	d := newDatacenter(t, 1, exists)
 	d.door = func(k knock) {

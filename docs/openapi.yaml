@@ -274,6 +274,8 @@ paths:
         Messages, text or binary and up to 1 MiB, are the actor's own, with no envelope. So is the query, but for the parameters that start with `berth-`.
         The socket stays open while the actor sleeps, is rescheduled, moves or loses its host. When Berth closes it, the reason is an error's code, a colon and its detail. Only that of 1009 has no set form.
         A client's close is echoed only once the actor has handled every message before it. If one is given up, the answer has a code from the table instead.
+        The actor's own close may cross the client's, with the same code and reason. To tell it from the echo, offer the subprotocol `berth.mark-closes` beside `berth.accepted`.
+        The reason of the actor's close, and of most of Berth's, then comes after a zero byte, which the client must remove. A reason of 123 bytes has no room for that, and comes as it is.
 
         A browser gives its token by offering the subprotocols `berth.accepted` and `berth.token.TOKEN`. To outlast that token, send a text message
         of a zero byte, `berth-token `, and the next token, which must have the same subject and scope. The actor never sees such a message.

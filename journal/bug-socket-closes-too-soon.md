@@ -15,8 +15,7 @@ Both hosts now reply to a skipped message with an `Error`, as they did to one th
 Go's `Close` writes the close itself, reads until the answer, and returns nil only for 1000. It gives up, with 1006, after two minutes or when the node has been silent for six seconds.
 The TypeScript client waits while it hears from the node, and reports 1006 after 10 s of silence. The package `ws` ends the wait after 30 s, and a browser shows no messages after a close.
 
-If the actor itself closes the socket with the code and reason that the client gave, a client that is closing cannot tell that from the echo. The actor has then chosen to take no more.
-[At first any 1000 passed for the echo](bug-actors-close-passes-for-echo.md).
+[At first the actor's own close could pass for the echo](bug-actors-close-passes-for-echo.md).
 
 **Tests.** `TestACloseIsEchoedOnlyOnceItsMessagesAreHandled`, `TestACloseIsFoundHoweverItsConnectionIsRead`, `TestAMessageThatTookNoEffectDoesNotPassForHandled`, `TestTheReplyToASkippedMessageIsNotEmpty`
 and `TestCloseWaitsForTheNodesAnswerAndReportsIt`. In TypeScript, "a close waits while its node sends heartbeats" and "the reply to a skipped message is not empty".

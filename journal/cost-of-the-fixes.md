@@ -49,6 +49,7 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | A Go actor has typed state | Each call [decodes it once more](bug-read-erases-fields.md), and a write twice more. |
 | The client is in a browser | Most errors say `"maybe"`, and each request [takes one more trip](bug-resent-request-told-no.md). A read [waits for a commit](bug-resent-read-writes-later.md), and a stream [first gets a ticket](bug-resent-stream-starts-twice.md). |
 | A Node.js client opens a stream, or calls over HTTP | It [takes one more request](bug-remembered-id-fails-call.md), which counts towards rate limits. With `create: false`, away from the home, that needs a majority. |
+| An actor and its client close a socket at once | The client's close [is not confirmed](bug-actors-close-passes-for-echo.md), even if nothing was skipped. |
 | Two backups have one name | The second [waits for the first](bug-older-backup-replaces-newer.md). |
 | A node is overloaded over HTTP | It serves [about 5% fewer calls of 30 KB](bug-slow-uploads-look-like-overload.md). |
 | A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. |

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ import (
 type slowActor struct {
 	doorman
 	client sockets.Client
+	offers []string // the subprotocols of its client
 }
 
 func (a *slowActor) Connect(req *wire.Request, query string, client sockets.Client) Socket {
@@ -31,7 +33,7 @@ func (a *slowActor) Connect(req *wire.Request, query string, client sockets.Clie
 func (a *slowActor) hear(t *testing.T, frames ...[]byte) <-chan []byte {
 	way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: SocketHandler(a), hijacked: make(chan struct{})}
 	conn, _, err := websocket.Dial(t.Context(), "ws://localhost"+actors+"k/connect", &websocket.DialOptions{ //nolint:bodyclose // there is none
-		HTTPClient: &http.Client{Transport: way},
+		HTTPClient: &http.Client{Transport: way}, Subprotocols: a.offers,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -89,6 +91,39 @@ func TestACloseIsEchoedOnlyOnceItsMessagesAreHandled(t *testing.T) {
 				c.then(a.client)
 				if got := <-answer; len(got) < 4 || got[0] != finalBit|opcodeClose || binary.BigEndian.Uint16(got[2:]) != c.want {
 					t.Fatalf("the answer is %x; want a close with %d", got, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestAnActorsCloseIsMarkedForAClientThatAsks(t *testing.T) {
+	asks, longest := []string{protocolAccepted, wire.MarkCloses}, strings.Repeat("x", wire.MaxReason)
+	message, closing := clientFrame(2, 1), closeFrame(&wire.Post{Code: 1000})
+	kick := func(reason string) func(sockets.Client) {
+		return func(c sockets.Client) { c.Close(1000, reason); c.Dropped() }
+	}
+	for name, c := range map[string]struct {
+		offers []string
+		sent   [][]byte
+		then   func(sockets.Client)
+		want   string
+	}{
+		"the client's close is waiting":    {asks, [][]byte{message, closing}, kick(""), wire.CloseMark},
+		"the client's close is on its way": {asks, [][]byte{message}, kick(""), wire.CloseMark},
+		"a reason just has room":           {asks, [][]byte{message, closing}, kick(longest[1:]), wire.CloseMark + longest[1:]},
+		"a reason has no room":             {asks, [][]byte{message, closing}, kick(longest), longest},
+		"the client does not ask":          {nil, [][]byte{message, closing}, kick(""), ""},
+		"it is the echo":                   {asks, [][]byte{message, closing}, func(c sockets.Client) { c.Handled(1) }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := &slowActor{doorman: make(doorman, 4), offers: c.offers}
+				answer := a.hear(t, c.sent...)
+				c.then(a.client)
+				want := append([]byte{finalBit | opcodeClose, byte(2 + len(c.want)), 1000 >> 8, 1000 & 0xff}, c.want...)
+				if got := <-answer; !bytes.HasPrefix(got, want) {
+					t.Fatalf("the node's close is %x; want %x", got, want)
 				}
 			})
 		})

@@ -71,6 +71,7 @@ type socket struct {
 	unfinished *time.Timer // the reader's: it runs while a message has partly arrived
 
 	heartbeats bool // the client asked for them; set before it runs
+	marksClose bool // the client offered wire.MarkCloses; set before it is opened
 }
 
 // fewExceptions is the most with which a post is measured for each socket. One with more is measured once, by the backlog.
@@ -195,6 +196,9 @@ func (s *socket) Close(code uint32, reason string) {
 	defer s.mu.Unlock()
 	if s.closed {
 		return
+	}
+	if s.marksClose && len(reason) < wire.MaxReason {
+		reason = wire.CloseMark + reason
 	}
 	s.closed, s.queue = true, append(s.queue, queued{Post: &wire.Post{Code: code, Reason: reason}})
 	if s.hangUp != nil {

@@ -8,6 +8,7 @@ function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   const attempts: {
     host: string;
+    offered: string[];
     onopen?: () => void;
     onmessage?: (event: { data: string }) => void;
     onclose?: (close: { code: number; reason: string; wasClean?: boolean }) => void;
@@ -17,7 +18,9 @@ function connecting(t: TestContext, frozen: boolean, options: SocketOptions = {}
   class Unanswered {
     readonly host: string;
     readonly protocol = "berth.accepted";
-    constructor(url: string) {
+    readonly offered: string[];
+    constructor(url: string, offered: string[]) {
+      this.offered = offered;
       this.host = new URL(url).host;
       attempts.push(this);
     }
@@ -128,6 +131,52 @@ test("an actor's close is not taken for the echo of the client's", async (t) => 
       socket.close(mine.code, mine.reason);
       attempts[0]?.onclose?.({ ...answer, wasClean: true });
       deepEqual(await socket.closed, answer);
+    });
+  }
+});
+
+test("an actor's close with the client's own code and reason is not taken for the echo", async (t) => {
+  for (const reason of ["", "mine", "\0", "é".repeat(61), "x".repeat(123)]) {
+    await t.test(JSON.stringify(reason), async (t) => {
+      const { attempts, pass, socket } = connecting(t, false);
+      await pass(0);
+      attempts[0]?.onopen?.();
+      socket.send("edit");
+      socket.close(1000, reason);
+      const marks = attempts[0]?.offered.includes("berth.mark-closes") && reason.length < 123;
+      attempts[0]?.onclose?.({ code: 1000, reason: marks ? `\0${reason}` : reason, wasClean: true });
+      equal((await socket.closed).code, 1006);
+    });
+  }
+});
+
+test("an actor's close is reported without its mark", async (t) => {
+  for (const crossed of [false, true]) {
+    await t.test(crossed ? "it crosses the client's" : "it comes alone", async (t) => {
+      const { attempts, pass, socket } = connecting(t, false);
+      await pass(0);
+      attempts[0]?.onopen?.();
+      socket.send("edit");
+      if (crossed) socket.close();
+      attempts[0]?.onclose?.({ code: 1000, reason: "\0kicked", wasClean: true });
+      deepEqual(await socket.closed, { code: 1000, reason: "kicked" });
+    });
+  }
+});
+
+test("a close that comes after the actor's is not confirmed by it", async (t) => {
+  for (const how of ["close", "signal"]) {
+    await t.test(how, async (t) => {
+      const controller = new AbortController();
+      const { attempts, pass, socket } = connecting(t, false, { signal: controller.signal });
+      await pass(0);
+      attempts[0]?.onopen?.();
+      socket.send("edit");
+      attempts[0]?.onclose?.({ code: 1000, reason: "\0", wasClean: true });
+      deepEqual(await socket.closed, { code: 1000, reason: "" });
+      if (how === "close") socket.close();
+      else controller.abort();
+      equal((await socket.closed).code, 1006);
     });
   }
 });

@@ -26,6 +26,9 @@ const CLOSE_REFUSED = 1008;
 /** A browser can give a WebSocket no header, so the token is offered as a subprotocol. The next ones go as messages for the node. */
 const TOKEN = "berth.token.";
 const REFRESH = "\0berth-token ";
+/** Offering this has the node put a mark before the reason of the actor's close, unless that reason is of the longest. */
+const MARK_CLOSES = "berth.mark-closes";
+const CLOSE_MARK = "\0";
 
 export interface SocketOptions {
   /** For the actor's `onConnect`. A function is asked before each connection, so it can say how far the client got. */
@@ -50,7 +53,7 @@ export interface SocketOptions {
    * The socket is over: it was closed by either side, refused for good, or its actor destroyed (4410). After `close()` it
    * waits for the actor to handle what `send` took, and then has the code and reason that `close` was given. If some of that may be
    * lost, it is 1006, the node's own close, such as 1012, or the actor's, unless `onOpen` has since said `missed`.
-   * To tell your close from the actor's, give it a code or reason that the actor does not use.
+   * An actor's close that crosses yours, and has the same code and reason, is reported as 1006.
    * It is 1011 if `onOpen` or `onMessage` threw.
    */
   readonly onClose?: (close: SocketClose) => void;
@@ -93,11 +96,23 @@ function refusalOf(error: unknown): SocketClose {
   return { code: error.retryable ? CLOSE_TRY_LATER : CLOSE_REFUSED, reason: `${error.code}: ${error.detail}` };
 }
 
+const unmarked = ({ code, reason }: SocketClose): SocketClose => ({
+  code,
+  reason: reason.startsWith(CLOSE_MARK) ? reason.slice(CLOSE_MARK.length) : reason,
+});
+
+const alike = (a: SocketClose, b: SocketClose) => a.code === b.code && a.reason === b.reason;
+
+/** Reported in place of an actor's close that the program would take for the echo of its own. */
+const notEchoed = (): SocketClose => ({ code: 1006, reason: "the actor may have closed first" });
+
+/** Whether a reason has the mark, or has no room for it. */
+const mayBeActors = (reason: string) =>
+  reason.startsWith(CLOSE_MARK) || new TextEncoder().encode(reason).length >= MAX_REASON;
+
 /** A WebSocket to an actor. It stays open while that sleeps, moves or loses its host, and reconnects if it does break. */
 export class Socket {
-  /** Resolves when the socket is over, with what `onClose` gets. */
-  readonly closed: Promise<SocketClose>;
-
+  readonly #closed: Promise<SocketClose>;
   readonly #options: SocketOptions;
   readonly #closing = new AbortController();
   #open: Raw | undefined;
@@ -108,6 +123,8 @@ export class Socket {
   #unconfirmed = false;
   /** Why the socket ended itself. */
   #failure: SocketClose | undefined;
+  /** What `onClose` got. */
+  #end: SocketClose | undefined;
 
   /** @internal */
   constructor(nodes: Nodes, path: string, target: Target, options: SocketOptions) {
@@ -115,15 +132,26 @@ export class Socket {
     const close = () => this.close();
     if (options.signal?.aborted) close();
     options.signal?.addEventListener("abort", close);
-    this.closed = this.#keep(nodes, path, target).then((ended) => {
+    this.#closed = this.#keep(nodes, path, target).then((ended) => {
       const { aborted, reason: asked } = this.#closing.signal;
       const unsure = aborted && this.#unconfirmed && (this.#early !== undefined || ended.code === asked.code);
       const end = this.#failure ?? (unsure ? { code: 1006, reason: "closed before a node had its messages" } : ended);
       options.signal?.removeEventListener("abort", close);
       this.#early = undefined;
+      this.#end = end;
       this.#notify("onClose", end);
       return end;
     });
+  }
+
+  /**
+   * Resolves when the socket is over, with what `onClose` gets. If you close a socket that its actor has already
+   * closed with the same code and reason, this has 1006 from then on, since what `send` took may have been skipped.
+   */
+  get closed(): Promise<SocketClose> {
+    const asked = this.#closing.signal.reason ?? (this.#options.signal?.aborted && { code: 1000, reason: "" });
+    const passesForEcho = this.#unconfirmed && this.#end && asked && alike(this.#end, asked);
+    return passesForEcho ? Promise.resolve(notEchoed()) : this.#closed;
   }
 
   get isOpen(): boolean {
@@ -186,7 +214,7 @@ export class Socket {
       const began = performance.now();
       const token = (await tokens?.get().catch(() => "")) ?? "";
       if (signal.aborted) break;
-      const protocols = token ? [ACCEPTED, REFUSED, TOKEN + token] : [ACCEPTED, REFUSED];
+      const protocols = [ACCEPTED, REFUSED, MARK_CLOSES, ...(token ? [TOKEN + token] : [])];
       let end: SocketClose;
       try {
         const raw = new WebSocket(`${url.replace(/^http/, "ws")}${path}?${this.#query(target)}`, protocols);
@@ -258,9 +286,11 @@ export class Socket {
         raw.onclose = (event) => {
           // Node.js 22.0 reports a connection that breaks after a close as if an empty answer had come.
           if (event.code === 1005 && !event.wasClean) return finish({ code: 1006, reason: "" });
-          // The answer is reported as it came. If it is not the echo, the actor or the node closed first, and messages may be lost.
+          // If the answer is not the echo, the actor or the node closed first, and messages may be lost.
+          // It is reported as it was given, unless the program would then take it for the echo.
+          const answer = unmarked(event);
           this.#unconfirmed = false;
-          finish(event);
+          finish(alike(answer, signal.reason) && mayBeActors(event.reason) ? notEchoed() : answer);
         };
         wait();
       };
@@ -281,7 +311,7 @@ export class Socket {
       raw.binaryType = "arraybuffer";
       raw.onerror = () => {}; // a close follows
       if (signal.aborted) return close(); // the function for the query may have closed it
-      raw.onclose = finish;
+      raw.onclose = (event) => finish(unmarked(event));
       raw.onmessage = (event) => {
         const data = heartbeats ? heartbeats.take(event.data) : event.data;
         if (data !== undefined) this.#notify("onMessage", typeof data === "string" ? data : new Uint8Array(data));
