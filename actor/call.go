@@ -19,8 +19,8 @@ import (
 // But if this handler runs again for the same call, a call with the same actor, method and body gets the
 // reply of the first run's, if that one wrote, and does not take effect twice. One with another body is another
 // call, and takes effect as well: so keep times and random numbers out of a body, or let the other actor
-// recognize what it already has. A call that Berth refused does not count, so its retry is the same call.
-// A retry after an error with Maybe, or after the other handler's own error, is a new one.
+// recognize what it already has. A call that was turned away, as by overload, does not count, so the next like it
+// takes its place. One after an error with Maybe, a final error, a timeout or a full disk is a new call.
 //
 // This actor takes no other call meanwhile. To call several at once, use goroutines, and wait for them.
 func (c *Context) Call(name, key, method string, body []byte) ([]byte, error) {

@@ -11,7 +11,7 @@ An inner call's idempotency key has a number, which tells a run's identical call
 
 ## The fix
 
-In both hosts a call takes the lowest number that is free, and gives it back if Berth refuses it: that is, if it fails with `"no"`, and not by the other handler's own error. That includes `quota_exceeded`, which a handler may retry once it has made room.
+In both hosts a call takes the lowest number that is free, and gives it back if Berth refuses it: that is, if it fails with `"no"` and a retryable code other than `timeout` and `disk_full`.
 A run's successes still have different keys, so n successes are n effects. And n calls that are each retried use only the numbers below n, in any order.
 
 A key is safe to use again after `"no"`, as it is for a client. No error is remembered under it. If the refusal came with a fence, that still stops the old attempts, and the new call passes it as any other does.
@@ -22,6 +22,11 @@ Two wider rules lost. Each would give a wrong answer with no host dying.
 - **Giving it back after the other handler's error.** That handler reserves a seat at a third actor, releases it, and fails. Called again under the same key, it would be told from a receipt that it has the seat.
 
 So a retry after either is a new call, as is one after a read, and [the guarantees](../docs/guarantees.md#calls-between-actors) say so.
+
+## Attacked
+
+At first every `"no"` gave the number back, apart from the handler's own three errors. A tester showed the case of the seat with that, in both SDKs: `actor_timeout`, `too_large` and `quota_exceeded` also follow a run.
+They count again, as do `timeout` and `disk_full`. What no rule can tell is [a known issue](bug-inner-retry-is-guessed.md), and part of that is new with this fix.
 
 ## The cost
 

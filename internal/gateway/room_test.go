@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -217,19 +218,26 @@ func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
 
 // Each call takes 0.2 s to upload, and 0.4 s in its handler. Nothing is behind.
 func TestSlowUploadsAreNotTakenForOverload(t *testing.T) {
-	if refused := refusalsOfUploads(t, 200*ms); refused > 0 {
+	if refused := refusalsOfUploads(t, 200*ms, true); refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+func TestSlowUploadsOfFramesAreNotTakenForOverload(t *testing.T) {
+	knownbug.Expect(t, "slow-link-looks-like-overload")
+	if refused := refusalsOfUploads(t, 200*ms, false); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}
 }
 
 func TestQuickUploadsToSlowHandlersAreServed(t *testing.T) {
-	if refused := refusalsOfUploads(t, ms); refused > 0 {
+	if refused := refusalsOfUploads(t, ms, false); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}
 }
 
 // refusalsOfUploads sends 40 calls of 200 KB in each of 12 seconds.
-func refusalsOfUploads(t *testing.T, upload time.Duration) (refused int) {
+func refusalsOfUploads(t *testing.T, upload time.Duration, overHTTP bool) (refused int) {
 	const calls, every, handler = 480, 25 * ms, 400 * ms
 	c := newCrowd(t)
 	c.wait(time.Second)
@@ -238,7 +246,9 @@ func refusalsOfUploads(t *testing.T, upload time.Duration) (refused int) {
 		if step < calls {
 			m := callOf(step % crowdSize)
 			m.Body, m.TimeoutFrom = make([]byte, 200_000), int64(c.now-upload)
-			m.DeductUpload(upload, defaultTimeout) // as package httpapi does
+			if overHTTP {
+				m.DeductUpload(upload, defaultTimeout) // as package httpapi does
+			}
 			c.submit(m)
 		}
 		c.wait(every)

@@ -226,12 +226,11 @@ func (s *Shard) conclude(o *outcall, result *wire.Reply) {
 	o.done(result)
 }
 
-// refused reports whether a call did nothing, and not by its handler's choice. No other may leave its key to a later call.
-// One in doubt may have a receipt, which would answer for a write that was meant to follow others. And a handler that
-// failed may have undone its own calls, which under the same key would succeed again with no effect.
+// refused reports whether a call was turned away for now. No other may leave its key to a later call.
+// One in doubt may have a receipt, which would answer for a write that was meant to follow others. And the other errors may follow
+// a run of the handler, whose own calls may have been undone since: under the same key they would succeed again with no effect.
 func refused(err *wire.Error) bool {
-	return err != nil && !err.Maybe &&
-		err.Code != wire.CodeActorError && err.Code != wire.CodeActorPanic && err.Code != wire.CodeBadRequest
+	return err.Retryable() && !err.Maybe && err.Code != wire.CodeDiskFull && err.Code != wire.CodeTimeout
 }
 
 // dropOutcalls ends those of a handler whose turn is over.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -130,53 +131,70 @@ func TestInnerKeysAreTheSameOnTheKeysNextActor(t *testing.T) {
 	}
 }
 
-// Each case makes identical calls. Its result is their keys' places among those of a run in which all succeed.
-func TestARefusedInnerCallLeavesItsKeyToTheNext(t *testing.T) {
-	var (
-		success = []*wire.Error{nil}
-		refusal = []*wire.Error{{Code: wire.CodeOverloaded}}
-		noQuota = []*wire.Error{{Code: wire.CodeQuotaExceeded}}
-		failure = []*wire.Error{{Code: wire.CodeActorError}}
-		doubt   = []*wire.Error{{Code: wire.CodeStaleActor, Maybe: true}, {Code: wire.CodeStaleActor}} // the second is to an inquest
-	)
-	// run makes each round's calls at once, and answers the last of them first.
-	run := func(rounds ...[][]*wire.Error) (keys []string) {
-		s := awakeStory(t)
-		s.call("a")
-		for _, round := range rounds {
-			var seqs []uint64
-			for range round {
-				s.callOut("ledger")
-				keys, seqs = append(keys, s.inner.IdempotencyKey), append(seqs, s.inner.Seq)
-			}
-			for i, errs := range slices.Backward(round) {
-				for _, err := range errs {
-					s.hear(nodeA, &wire.Reply{Seq: seqs[i], Error: err})
-					seqs[i] = s.inner.Seq
-				}
-			}
-			if left := len(s.running.actor.work.outcalls.waiting); left > 0 {
-				t.Fatalf("%d calls have not ended", left)
+var (
+	innerSuccess = []*wire.Error{nil}
+	innerNoQuota = []*wire.Error{{Code: wire.CodeQuotaExceeded}}
+)
+
+// innerRound has the answers to each of some identical calls that a handler makes at once.
+type innerRound = [][]*wire.Error
+
+// keysOfRun makes each round's calls, answers the last of them first, and returns their keys.
+func keysOfRun(t *testing.T, rounds ...innerRound) (keys []string) {
+	t.Helper()
+	s := awakeStory(t)
+	s.call("a")
+	for _, round := range rounds {
+		var seqs []uint64
+		for range round {
+			s.callOut("ledger")
+			keys, seqs = append(keys, s.inner.IdempotencyKey), append(seqs, s.inner.Seq)
+		}
+		for i, errs := range slices.Backward(round) {
+			for _, err := range errs {
+				s.hear(nodeA, &wire.Reply{Seq: seqs[i], Error: err})
+				seqs[i] = s.inner.Seq
 			}
 		}
-		return keys
+		if left := len(s.running.actor.work.outcalls.waiting); left > 0 {
+			t.Fatalf("%d calls have not ended", left)
+		}
 	}
-	type round = [][]*wire.Error
-	plain := run(round{success, success, success, success})
+	return keys
+}
+
+// A case's result is its keys' places among those of a run in which all succeed.
+func TestARefusedInnerCallLeavesItsKeyToTheNext(t *testing.T) {
+	var (
+		success = innerSuccess
+		refusal = []*wire.Error{{Code: wire.CodeOverloaded}}
+		failure = []*wire.Error{{Code: wire.CodeActorError}}
+		overrun = []*wire.Error{{Code: wire.CodeActorTimeout}}
+		doubt   = []*wire.Error{{Code: wire.CodeStaleActor, Maybe: true}, {Code: wire.CodeStaleActor}} // the second is to an inquest
+	)
+	plain := keysOfRun(t, innerRound{success, success, success, success})
 	for name, c := range map[string]struct {
-		rounds []round
+		rounds []innerRound
 		want   []int
 	}{
-		"refused":     {[]round{{refusal}, {noQuota}, {success}, {success}}, []int{0, 0, 0, 1}},
-		"at once":     {[]round{{refusal, success, refusal}, {success, success, success}}, []int{0, 1, 2, 0, 2, 3}},
-		"not refused": {[]round{{failure}, {doubt}, {success}}, []int{0, 1, 2}},
+		"refused":     {[]innerRound{{refusal}, {refusal}, {success}, {success}}, []int{0, 0, 0, 1}},
+		"at once":     {[]innerRound{{refusal, success, refusal}, {success, success, success}}, []int{0, 1, 2, 0, 2, 3}},
+		"not refused": {[]innerRound{{failure}, {doubt}, {success}}, []int{0, 1, 2}},
+		"after a run": {[]innerRound{{overrun}, {innerNoQuota}, {success}}, []int{0, 1, 2}},
 	} {
 		var got []int
-		for _, key := range run(c.rounds...) {
+		for _, key := range keysOfRun(t, c.rounds...) {
 			got = append(got, slices.Index(plain, key))
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: the calls have the numbers %v; want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestARunThatRetriesPastAQuotaWritesUnderTheSameKeyAsOneThatNeedNot(t *testing.T) {
+	knownbug.Expect(t, "inner-retry-is-guessed")
+	if keysOfRun(t, innerRound{innerNoQuota}, innerRound{innerSuccess})[1] != keysOfRun(t, innerRound{innerSuccess})[0] {
+		t.Error("the two runs would each write")
 	}
 }

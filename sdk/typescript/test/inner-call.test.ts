@@ -136,7 +136,9 @@ test("an unanswered inner call goes to the next actor only once a finding covers
 
 const OUTCOMES = {
   success: undefined,
-  refusal: { code: "disk_full" },
+  refusal: { code: "overloaded" },
+  overrun: { code: "actor_timeout" },
+  noRoom: { code: "disk_full" },
   noQuota: { code: "quota_exceeded" },
   failure: { code: "actor_error" },
   doubt: { code: "stale_actor", maybe: true },
@@ -150,6 +152,7 @@ async function keysOfRun(...rounds: Outcome[][]): Promise<string[]> {
   const all: string[] = [];
   const relay = actor({
     name: "relay",
+    callTimeout: 1, // which leaves the host no time for retries of its own
     methods: {
       async run(c) {
         const ledger = c.actor<ActorDefinition<"ledger", object, { credit(): void }>>("ledger", "k");
@@ -179,10 +182,11 @@ async function keysOfRun(...rounds: Outcome[][]): Promise<string[]> {
 }
 
 test("a refused inner call leaves its key to the next", async (t) => {
-  t.mock.method(performance, "now", () => 0); // the waits between attempts are real, but use up no deadline
+  t.mock.method(performance, "now", () => 0); // so that no deadline passes
   const plain = await keysOfRun(["success", "success", "success", "success"]);
   const numbers = async (...rounds: Outcome[][]) => (await keysOfRun(...rounds)).map((key) => plain.indexOf(key));
-  deepEqual(await numbers(["refusal"], ["noQuota"], ["success"], ["success"]), [0, 0, 0, 1]);
+  deepEqual(await numbers(["refusal"], ["refusal"], ["success"], ["success"]), [0, 0, 0, 1]);
+  deepEqual(await numbers(["overrun"], ["noQuota"], ["noRoom"], ["success"]), [0, 1, 2, 3]);
   deepEqual(await numbers(["refusal", "success", "refusal"], ["success", "success", "success"]), [0, 1, 2, 0, 2, 3]);
   deepEqual(await numbers(["failure"], ["doubt"], ["success"]), [0, 1, 2]);
 });

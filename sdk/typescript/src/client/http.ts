@@ -42,7 +42,7 @@ export const overFetch =
     const hangUp = () => controller.abort();
     // With the redirect mode "error", Node.js's fetch stops heeding the signal at the first garbage collection after the headers.
     const init = { method, headers, body, signal: controller.signal, redirect: "manual" } as RequestInit;
-    const answer = (ownFetch ?? fetch)(url, init).then((response) => {
+    const answer = Promise.resolve((ownFetch ?? fetch)(url, init)).then((response) => {
       const redirects = response.type === "opaqueredirect" || REDIRECTS.has(response.status);
       if (!redirects) return response;
       hangUp();

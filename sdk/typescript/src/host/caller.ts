@@ -147,13 +147,13 @@ export class Caller {
 }
 
 /**
- * Whether a call did nothing, and not by its handler's choice. No other may leave its key to a later call.
- * One in doubt may have a receipt, which would answer for a write that was meant to follow others. And a handler that
- * failed may have undone its own calls, which under the same key would succeed again with no effect.
+ * Whether a call was turned away for now. No other may leave its key to a later call.
+ * One in doubt may have a receipt, which would answer for a write that was meant to follow others. And the other errors may follow
+ * a run of the handler, whose own calls may have been undone since: under the same key they would succeed again with no effect.
  */
 function refused(error: unknown): boolean {
   if (!(error instanceof BerthError) || error.executed !== "no") return false;
-  return error.code !== "actor_error" && error.code !== "actor_panic" && error.code !== "bad_request";
+  return error.retryable && error.code !== "disk_full" && error.code !== "timeout";
 }
 
 function succeeded(reply: Reply): Reply {
