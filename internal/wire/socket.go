@@ -40,7 +40,10 @@ const RefreshPrefix = "\x00berth-token "
 // A client that offers the subprotocol MarkCloses gets CloseMark before the reason of its actor's close, unless that reason is
 // of the longest. The two sides' closes may cross, and the client could not otherwise tell the actor's from the echo of an equal one.
 // It is a subprotocol because an older node ignores one that it does not know, but refuses such a parameter.
-const MarkCloses, CloseMark = "berth.mark-closes", "\x00"
+const (
+	MarkCloses = "berth.mark-closes"
+	CloseMark  = "\x00"
+)
 
 // PartyOf returns the party that a connection's ID starts with.
 func PartyOf(connection string) string { return connection[:min(len(connection), IDLength)] }
