@@ -7,7 +7,7 @@ It takes it for a retry after a refusal, and for other work after any other erro
 
 **How it shows.**
 
-- A handler retries after `quota_exceeded`, `disk_full`, `timeout` or `"maybe"`, and that writes. Its host dies, and the next run's first call writes again.
+- A handler retries after a final error such as `quota_exceeded`, or after `disk_full`, `timeout` or `"maybe"`, and that writes. Its host dies, and the next run's first call writes again.
 - A handler asks a counter for a number for each of two items, and skips an item if it is refused. The first run gives A the number 1, and its host dies. In the second, A's call is refused, and B's gets the 1 from the receipt.
   That was shown on real processes in both SDKs, and **is new with the fix**. The fix was kept, since to retry after overload is far more common than to skip one of several identical calls.
 - By reading, and also new: `overloaded` or `unavailable` can, rarely, follow a run of the other handler. If its own calls are then undone, a retry is told from their receipts that they succeeded.

@@ -26,7 +26,7 @@ So a retry after either is a new call, as is one after a read, and [the guarante
 ## Attacked
 
 At first every `"no"` gave the number back, apart from the handler's own three errors. A tester showed the case of the seat with that, in both SDKs: `actor_timeout`, `too_large` and `quota_exceeded` also follow a run.
-They count again, as do `timeout` and `disk_full`. What no rule can tell is [a known issue](bug-inner-retry-is-guessed.md), and part of that is new with this fix.
+They count again, as do `timeout` and `disk_full`, and all of the tester's cases then kept the seat. What no rule can tell is [a known issue](bug-inner-retry-is-guessed.md), and part of that is new with this fix.
 
 ## The cost
 

@@ -10,4 +10,7 @@ A tester found it while attacking [another fix](bug-replacement-counts-lost-byte
 
 **Tests.** `TestAnEmptyShardDoesNotHideAReplacementsBytes` failed before. The tester's script, on separate processes, now has every node count the bytes.
 
+**Attacked.** With that rule gone, a node heard of a loss in the shards that it does not lead only at the next round of reports. A restore straight after the declaration then gave a false `quota_exceeded` for about a second, in seven runs of eight.
+A loss is now reported at once for namespaces near a quota, and the tester's five runs with that change had no refusal. `TestALossIsUrgentNearAQuota` failed before.
+
 **Cost.** None is known.

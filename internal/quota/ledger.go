@@ -79,6 +79,12 @@ func (l *Ledger) Record(m *wire.ShardUsage) {
 		shard = &ledShard{counts: map[string]*wire.Usage{}, changed: map[string]bool{}}
 		l.led[wire.Shard(m.Shard)] = shard
 	}
+	if shard.lost != m.Lost { // until they hear of it, the other nodes count a lost datacenter's bytes beside their restored copy
+		for _, namespace := range shard.order {
+			shard.changed[namespace] = true
+		}
+		l.urgent.Store(true)
+	}
 	shard.term, shard.lost = m.Term, m.Lost
 	for _, usage := range m.Namespaces {
 		if shard.counts[usage.Namespace] == nil {

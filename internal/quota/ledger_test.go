@@ -102,3 +102,17 @@ func TestAnEmptyShardDoesNotHideAReplacementsBytes(t *testing.T) {
 		t.Fatalf("%d of the replacement's 20 bytes are counted", got)
 	}
 }
+
+func TestALossIsUrgentNearAQuota(t *testing.T) {
+	l, other := newLedger(0), newLedger(0)
+	other.Learn(1, &wire.UsageReport{Shards: []*wire.ShardUsage{counts(0, 1, "small", 4)}})
+	l.Record(counts(0, 1, "small", 0))
+	l.Reports(true)
+	l.Record(&wire.ShardUsage{Term: 1, Lost: 1 << 1})
+	for _, m := range l.Reports(false) {
+		other.Learn(0, m)
+	}
+	if got := other.Total("small").StateBytes; got != 0 {
+		t.Fatalf("a neighbour still counts %d bytes of the lost datacenter", got)
+	}
+}
