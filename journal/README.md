@@ -112,6 +112,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-change-is-saved](bug-late-change-is-saved.md): In Go, a late change can be saved while the state is being encoded
 - [late-send-leaves-gap](bug-late-send-leaves-gap.md): A late send on one host cannot stop what another sends
 - [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
+- [moves-put-off-close-hook](bug-moves-put-off-close-hook.md): Each move starts the wait for a vanished socket's close hook again
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [shared-object-is-split](bug-shared-object-is-split.md): An object that the typed state holds twice comes back as two
 - [slow-link-looks-like-overload](bug-slow-link-looks-like-overload.md): A Go or Node.js client's slow link is taken for overload
