@@ -93,7 +93,7 @@ const (
 	reuseRefused      = "reused-key-is-refused"
 )
 
-// rules are all of those that judge a record. The driver sees to heals, stillHeard, operatorVouches, lossIsDeclared and heldUntilReleased, and underLoad judges the driver.
+// rules are all of those that judge a record. The driver sees to heals, stillHeard, operatorVouches, lossIsDeclared and most of heldUntilReleased, and underLoad judges the driver.
 var rules = []string{
 	oneActor, oneCreator, unasked, saved, destroyFinal, homeFollows, pinHolds, oneCopy, onlyCurrent, rises, trueReply, noLostEdits, atomicSaves,
 	atMostOnce, movesOnce, restartsOnce, noMeansNo, lossHasCause, properError, tenSeconds, servesOwn, minorityWaits, othersGoOn, brieflyStale,
@@ -183,6 +183,7 @@ func check(r *record, timed bool) *checker {
 	c.checkListings()
 	c.checkExpectations()
 	c.checkReports()
+	c.checkHolds()
 	c.checkSleepers()
 	if timed && r.Skipped > r.Stories/20 {
 		c.violate(underLoad, "the run shows too little: stories left out", r.Skipped, "of", r.Stories)

@@ -173,12 +173,12 @@ func (c *checker) disturbed(o *op, dc string) bool {
 
 func (f *fault) stops() bool { return f.Kind == outage || f.Kind == dataLoss || f.Kind == lost }
 
-// holds reports whether the fault may have left an actor with no state, which no operator had released when o was sent.
+// holds reports whether the fault may have held an actor, which no operator had released when o was sent.
 func (f *fault) holds(o *op) bool {
 	if home := residence(o.Key); home != "" && home != f.DC {
 		return false
 	}
-	if f.Kind == lost {
+	if f.Kind == lost || f.Released != 0 {
 		return f.Start < o.End && (f.Released == 0 || o.Start < f.Released+failover)
 	}
 	return f.Kind == dataLoss && f.Kept == 0 && f.overlaps(o.Start-failover, o.End)

@@ -124,6 +124,20 @@ func (c *checker) checkReports() {
 	}
 }
 
+// checkHolds checks that no hook for lost state ran before the release, where every reported loss holds its actors. Its write would shut a backup out.
+func (c *checker) checkHolds() {
+	for _, f := range c.Faults {
+		if !f.MustHold {
+			continue
+		}
+		for _, e := range c.Executions {
+			if e.Method == restore && e.DC == f.DC && e.At > f.Start && (f.Accepted == 0 || e.At < f.Accepted) {
+				c.violate(heldUntilReleased, f, e)
+			}
+		}
+	}
+}
+
 // toldOf reports whether a resident was told of a loss after this fault.
 func (c *checker) toldOf(f *fault) bool {
 	return slices.ContainsFunc(c.Executions, func(e *execution) bool { return e.Method == restore && residence(e.Key) == f.DC && e.At > f.Start })

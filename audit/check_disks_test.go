@@ -55,6 +55,15 @@ func (t *tale) accept(kind string) *fault {
 	return f
 }
 
+// holdAndRelease has an actor refused as held after a rollback, and told of it after a release.
+func (t *tale) holdAndRelease() *fault {
+	first, f := t.rollBack()
+	refuse(t.ask(add), held, false)
+	f.MustHold, f.Accepted, f.Released = true, t.now, t.now
+	t.tell(&olderState{Last: first.Run, AsOf: f.Kept})
+	return f
+}
+
 func (t *tale) witnessReturns() {
 	t.Faults = append(t.Faults, &fault{Kind: dataLoss, DC: "east", Start: t.now + time.Second*3/4, End: t.now + time.Second*7/8, LateWitness: true})
 	t.now += time.Second
@@ -108,6 +117,7 @@ var diskDoctorings = []doctoring{
 	}},
 	{"a slow handler's write is lost within the unwitnessed window", "", func(t *tale) { t.loseSlowMessage(2900 * time.Millisecond) }},
 	{"an actor with no hook serves older state that was accepted", "", func(t *tale) { t.accept(bare) }},
+	{"older state is held until its release", "", func(t *tale) { t.holdAndRelease() }},
 	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
 	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
 	{"a host answers a read on the rest of its lease", "", func(t *tale) { t.callWhileWaiting(get, time.Millisecond) }},
@@ -119,6 +129,14 @@ var diskDoctorings = []doctoring{
 		other := *f
 		other.DC, f.Accepted = "west", 0
 		t.Faults = append(t.Faults, &other)
+	}},
+	{"older state is held among three nodes", properError, func(t *tale) { f := t.holdAndRelease(); f.MustHold, f.Released = false, 0 }},
+	{"a hold outlasts its release", properError, func(t *tale) { t.holdAndRelease(); t.now += failover; refuse(t.ask(add), held, false) }},
+	{"a held actor is told before its release", heldUntilReleased, func(t *tale) { t.holdAndRelease().Accepted = never }},
+	{"an actor is told that was never held", heldUntilReleased, func(t *tale) {
+		first, f := t.rollBack()
+		f.MustHold = true
+		t.tell(&olderState{Last: first.Run, AsOf: f.Kept})
 	}},
 	{"a release skips the hook", noLostEdits, func(t *tale) { t.accept(hooked) }},
 	{"accepted state lacks what the disks kept", olderIsKept, func(t *tale) { f := t.accept(bare); f.Kept = f.Start }},

@@ -216,7 +216,8 @@ type fault struct {
 	Witnessed   bool   `json:",omitempty"` // writes were lost for certain, and a witness is in reach
 	LateWitness bool   `json:",omitempty"` // nothing more is lost, but a disk returns that may show an earlier loss
 	Accepted    moment `json:",omitempty"` // when an operator first asked for the release of this datacenter, after which an actor with no hook serves its older state
-	Released    moment `json:",omitempty"` // when an operator had let the actors of a lost datacenter start afresh
+	Released    moment `json:",omitempty"` // when an operator had ended the hold, if one release must do so
+	MustHold    bool   `json:",omitempty"` // the datacenter has more than three nodes, so no actor may be told of this loss before it is accepted
 }
 
 func (f *fault) overlaps(start, end moment) bool { return f.Start <= end && start <= f.End }

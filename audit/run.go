@@ -98,7 +98,7 @@ func (r *recorder) releaseIfHeld(o *op) {
 	r.mu.Lock()
 	emptied := map[string]bool{}
 	for _, f := range r.Faults {
-		if f.Kind == dataLoss && f.holds(o) {
+		if f.Kind == dataLoss && f.Released == 0 && f.holds(o) {
 			emptied[f.DC] = true
 		}
 	}

@@ -97,7 +97,11 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 		heal()
 		back = s.now()
 	}
-	s.expectService(rowBadDisks, back, stopped)
+	if len(s.members) > 3 {
+		s.expectHoldOnLoss(back, stopped)
+	} else {
+		s.expectService(rowBadDisks, back, stopped)
+	}
 }
 
 // secondRestart restarts a second node, on any disk, once one has been dead for 10 s. In a cut, one that outstays the lease waits for the heal or for an operator.
@@ -260,6 +264,8 @@ func (s *stage) badDisks(bad, missing int) {
 	s.wait(s.absence())
 	if back := s.up(victims[:len(victims)-missing]...); missing > 0 {
 		s.waitsFor(s.members[len(s.members)-1], stopped)
+	} else if len(s.members) > 3 {
+		s.expectHoldOnLoss(back, stopped)
 	} else {
 		if empties == len(s.members) {
 			s.expectHold(s.ctx, s.dc, s.dc)

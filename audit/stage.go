@@ -27,6 +27,8 @@ const (
 	probes     = 64          // residents that must take a write, enough to meet nearly every shard
 	probeEvery = 250 * time.Millisecond
 	hostLease  = 3 * time.Second // the longest, which a late host gets; none ends later than this after its shard's last commit
+
+	operatorDelay = 3 * time.Second // for which a hold must last by itself
 )
 
 // A stage is the cluster of one scenario, and the datacenter that it strikes.
@@ -242,6 +244,59 @@ func (s *stage) expectService(row string, from moment, stopped *fault) *expectat
 	s.mu.Unlock()
 	log.Printf("%.1f serves after %.1f s", e.Until.Seconds(), (e.Until - from).Seconds())
 	return e
+}
+
+// expectHoldOnLoss is for bad disks among more than three nodes, where a shard that reports a loss holds its actors.
+// They must stay held until one release, and then serve. The usual time covers the recovery and the release together, less only the operator's delay.
+func (s *stage) expectHoldOnLoss(from moment, stopped *fault) {
+	stopped.MustHold = true
+	first := s.probeForHolds()
+	answered := s.now()
+	s.wait(operatorDelay)
+	anyHeld := false
+	for i, o := range s.probeForHolds() {
+		wasHeld := first[i].Code == held
+		anyHeld = anyHeld || wasHeld
+		if wasHeld != (o.Code == held) || stopped.Witnessed && !wasHeld {
+			s.complain(heldUntilReleased, fmt.Errorf("%v, and then %v", first[i], o))
+		}
+	}
+	// The probes may miss the only shard that has a loss.
+	reported := slices.ContainsFunc(s.askStatus(s.dc).Problems, func(p problem) bool { return p.DC == s.dc && p.reportsLoss() })
+	if !reported {
+		if anyHeld {
+			s.complain(heldUntilReleased, errors.New("actors are held, and the status reports no loss"))
+		}
+		s.expectService(rowBadDisks, from, stopped)
+		stopped.End = answered
+		return
+	}
+	delay := s.now() - answered
+	if err := s.acceptLosses(s.dc, s.dc); err != nil {
+		s.complain(heals, err)
+	}
+	s.mu.Lock()
+	stopped.Released = s.now()
+	s.mu.Unlock()
+	if e := s.expectService(rowBadDisks, from, stopped); anyHeld {
+		e.Waited = delay
+	}
+}
+
+// probeForHolds writes to each probed resident until it is served or held, and returns those answers.
+// It uses HTTP, since the Go client would retry a held call for seconds.
+func (s *stage) probeForHolds() []*op {
+	answers, nodes := make([]*op, probes), s.running()
+	inParallel(upTo(probes), func(i int) {
+		_ = eventually(s.ctx, func() error {
+			o := s.send(op{Kind: add, Key: residentKey(s.dc, i), DC: s.dc, Node: nodes[i%len(nodes)].Name, Timeout: 2 * time.Second})
+			if answers[i] = o; !o.ok() && o.Code != held {
+				return errors.New(o.Code)
+			}
+			return nil
+		})
+	})
+	return answers
 }
 
 // expectRefusal waits while the datacenter must refuse everything, and asks it why. The load makes the requests.

@@ -112,3 +112,21 @@ The machine's wall clock ran 0.5% fast during those two runs, so they were made 
 
 The same soak's next scenarios ended with "the wall clock was set", and so with no verdict. The machine's wall clock had begun to jump forward by 20 to 40 s, and to run fast between the jumps. That check is right, and is unchanged.
 Nine of those seeds, from `two-bad-disks` to `past-of-an-earlier-epoch`, were played again with it turned off, and broke no rule. That is weaker evidence than a run on a steady clock.
+All 15 of them, from `two-bad-disks` to `empty-after-a-vouch`, were later played once each at 9df2adff, with their own seeds, the clock's check and the timed rules. None broke a rule. The slowest recovery took 8.4 s, at load averages of 130 to 330.
+
+## Two scenarios that were older than a hold
+
+**`past-in-a-cut-of-4`, seed 504438610,** broke `heals`, `proper-error` and `serves-within-10s`. The shards found their loss 5 s after the heal, and from then on their actors answered `held_for_restore`.
+
+The scenario was wrong. A datacenter that has had more than three nodes [holds its actors at any reported loss](bug-leftover-copy-prevents-hold.md), as [P6](../docs/guarantees.md) says. The scenario was older than that rule, and its operator released only empty disks.
+Against a Berth without that hold (`shardsMayHaveMoved` always false), the old scenario passes with the same seed. `bad-disks-of-5` had the same fault whenever a shard lost writes and a disk was left for each shard, as with seed 3.
+
+Both now demand the hold (`audit/stage.go: expectHoldOnLoss`). Their faults, draws and load are unchanged.
+
+- If every disk was bad, all 64 probed actors must be held. Otherwise any may be, but only if the status reports a loss.
+- They must still be held 3 s later, and no hook for lost state may run in that datacenter before the release.
+- One release must end the hold. The 10 s now cover the recovery and the release together. Only the time from the last probe's first answer to the operator's command is left out.
+
+The checker accepts `held_for_restore` for older state only until that release has had the usual 5 s to spread. Five doctored records cover this.
+The seed passes, with 7.2 s. Against the Berth without the hold, it breaks `held-until-released` 211 times. `bad-disks-of-5` passed five seeds: two with no loss, two with a loss in four shards, and one with a loss in all.
+The other three scenarios with four or five nodes allow no loss, so they allow no hold, and are unchanged.
