@@ -275,6 +275,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
 - [resent-stream-loses-parts](bug-resent-stream-loses-parts.md): A stream that a browser sent twice failed for good
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
+- [restart-revives-suspension](bug-restart-revives-suspension.md): A restarted node brought back a suspension that had ended
 - [restore-falls-back-on-older-file](bug-restore-falls-back-on-older-file.md): An actor whose home was down for the newest file was restored from an older one
 - [restore-frees-newer-file](bug-restore-frees-newer-file.md): After a restore from an older file, a scheduled backup replaced the newer one
 - [restore-has-no-witness](bug-restore-has-no-witness.md): A host that had loaded restored state was no witness of its loss

@@ -9,5 +9,6 @@ For up to a second it answered a good token with 403 `namespace_suspended`, whic
 
 **Test.** `TestANodeThatMayHaveMissedAResumeGivesNoFinalRefusal` in `internal/auth`.
 `TestAnOperatorFindsAndStopsACaller`, in `e2e`, demanded the 403 of a node that had just restarted, to show that a suspension survives that. It now also takes `unavailable`, but only with a message that names the suspension.
+A tester who had not written that change checked it independently.
 
 **Cost.** A caller that really is stopped gets `unavailable` from such a node, and so may retry until the node is current.

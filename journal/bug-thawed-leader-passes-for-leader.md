@@ -21,7 +21,21 @@ The rules about silent nodes stay. They say which leaders are enough, and this o
 The mutants are `admin_believes_a_thawed_leader` and `shard_answers_a_census_unconfirmed`. The older tests keep their expectations.
 
 **Cost.** Shard 0 commits up to once more each second for each node of its datacenter, also when idle. A node that returns waits for one commit more.
-If no leader that counts can commit within about 2.5 s, nodes refuse tenants with `unavailable`. Hosts' leases lapse at about that point too.
+If no leader that counts can commit within about 2.5 s, nodes refuse tenants with `unavailable`. The measurements are below.
 No format or protocol changes. An older node still answers without a commit, until it is upgraded.
 
 On real processes, nodes refused tenants for no longer than before: at a first start, with one node killed or restarted, after pauses of 1 to 6 s of one node or of all, and in a cut, also with a node killed or restarted there.
+
+**Slow disks cost more than this page first said.** A tester of revocations delayed every sync of every node, in three datacenters of one node each. Every shard went on committing.
+
+| A sync takes | Before (`fd780afd`): lookups refused; writes that succeeded | After (`8ac2094a`) |
+|---|---|---|
+| 1.4 s | 0 of 117; 8 of 8 | 12 of 117; 8 of 8 |
+| 2.0 s | 0 of 117; 6 of 6 | 45 of 118; 2 of 4 |
+| 2.8 s | 0 of 117; 2 of 4 | 100 of 118; none, and the host was lost |
+
+With three nodes in one of the datacenters and syncs of 1.3 s, 13 of 405 lookups were refused, against 0 of 406. None was refused with syncs of up to 0.9 s.
+A leader's answer waits for the sync in progress and then for its own. It is good for 5 s from the question, and a node has one question open at a time, so two successive waits must total under 5 s.
+A node that is not current also drops its hosts' frames, so hosts that used to keep their leases now lose them. The fix is kept. Overlapping questions might allow commits of about 4 s, and have not been tried.
+
+**What held.** The same tester ran a build with the race detector under churn. In 11,424 writes, 12 revocations and 15,297 tries by revoked subjects there was no wrong answer.

@@ -63,6 +63,8 @@ type Admin struct {
 
 	listing   *semaphore.Weighted
 	gathering singleflight.Group
+
+	heardSinceExpiry sync.Map // by address: the nodes that have sent all their records since this one was last current
 }
 
 // New returns an Admin, whose Run must be called.

@@ -59,6 +59,7 @@ func (a *Admin) canvass(ctx context.Context) {
 		a.cfg.Sweep() // or the connections that it has kept would be served until the next one
 	}
 	set.ExpireAt(began + currentFor)
+	a.heardSinceExpiry.Clear()
 }
 
 // hearOthers learns what the other nodes know, and reports whether their answers count.
@@ -83,17 +84,20 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 			cancel()
 		}
 	}
-	question := func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: set.BlocksSum()} }
 	var asking sync.WaitGroup
 	for _, node := range append(others, a.cfg.Self) {
 		every := canvassPatience // a node may become current, or be elected, while this one waits
 		if node == a.cfg.Self || returning && node.DC() == here {
 			every = backoff
 		}
+		question := func(seq uint64) wire.Message { return &wire.Canvass{Seq: seq, Sum: a.sumFor(node, returning)} }
 		asking.Go(func() {
 			for again := true; again; again = pause(ctx, every) {
 				if m := ask[*wire.Namespaces](ctx, a, node, 0, question); m != nil {
 					set.Learn(m.Namespaces...)
+					if returning {
+						a.heardSinceExpiry.Store(node, true)
+					}
 					mu.Lock()
 					heard[node] = standing{current: m.Current, leads: !m.LeadsNothing}
 					mu.Unlock()
@@ -107,6 +111,17 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 	}
 	asking.Wait()
 	return heard.reachedLeaders(a.cfg.View(), here)
+}
+
+// sumFor returns the sum to canvass a node with. A node that returns sends a wrong one at first, so as to get every record.
+// If it was away for the whole of a suspension its sum is the same as the others', and it would not hear of the resume.
+// It would then take the suspension for news, if shard 0 has missed the resume too.
+func (a *Admin) sumFor(node wire.Addr, returning bool) uint64 {
+	sum := a.cfg.Namespaces.BlocksSum()
+	if _, heard := a.heardSinceExpiry.Load(node); returning && !heard && node != a.cfg.Self {
+		return sum + 1
+	}
+	return sum
 }
 
 // keepComparing asks a node of each other datacenter for any revocations and suspensions that differ, until ctx ends.

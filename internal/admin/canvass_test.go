@@ -394,3 +394,24 @@ func TestANodeLearnsARevocationThatItsShardZeroHasMissed(t *testing.T) {
 		}
 	})
 }
+
+// The node was away from before a suspension until after its end. Shard 0 knows only of the suspension.
+func TestANodeThatMissedAWholeSuspensionDoesNotTakeItForNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2 := wire.NodeAddr(0, 1)
+		w := newTown(t, false, false, nil, nil)
+		for i, how := range []string{"started", "got its links back"} {
+			suspension := &wire.Namespace{Name: "acme", Version: uint64(2 + 2*i), Suspended: true}
+			w.others[a2].Learn(suspension, &wire.Namespace{Name: "acme", Version: suspension.Version + 1})
+			w.reach(a2, wire.NodeAddr(0, 2))
+			if w.await() == "never" {
+				t.Fatalf("the node has %s, and refuses tenants", how)
+			}
+			if w.Learn(suspension); w.Get("acme").Suspended {
+				t.Errorf("the node has %s, and applies a suspension that has ended", how)
+			}
+			w.reach()
+			time.Sleep(time.Minute)
+		}
+	})
+}

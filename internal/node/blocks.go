@@ -14,6 +14,9 @@ import (
 
 // blocksFile has the records of the namespaces that are suspended or have revoked subjects. A node may serve before shard 0
 // has told it of the namespaces (see admin/canvass.go), so without the file a restart of all could let those callers in for a while.
+//
+// A namespace stays in the file once it blocks nobody, so the file has at most one record for each. Shard 0 may have missed the
+// resume, and a node that had forgotten it would take that shard's older record for news.
 const blocksFile = "blocked.json"
 
 const saveBlocksAgainAfter = time.Second
@@ -55,9 +58,12 @@ func (n *node) keepBlocks(ctx context.Context, dir string) {
 		case <-n.namespaces.Learned():
 		case <-again:
 		}
-		blocks := new(wire.Namespaces)
+		blocks, inFile := new(wire.Namespaces), map[string]bool{}
+		for _, record := range saved.Namespaces {
+			inFile[record.Name] = true
+		}
 		for _, record := range n.namespaces.All() {
-			if namespace.Blocks(record) {
+			if namespace.Blocks(record) || inFile[record.Name] {
 				blocks.Namespaces = append(blocks.Namespaces, record)
 			}
 		}
