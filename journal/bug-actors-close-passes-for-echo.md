@@ -38,3 +38,6 @@ and "a close that comes after the actor's is not confirmed by it". The mutant is
 **Cost.** The WebSocket API has one more subprotocol, which is optional. The fix needs both a new node and a new SDK; with an older one of either, a close is as it was.
 A close that crosses the actor's is reported as unconfirmed even if nothing was skipped. So is a TypeScript client's close with a reason of 123 bytes, and the echo of a reason that starts with a zero byte is reported without that byte.
 An actor's reason loses a leading zero byte if it is 123 bytes long, or comes through an older node.
+
+**Attacked.** A tester closed about 1,400 sockets in every order, from Go, Chromium and three versions of Node.js, and kicked 2,119 more, some while nodes restarted. No close was confirmed falsely, and no mark reached a program.
+The exception is the one above: a promise that had settled before `close()` has the actor's close, and cannot be changed. A zero byte in a reason has not been tried in Firefox or Safari.
