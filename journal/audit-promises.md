@@ -372,6 +372,13 @@ Where promises conflict, a right answer wins. These are reported as given up, an
 |---|---|---|---|
 | R3, and that part of R4 | `one-bad-disk` | A voter stays off after a power cut, or dies as the third node returns. | No call is served, each is refused at once, and the status prints `dc vouch --off`. After that, all that was owed before. |
 | R2, C1, C2 | `two-old-disks`, `rejecting-firewall`, `one-bad-disk` | In a cut, a second node is down for over 3 s, two restart together, or a voter is missing beside a restart. | The same, with `--cut-off` or the heal. |
+| C1, C2, C5, R5 | [`minority-misses-revocation`](bug-minority-misses-revocation.md), [`nodes-make-each-other-current`](bug-nodes-make-each-other-current.md) | A datacenter has two silent nodes and no leader of shard 0, or no leader at all, and too few others count. It refuses all tenants. | No revoked subject is served, and all others are once the nodes are back. The kind of refusal is checked only as any error is. |
+| R5 | `one-bad-disk` | In a cut, the voters that are off, empty or not yet refilled make a majority. A vouch does not end the wait. | Nothing more. |
+| R4 | [`leftover-copy-prevents-hold`](bug-leftover-copy-prevents-hold.md) | Any reported loss, in a datacenter that has ever had more than three nodes. | Its actors are held, and are served after the restore and the release. |
+| R8 | the fixes that hold actors | An actor is held. It needs an operator, though the faults have ended. | All of R8, after the release. |
+| K7 | [`rollback-loses-fence`](bug-rollback-loses-fence.md) | For 23 s after a rejoin, a get-or-create that creates is refused once. | K7 is checked only with no fault. |
+| B3 | [`clocks-order-backups`](bug-clocks-order-backups.md) | After a vouch for old disks, the clocks contradict the order of two states. The restore leaves that actor, and fails. | Nothing: no scenario has wrong clocks. |
+| B4 | [`only-copy-erased`](bug-only-copy-erased.md) | An operator asks for `restore --overwrite`. | B4 is checked for every other restore. |
 | R4, L2 | `read-blocks-restore`, `hold-comes-too-late` | A declaration, or a shard with only empty disks. | Every actor is held, and none starts afresh. After `restore release` each is served within 10 s. |
 | D4, D6 | `restored-actor-unusable` | A kind with no hook for lost state serves older state, untold, once an operator has restored it, or has released the datacenter that had the loss. | Not before that datacenter's release, and with every write that the disks kept. |
 | X9 | `resent-request-told-no` | In a browser, a call's actor is destroyed just before the call arrives. | The call fails as retryable, and takes effect on one actor at most. |

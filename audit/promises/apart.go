@@ -41,6 +41,11 @@ type listener struct {
 }
 
 func (r *run) listen(node, key, token string) (*listener, error) {
+	return r.listenAfter(0, node, key, token)
+}
+
+// listenAfter reads nothing for a while.
+func (r *run) listenAfter(wait T, node, key, token string) (*listener, error) {
 	address := strings.TrimPrefix(r.nodes[node].URL, "http://")
 	conn, err := net.DialTimeout("tcp", address, patience)
 	if err != nil {
@@ -62,6 +67,7 @@ func (r *run) listen(node, key, token string) (*listener, error) {
 	s := &listener{Conn: conn, closed: make(chan bool)}
 	go func() {
 		defer close(s.closed)
+		time.Sleep(wait)
 		s.code, _ = readFrames(in, s.write, func(data []byte) { s.heard += string(data) })
 	}()
 	return s, nil

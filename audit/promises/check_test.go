@@ -167,6 +167,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"T1", "an alarm waited for a call", func(r *Record, a []*Attempt) { write(r, "s").At = 50 * sec }},
 		{"T2", "an early alarm", func(r *Record, a []*Attempt) { write(r, "s").At -= 200 * ms }},
 		{"T3", "an alarm rang twice", func(r *Record, a []*Attempt) { e := write(r, "z"); e.What, e.Name, e.Due = "ring", "bell", 10*sec }},
+		{"T3", "an alarm rang whose setting was not saved", func(r *Record, a []*Attempt) {
+			set := Exec{At: 20 * sec, What: "set", ID: "B", Key: "a/k", Gen: 1, Pid: 1, Name: "bell", Parent: "z", Head: "set"}
+			ring := set
+			ring.At, ring.What, ring.Parent, ring.Head = 21*sec, "ring", "set", "ring"
+			r.Execs = append(r.Execs, &set, &ring)
+		}},
 		{"W1", "a message was skipped", func(r *Record, a []*Attempt) { write(r, "v").Seq = 3 }},
 		{"W2", "a broadcast was skipped", func(r *Record, a []*Attempt) { r.Sockets[0].Got = slices.Delete(r.Sockets[0].Got, 1, 2) }},
 		{"W3", "a socket closed for nothing", func(r *Record, a []*Attempt) { r.Sockets[0].Code = 1012 }},

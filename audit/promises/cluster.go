@@ -241,8 +241,8 @@ func (r *run) stop() {
 	}
 	r.rec.Execs = r.execs()
 	r.readLags()
-	for _, path := range append(glob("/*.execs*"), glob("/*.backup*")...) {
-		os.Remove(path)
+	for _, path := range slices.Concat(glob("/*.execs*"), glob("/*.backup*"), glob("/*.salvaged")) {
+		os.RemoveAll(path)
 	}
 }
 
@@ -292,6 +292,19 @@ func (r *run) cli(args ...string) (string, error) {
 	out, err := exec.CommandContext(ctx, r.berth, append(args, "--dir", r.dir+"/cluster")...).CombinedOutput()
 	said := map[bool][]byte{true: out}[args[0] != "token"]
 	r.locked(func() { f.Name, f.To = fmt.Sprintf("%s: %v %.300q", f.Name, err, said), now() })
+	if err != nil {
+		err = fmt.Errorf("berth %v: %w: %s", args, err, out)
+	}
+	return string(out), err
+}
+
+// cliAt runs a command that takes either a URL or the cluster's folder, at a URL.
+func (r *run) cliAt(ctx context.Context, url string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 90*sec)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, r.berth, append(args, "--url", url)...)
+	cmd.Env = append(os.Environ(), "BERTH_TOKEN="+r.token)
+	out, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("berth %v: %w: %s", args, err, out)
 	}

@@ -379,6 +379,15 @@ func (h *history) walk() {
 		if e.What == "ring" && e.At < e.Due-100*ms {
 			h.failAt("T2", e.At, "an alarm rang early: "+e.String())
 		}
+		if e.What == "ring" && h.swept && len(h.Lost) == 0 { // even a run that was not saved may have acted outside Berth
+			set := e.up
+			for set.up != nil && (set.What != "set" || set.Name != e.Name) {
+				set = set.up
+			}
+			if set.up != nil && h.saved[set] == 0 {
+				h.failAt("T3", e.At, fmt.Sprintf("an alarm rang whose setting was never saved\n      %v\n      %v", set, e))
+			}
+		}
 	}
 	if h.final == nil {
 		return

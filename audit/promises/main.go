@@ -68,7 +68,7 @@ func main() {
 	if *scenario == "browser" {
 		os.Setenv("AUDIT_BROWSER", "1")
 	}
-	if *scenario == "slowhooks" {
+	if *scenario == "slowhooks" || *scenario == "skippedhooks" {
 		os.Setenv("AUDIT_LIMIT_MS", "10000")
 	}
 	if *scenario == "rebuild" || *scenario == "leftover" { // dead nodes' replicas move within seconds
@@ -76,6 +76,15 @@ func main() {
 	}
 	if *scenario == "deposed" { // so that the first node leads, and the second follows it
 		*shards = 1
+	}
+	if *scenario == "thawed" || *scenario == "newest" { // one leader, and a backup that reads one actor after another
+		*shards = 1
+	}
+	if *scenario == "orphans" { // so that a datacenter takes seconds to catch up
+		*shards = 2
+	}
+	if *scenario == "minority" {
+		nodesPerDC, rebuildAfter, *shards = 5, "5m", 8
 	}
 	if *scenario == "refused4" {
 		nodesPerDC, rebuildAfter = 4, "5m"

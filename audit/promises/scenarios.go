@@ -38,6 +38,8 @@ var scenarios = map[string]struct {
 	"leftover":  {unheld, 5 * sec}, // beside a fourth node, which has the copies of former replicas
 	"twolosses": {twoLosses, sec}, "slowhooks": {slowHooks, sec},
 	"movedbackup": {movedBackup, sec}, "destroyhooks": {destroyHooks, sec}, "subjects": {subjects, sec},
+	"thawed": {thawed, sec}, "newest": {newest, sec}, "arrivals": {arrivals, sec}, "orphans": {orphans, 30 * sec}, "breaks": {breaks, sec},
+	"unsavedalarms": {unsavedAlarms, sec}, "skippedhooks": {skippedHooks, sec}, "encodings": {encodings, sec}, "minority": {minority, 6 * sec}, "keys": {keys, sec},
 }
 
 func except(out ...string) []string {

@@ -26,23 +26,24 @@ func promises() (ids []string) {
 
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
-	withBackups = "backup unheld founders movedbackup leftover twolosses"
-	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses"
+	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
+	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses thawed newest arrivals orphans"
 )
 
 // testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
 var testedBy = map[string]string{
 	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
-	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites",
-	"E12": "overload", "E13": "locks fulllocks browser lostfences",
+	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites encodings",
+	"E12": "overload", "E13": "locks fulllocks browser lostfences", "E14": "breaks",
 	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
 	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
 	"L4": "refused3 refused4", "L1": "lose1 lose2 zombie backup refused3 refused4", "L2": "lose1 lose2 zombie backup", "L3": "lose1 lose2 zombie backup",
 	"B1": withBackups + " backups", "B2": withBackups + " backups", "B3": withBackups + " backups", "B4": withBackups, "B5": withBackups, "B6": "backup unheld",
-	"B7": "unheld founders leftover oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup leftover", "B9": "afresh", "B10": "twolosses",
+	"B7": "unheld founders leftover oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup leftover", "B9": "afresh orphans", "B10": "twolosses",
+	"B11": "thawed newest arrivals", "B12": "arrivals",
 	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",
-	"S1": "tenants", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
+	"S1": "tenants keys", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked minority", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
@@ -57,9 +58,17 @@ var givenUp = map[string]string{
 	"D6": "the same fix as D4, in the same case: such an actor no longer answers `state_lost`",
 	"R2": "`two-old-disks` and `rejecting-firewall`, if in a cut the second node is down for over 3 s: the shard waits for the heal or for `dc vouch`",
 	"R3": "`one-bad-disk`, if a voter stays off after a power cut, or dies as the third node returns: the shard waits for it or for `dc vouch --off`",
-	"C1": "`one-bad-disk` and `two-old-disks`, if during the cut a voter is missing beside a restart, or two nodes restart together: the shard waits for the heal or for `dc vouch`",
-	"C2": "the same fixes as C1, in the same cases",
-	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; and for `one-bad-disk`, as R3",
+	"C1": "`one-bad-disk` and `two-old-disks`, if during the cut a voter is missing beside a restart, or two nodes restart together: the shard waits for the heal or for `dc vouch`. " +
+		"And for `minority-misses-revocation`, if two of its nodes are silent and shard 0 has no leader there: after 5 s it refuses all tenants, also on shards that have a majority",
+	"C2": "the same fixes as C1, in the same cases; and for `nodes-make-each-other-current`, if it has had no leader at all for 5 s: it may refuse tenants for 3 s after it elects one",
+	"C5": "`minority-misses-revocation`, if a datacenter of the majority has two silent nodes and no leader of shard 0: it refuses all tenants, unless the other datacenters that count are a majority by themselves",
+	"R5": "`one-bad-disk`, if the voters that are off, empty or not yet refilled make a majority: a vouch does not end the wait in a cut; and for `minority-misses-revocation`, as C1",
+	"R8": "the same fixes as R4 and L2: an actor that is held needs an operator, though the faults have ended",
+	"K7": "`rollback-loses-fence`, for 23 s after a shard has rejoined: a get-or-create that creates is refused once, and takes one more backoff of its client",
+	"B3": "`clocks-order-backups`, if after a vouch for old disks the clocks contradict the order of two states: the restore leaves that actor as it is, names it and fails",
+	"B4": "`only-copy-erased`, if an operator asks for `restore --overwrite`: that replaces the state of the actors that it names, though they have lost nothing or have written since",
+	"R4": "`read-blocks-restore`, if all of a shard's disks are empty: its actors are held until a restore or `restore release`; " +
+		"for `leftover-copy-prevents-hold`, which holds them after any reported loss in a datacenter that has ever had more than three nodes; and for `one-bad-disk`, as R3",
 	"L2": "`hold-comes-too-late`, after every declaration: the actors are held until a restore or `restore release`",
 	"X9": "`resent-request-told-no`, in a browser: a call whose actor is destroyed just before it arrives fails with the retryable `stale_actor`, and does not go on to the key's next actor",
 	"H1": "`inner-call-wrong-receipt`, if two runs of a handler send different bodies: those are two calls, and each takes effect once",
