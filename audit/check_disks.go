@@ -62,7 +62,7 @@ func (c *checker) checkRefusals(e *expectation) {
 		}
 		if o.End < e.Until && o.authoritative() && (o.DC == e.DC || o.Home == e.DC) {
 			c.judge(waitsForVoucher)
-			if o.ok() && o.Home == e.DC && (o.call() || o.Kind == connect) {
+			if o.ok() && o.Home == e.DC && (o.call() || o.Kind == connect) && !c.readBefore(o, e.LeasesEnd) {
 				c.violate(waitsForVoucher, e, o)
 			}
 		}
@@ -79,6 +79,13 @@ func (c *checker) checkRefusals(e *expectation) {
 	if c.timed {
 		c.measured = append(c.measured, fmt.Sprintf("slowest refusal %.2f s (load %s)", slowest.Seconds(), e.Load))
 	}
+}
+
+// readBefore reports whether a call only read, and ran before some moment. A host answers such a call on its lease alone.
+// The answer needs the lease too, so it may come later only by its time on the way. Otherwise a host could let it out at any time in the wait.
+func (c *checker) readBefore(o *op, end moment) bool {
+	run := c.byRun[o.Run]
+	return o.Kind == get && run != nil && run.At < end && (!c.timed || o.End < end+atOnce)
 }
 
 func (c *checker) checkReason(e *expectation) {
@@ -112,6 +119,20 @@ func (c *checker) checkReports() {
 			c.judge(lossIsReported)
 			if !slices.ContainsFunc(s.Problems, func(p problem) bool { return p.DC == f.DC && p.reportsLoss() }) {
 				c.violate(lossIsReported, f, s)
+			}
+		}
+	}
+}
+
+// checkHolds checks that no hook for lost state ran before the release, where every reported loss holds its actors. Its write would shut a backup out.
+func (c *checker) checkHolds() {
+	for _, f := range c.Faults {
+		if !f.MustHold {
+			continue
+		}
+		for _, e := range c.Executions {
+			if e.Method == restore && e.DC == f.DC && e.At > f.Start && (f.Accepted == 0 || e.At < f.Accepted) {
+				c.violate(heldUntilReleased, f, e)
 			}
 		}
 	}

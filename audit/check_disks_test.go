@@ -55,6 +55,15 @@ func (t *tale) accept(kind string) *fault {
 	return f
 }
 
+// holdAndRelease has an actor refused as held after a rollback, and told of it after a release.
+func (t *tale) holdAndRelease() *fault {
+	first, f := t.rollBack()
+	refuse(t.ask(add), held, false)
+	f.MustHold, f.Accepted, f.Released = true, t.now, t.now
+	t.tell(&olderState{Last: first.Run, AsOf: f.Kept})
+	return f
+}
+
 func (t *tale) witnessReturns() {
 	t.Faults = append(t.Faults, &fault{Kind: dataLoss, DC: "east", Start: t.now + time.Second*3/4, End: t.now + time.Second*7/8, LateWitness: true})
 	t.now += time.Second
@@ -79,6 +88,14 @@ func (t *tale) expectRefusal() (*op, *status) {
 	return o, s
 }
 
+// callWhileWaiting has a call answered while the datacenter must refuse. The hosts' leases end so long after it ran.
+func (t *tale) callWhileWaiting(method string, leaseLeft time.Duration) *op {
+	t.expectRefusal()
+	o, e := t.call(method)
+	t.Expectations[0].LeasesEnd = e.At + leaseLeft
+	return o
+}
+
 func (t *tale) finalStatus(problems ...problem) {
 	t.Statuses = append(t.Statuses, &status{Asked: "west", At: t.now, Final: true, Problems: problems})
 }
@@ -100,8 +117,10 @@ var diskDoctorings = []doctoring{
 	}},
 	{"a slow handler's write is lost within the unwitnessed window", "", func(t *tale) { t.loseSlowMessage(2900 * time.Millisecond) }},
 	{"an actor with no hook serves older state that was accepted", "", func(t *tale) { t.accept(bare) }},
+	{"older state is held until its release", "", func(t *tale) { t.holdAndRelease() }},
 	{"it serves in time", "", func(t *tale) { t.expectService(8 * time.Second) }},
 	{"it refuses, and says why", "", func(t *tale) { t.expectRefusal() }},
+	{"a host answers a read on the rest of its lease", "", func(t *tale) { t.callWhileWaiting(get, time.Millisecond) }},
 
 	{"older state is served untold", noLostEdits, func(t *tale) { first, _ := t.rollBack(); t.state = first.Run; t.call(get) }},
 	{"older state is served before it is accepted", noLostEdits, func(t *tale) { t.accept(bare).Accepted = never }},
@@ -110,6 +129,14 @@ var diskDoctorings = []doctoring{
 		other := *f
 		other.DC, f.Accepted = "west", 0
 		t.Faults = append(t.Faults, &other)
+	}},
+	{"older state is held among three nodes", properError, func(t *tale) { f := t.holdAndRelease(); f.MustHold, f.Released = false, 0 }},
+	{"a hold outlasts its release", properError, func(t *tale) { t.holdAndRelease(); t.now += failover; refuse(t.ask(add), held, false) }},
+	{"a held actor is told before its release", heldUntilReleased, func(t *tale) { t.holdAndRelease().Accepted = never }},
+	{"an actor is told that was never held", heldUntilReleased, func(t *tale) {
+		first, f := t.rollBack()
+		f.MustHold = true
+		t.tell(&olderState{Last: first.Run, AsOf: f.Kept})
 	}},
 	{"a release skips the hook", noLostEdits, func(t *tale) { t.accept(hooked) }},
 	{"accepted state lacks what the disks kept", olderIsKept, func(t *tale) { f := t.accept(bare); f.Kept = f.Start }},
@@ -136,6 +163,10 @@ var diskDoctorings = []doctoring{
 	{"it serves late", servesAgain, func(t *tale) { t.expectService(9 * time.Second) }},
 	{"it never serves", servesAgain, func(t *tale) { t.expectService(0); refuse(t.Ops[3], "unavailable", true) }},
 	{"disks vouch for themselves", waitsForVoucher, func(t *tale) { t.expectRefusal(); t.call(get) }},
+	{"a read is answered once every lease has ended", waitsForVoucher, func(t *tale) { t.callWhileWaiting(get, 0) }},
+	{"a read that ran on a lease is let out after its end", waitsForVoucher, func(t *tale) { t.callWhileWaiting(get, time.Millisecond).End += atOnce }},
+	{"a stale read is answered on a lease", noLostEdits, func(t *tale) { t.state = t.Ops[1].Run; t.callWhileWaiting(get, time.Millisecond) }},
+	{"a write is answered on a lease alone", waitsForVoucher, func(t *tale) { t.callWhileWaiting(add, time.Second) }},
 	{"a refusal takes seconds", refusesAtOnce, func(t *tale) { o, _ := t.expectRefusal(); o.End += 9 * time.Second }},
 	{"all is well while nothing serves", saysWhy, func(t *tale) { _, s := t.expectRefusal(); s.Problems = nil }},
 	{"the operator's word is refused", operatorVouches, func(t *tale) { t.Complaints = []complaint{{operatorVouches, "exit status 7"}} }},

@@ -97,7 +97,11 @@ func (s *stage) allDisksGoBack(cut time.Duration) {
 		heal()
 		back = s.now()
 	}
-	s.expectService(rowBadDisks, back, stopped)
+	if len(s.members) > 3 {
+		s.expectHoldOnLoss(back, stopped)
+	} else {
+		s.expectService(rowBadDisks, back, stopped)
+	}
 }
 
 // secondRestart restarts a second node, on any disk, once one has been dead for 10 s. In a cut, one that outstays the lease waits for the heal or for an operator.
@@ -212,7 +216,7 @@ func (s *stage) returnsAsAnotherGoes(verb string) {
 		s.down(verb, goes)
 		s.servesOrWaitsFor(goes, rowReturn, stopped) // the other may have become a voter in time
 	} else {
-		s.down(verb, goes)
+		s.stopCommits(verb, goes)
 		s.wait(gap)
 		s.up(away)
 		s.waitsFor(goes, stopped)
@@ -260,6 +264,8 @@ func (s *stage) badDisks(bad, missing int) {
 	s.wait(s.absence())
 	if back := s.up(victims[:len(victims)-missing]...); missing > 0 {
 		s.waitsFor(s.members[len(s.members)-1], stopped)
+	} else if len(s.members) > 3 {
+		s.expectHoldOnLoss(back, stopped)
 	} else {
 		if empties == len(s.members) {
 			s.expectHold(s.ctx, s.dc, s.dc)

@@ -48,11 +48,16 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | Work really kills hosts | It kills [seven in its first two hours](bug-innocent-quarantine.md), and not three. |
 | A Go actor has typed state | Each call [decodes it once more](bug-read-erases-fields.md), and a write twice more. |
 | The client is in a browser | Most errors say `"maybe"`, and each request [takes one more trip](bug-resent-request-told-no.md). A read [waits for a commit](bug-resent-read-writes-later.md), and a stream [first gets a ticket](bug-resent-stream-starts-twice.md). |
-| A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. Since that limit, more [slow uploads are refused](bug-slow-uploads-look-like-overload.md). |
+| A Node.js client opens a stream, or calls over HTTP | It [takes one more request](bug-remembered-id-fails-call.md), which counts towards rate limits. With `create: false`, away from the home, that needs a majority. |
+| An actor and its client close a socket at once | The client's close [is not confirmed](bug-actors-close-passes-for-echo.md), even if nothing was skipped. |
+| Two backups have one name | The second [waits for the first](bug-older-backup-replaces-newer.md). |
+| A node is overloaded over HTTP | It serves [about 5% fewer calls of 30 KB](bug-slow-uploads-look-like-overload.md). |
+| A client sends many large calls at once | They [take turns](bug-large-calls-crowd-out-work.md), starting from 4 MiB at the client and 1 MiB at a gateway. |
 | An actor with an alarm is being written to | Each alarm, and the calls behind it, [wait for up to two commits](bug-unsaved-alarm-rings.md). |
 | A backup or a move | [One more local commit](bug-thawed-disk-passes-for-newer.md) for each shard of a backup and each page of a move. A backup takes [two more reads and about 10 bytes](bug-clocks-order-backups.md) for each actor. |
 | A restore of several files | It first [reads them once more for each 500,000 actors](bug-backup-ranked-by-start.md), in some 100 MB of memory. |
 | A datacenter has no leader at all | Its nodes [refuse tenants after 5 s](bug-nodes-make-each-other-current.md), unless they reach leaders in a majority of the datacenters. So does one with [two silent nodes and no leader of shard 0](bug-minority-misses-revocation.md), which does not count towards that majority. |
+| Always | Each node's question to shard 0, once a second, [takes a commit](bug-thawed-leader-passes-for-leader.md). Every 2 s each node sends [one small question to each other datacenter](bug-full-datacenter-misses-revocation.md). |
 | A kind has a hook for destroys | Its actors [cannot be destroyed while the namespace is suspended](bug-suspension-skips-destroy-hook.md). If it has no host, a destroy [waits until 3 s after the leader's last pause](bug-paused-leader-misses-restarted-host.md). |
 | A shard has no voter that vouches | The removal of a node [does not finish](bug-spare-removes-a-voter.md) meanwhile. |
 | A proxy serves plain HTTP and drops `Content-Length: 0` | A call through `fetch` that returns nothing [fails with `"maybe"`](bug-cut-headers-pass-for-reply.md). |

@@ -200,7 +200,7 @@ func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
 		if step < 16 {
 			m = largeCallOf(step)
 		}
-		m.TimeoutFrom = int64(c.now - 120*ms) // as over HTTP, from its first byte
+		m.TimeoutFrom = int64(c.now - 120*ms) // as on a client's slow link
 		c.submit(m)
 		c.wait(50 * ms)
 		for _, f := range c.take() {
@@ -218,20 +218,26 @@ func TestSlowUploadsHoldBackNoLargeCalls(t *testing.T) {
 
 // Each call takes 0.2 s to upload, and 0.4 s in its handler. Nothing is behind.
 func TestSlowUploadsAreNotTakenForOverload(t *testing.T) {
-	knownbug.Expect(t, "slow-uploads-look-like-overload")
-	if refused := refusalsOfUploads(t, 200*ms); refused > 0 {
+	if refused := refusalsOfUploads(t, 200*ms, true); refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+func TestSlowUploadsOfFramesAreNotTakenForOverload(t *testing.T) {
+	knownbug.Expect(t, "slow-link-looks-like-overload")
+	if refused := refusalsOfUploads(t, 200*ms, false); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}
 }
 
 func TestQuickUploadsToSlowHandlersAreServed(t *testing.T) {
-	if refused := refusalsOfUploads(t, ms); refused > 0 {
+	if refused := refusalsOfUploads(t, ms, false); refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}
 }
 
 // refusalsOfUploads sends 40 calls of 200 KB in each of 12 seconds.
-func refusalsOfUploads(t *testing.T, upload time.Duration) (refused int) {
+func refusalsOfUploads(t *testing.T, upload time.Duration, overHTTP bool) (refused int) {
 	const calls, every, handler = 480, 25 * ms, 400 * ms
 	c := newCrowd(t)
 	c.wait(time.Second)
@@ -240,6 +246,9 @@ func refusalsOfUploads(t *testing.T, upload time.Duration) (refused int) {
 		if step < calls {
 			m := callOf(step % crowdSize)
 			m.Body, m.TimeoutFrom = make([]byte, 200_000), int64(c.now-upload)
+			if overHTTP {
+				m.DeductUpload(upload, defaultTimeout) // as package httpapi does
+			}
 			c.submit(m)
 		}
 		c.wait(every)

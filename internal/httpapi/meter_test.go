@@ -18,6 +18,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/wire"
 )
@@ -84,6 +85,20 @@ func TestUnfinishedPayloadsShareTheirNamespacesRoom(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABodyThatFindsNoRoomIsRefusedInTime(t *testing.T) {
+	knownbug.Expect(t, "large-calls-crowd-out-work")
+	var waited time.Duration
+	synctest.Test(t, func(*testing.T) {
+		m, began := tenantsMeter(wire.MaxBody), time.Now()
+		m.account().TryReserve(wire.MaxBody)
+		_, _, _ = readPayload(m, strings.NewReader(strings.Repeat("x", 2*limit.Small)), wire.MaxBody) // it finds no room
+		waited = time.Since(began)
+	})
+	if waited >= maxTimeoutMs*time.Millisecond {
+		t.Errorf("it was refused after %v", waited)
+	}
 }
 
 func TestMessagesThatWaitForTheirActorShareThatRoomToo(t *testing.T) {

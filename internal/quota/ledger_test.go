@@ -91,3 +91,28 @@ func TestAReplacementDoesNotInheritTheBytesOfALostDatacenter(t *testing.T) {
 		t.Fatalf("%d bytes are counted once the replacement has state", got)
 	}
 }
+
+// A shard with no keys sends no reports, so what it last said of a loss may stand for ever.
+func TestAnEmptyShardDoesNotHideAReplacementsBytes(t *testing.T) {
+	l := newLedger(0)
+	l.Record(&wire.ShardUsage{Shard: 1, Term: 1, Lost: 1 << 1})
+	l.Resign(1)
+	l.Learn(1, &wire.UsageReport{Shards: []*wire.ShardUsage{counts(0, 1, "small", 2)}})
+	if got := l.Total("small").StateBytes; got != 20 {
+		t.Fatalf("%d of the replacement's 20 bytes are counted", got)
+	}
+}
+
+func TestALossIsUrgentNearAQuota(t *testing.T) {
+	l, other := newLedger(0), newLedger(0)
+	other.Learn(1, &wire.UsageReport{Shards: []*wire.ShardUsage{counts(0, 1, "small", 4)}})
+	l.Record(counts(0, 1, "small", 0))
+	l.Reports(true)
+	l.Record(&wire.ShardUsage{Term: 1, Lost: 1 << 1})
+	for _, m := range l.Reports(false) {
+		other.Learn(0, m)
+	}
+	if got := other.Total("small").StateBytes; got != 0 {
+		t.Fatalf("a neighbour still counts %d bytes of the lost datacenter", got)
+	}
+}
