@@ -364,6 +364,61 @@ That explains this failure. The earlier ones fit the same cause, but had no such
 **At `f184c4ca`,** with later changes to the room for large calls and to the canvass for revocations, [eighteen lines](results/promises-f184c4ca.txt) were run with `SEED=231311`, at a load average of up to 70.
 They include those with tokens, large replies and overload. All passed, with 516,630 requests and 296 faults. The whole plan was not run there.
 
+## Scenarios for the bugs since `7af3364f`
+
+Ten scenarios were added, in 21 lines of the plan, with the items E14, B11 and B12. Every run with no loss of data now also fails T3 if an alarm rang whose setting was never saved.
+Each line was run on `7af3364f`, and all pass at `8e363428`. A cell has the violations of one run.
+
+| Line | Bug | At `7af3364f` |
+|---|---|---|
+| `thawed 0`, `1` | [`thawed-disk-passes-for-newer`](bug-thawed-disk-passes-for-newer.md) | B11 20 each |
+| `newest 0` | [`backup-ranked-by-start`](bug-backup-ranked-by-start.md) | B11 20 |
+| `newest 1` | [`restore-falls-back-on-older-file`](bug-restore-falls-back-on-older-file.md) | B11 20, B3 1 |
+| `arrivals 0` | [`salvage-omits-arrival`](bug-salvage-omits-arrival.md) | B12 42 |
+| `arrivals 1` | [`abandoned-copy-goes-first`](bug-abandoned-copy-goes-first.md) | Not run, since the bug is later. With its mutant, B11 20 and B3 1. |
+| `orphans 0` | [`afresh-misses-late-orphans`](bug-afresh-misses-late-orphans.md) | **Passes**, in three forms. The orphans were told within a second of the release. |
+| `orphans 1` | [`afresh-waits-for-absent-datacenter`](bug-afresh-waits-for-absent-datacenter.md) | B9 1, before the scenario's keys and number of shards were changed |
+| `breaks` | [`cut-message-passes-for-whole`](bug-cut-message-passes-for-whole.md), [`half-closed-stream-succeeds`](bug-half-closed-stream-succeeds.md), [`unanswered-restore-told-no`](bug-unanswered-restore-told-no.md), [`clean-close-hides-gap`](bug-clean-close-hides-gap.md) | E14 50, E2 4, W2 4 |
+| `breaks` | [`broken-tunnel-damages-call`](bug-broken-tunnel-damages-call.md) | **Not shown** in 1,059 breaks. It was found about once in 3,000. |
+| `minority 0`, `1`, `3` | [`minority-misses-revocation`](bug-minority-misses-revocation.md) | S5 469, 481 and 2,384 |
+| `minority 2` | [`nodes-make-each-other-current`](bug-nodes-make-each-other-current.md) | **Passes.** Its nodes restart, where that bug's were new. |
+| `unsavedalarms` | [`unsaved-alarm-rings`](bug-unsaved-alarm-rings.md) | T3 24, in each SDK |
+| `skippedhooks 0`, `1`, `2` | [`suspension-skips-destroy-hook`](bug-suspension-skips-destroy-hook.md), [`paused-leader-misses-restarted-host`](bug-paused-leader-misses-restarted-host.md), [`many-pauses-skip-destroy-hook`](bug-many-pauses-skip-destroy-hook.md) | H2 12 each |
+| `encodings` | [`moved-pointer-is-lost`](bug-moved-pointer-is-lost.md), [`key-cycle-ends-host`](bug-key-cycle-ends-host.md), [`array-subclass-is-saved`](bug-array-subclass-is-saved.md) | D1 5, R9 19 and more in Go; D12 15 in TypeScript |
+| `keys` | [`withdrawn-key-comes-back`](bug-withdrawn-key-comes-back.md), [`token-signed-by-withdrawn-key`](bug-token-signed-by-withdrawn-key.md), [`claim-case-saves-twice`](bug-claim-case-saves-twice.md) | S1 39 |
+
+**These still have no scenario:** `clocks-order-backups`, which needs wrong clocks; `cut-headers-pass-for-reply` and `console-takes-cut-answer`, which need a real browser;
+`slow-token-looks-refused`, `old-refusal-fails-calls`, `sweep-takes-whole-second`, `added-node-goes-unlisted`, `spare-removes-a-voter` and `slow-uploads-look-like-overload`; and the bugs whose pages are later than `fd780afd`.
+
+The list of [what was given up](#what-the-fixes-gave-up) lacked cases that the documents have. K7, C5, R5, R8, B3 and B4 are no longer reported as held, and C1, C2 and R4 name more cases. No check was loosened.
+
+## At `8e363428`: the whole plan
+
+Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=236832`, four clusters at once and then five. It took 40 minutes.
+138 of the 152 runs passed, with 3,902,514 requests, 2,880,791 runs of handlers and 2,777 faults. There are [each run, with its seed](results/promises-8e363428.txt), and [the verdict for each promise](results/promises-8e363428-verdicts.txt).
+Other work shared the 32 cores: each run met a load average of 44 to 358, and 142 on average. The hypervisor took 1% of the time. The runs found one new bug, which is a wait.
+
+| Verdict | Promises |
+|---|---|
+| Held, 70 | K2, K3, K5, K6, K9, A2, A4, X1, X2, D1 to D3, D5, D7 to D9, D11, D12, E1, E2, E4 to E14, C3, C4, R6, R9, R10, L1, L3, L4, B1, B2, B5 to B12, T1 to T4, W1 to W4, W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 11 | K1, K4, K8, A1, A3, X3 to X8 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 14 | K7, X9, D6, C5, R2 to R5, R8, L2, B3, B4, H1, H4 |
+| Failed, 11 | The next table has them. D4, C1 and C2 are also given up in part. |
+
+| Failed | In | By |
+|---|---|---|
+| W5 | `losses 1` | **New:** [`moves-put-off-close-hook`](bug-moves-put-off-close-hook.md), for six sockets of one actor. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). Each of the 279 losses is of the cut-off datacenter, and begins with a write that was acknowledged between the copy of its disks and the death of all its processes. |
+| H5 | `mayhem` and `hostkills`, each in both SDKs | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for twelve actors. In `mayhem` both hosts were only paused. In `hostkills` with TypeScript, two of the nine had logged no run on the last host, which was probably dead before their trials reached it. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 18 reads were refused, all because the hook for waking had no room. |
+| E3 | `afresh 1`, `storms` and `hostkills`, all with TypeScript | Starved bridges of the audit: one call in each took 11.6 or 11.7 s. The client had them for 11.4, 9.7 and 10.7 s. The two that passed 10 s did so in a bridge's lags, in which its thread waited for a core over four times as long as it ran. |
+| C1, C2; C6, R1; R7 | `cut`; `faults 2`; `blinks` with TypeScript | 30 probes were refused as `overloaded`, unexecuted. Probably the machine: see below. |
+
+**The refusals came while the machine was starved.** `cut` and `faults 2` ran side by side at a load average of up to 358. In both, lookups that need only the node's own copy slowed in the same seconds, from about 2 ms to as much as 2.6 s.
+The one refusal in `blinks` came as those took up to 1.4 s, at about 180. For diagnosis the three seeds were run once more, at a load average of 74, and passed. That clears none of the failures, and they are counted above.
+
+**"Held" means in these runs.** The fixes that came after `8e363428` were not in them.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
