@@ -4,36 +4,38 @@ Each bug's page gives its own cost. This page has the measurements of all of the
 
 ## At a quarter of the peak
 
-`5f53012a` and `f194caa9` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
+`5f53012a` and `6407f9b5` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
 A difference counts only if the median after lies outside the range before.
 
 | Median (range) | Before | After | Outside the range before |
 |---|---|---|---|
-| The worst p99 over the floor, ms | 24.1 (18.5 to 27.7) | 16.3 (16.1 to 17.5) | yes, lower |
-| p99 of a call to an awake actor, ms | 11.9 (11.6 to 12.6) | 12.3 (12.3 to 13.0) | no |
-| p99 of a call that wakes, ms | 12.3 (11.9 to 13.0) | 12.8 (12.7 to 13.5) | no |
-| CPU an operation, µs | 176.3 (165.9 to 176.5) | 177.0 (176.0 to 185.0) | yes, by 0.5 µs |
-| Largest node, MiB | 1,153 (1,149 to 1,175) | 1,196 (1,183 to 1,211) | yes |
-| Space amplification | 1.99 (1.98 to 2.01) | 2.40 (2.32 to 2.40) | yes |
-| Steal, s | 179 (140 to 248) | 24 (14 to 333) | yes, lower |
+| The worst p99 over the floor, ms | 14.5 (14.4 to 17.1) | 18.0 (15.5 to 31.4) | yes, but the ranges overlap |
+| p99 of a call to an awake actor, ms | 9.8 (9.7 to 11.1) | 12.9 (12.3 to 18.0) | yes |
+| p99 of a call that wakes, ms | 10.1 (10.1 to 11.4) | 13.4 (12.8 to 18.5) | yes |
+| CPU an operation, µs | 163.3 (160.6 to 172.0) | 181.0 (180.2 to 186.8) | yes, by 11% over the median |
+| Largest node, MiB | 1,172 (1,170 to 1,191) | 1,198 (1,183 to 1,231) | yes, but the ranges overlap |
+| Space amplification | 1.99 (1.99 to 2.01) | 2.37 (2.36 to 2.38) | yes |
+| Steal, s | 35 (3 to 174) | 64 (44 to 151) | no |
 
-Steal, the time that the cores waited for physical ones, was uneven. So we do not credit the fixes with the lower worst p99: the same older build had 15.6 to 17.9 ms in the comparison below. Steal may also hide the slower calls that were found there.
-The fixes that came after `f194caa9` have not been timed.
+**One run of `6407f9b5` missed the target of 25 ms**, with 31.4. It had 151 s of steal, the time that the cores waited for physical ones. We do not know that steal was the cause: the older build had 17.1 ms under 174 s here, though 27.7 under 179 s in an earlier comparison.
+The older build took 166 to 177 µs in the earlier comparisons, so part of the 11% may be noise.
+We did not profile these runs, so we do not know which fixes cause the differences. A likely part is [the record and the packet that each Save now takes](bug-spliced-state.md).
+The fixes that came after `6407f9b5` have not been timed.
 
-## An earlier comparison
+## Earlier comparisons
 
-`5f53012a` and `e7a22c8d` were compared in the same way. Their runs are the first six of [fixes.jsonl](../docs/results/fixes.jsonl).
+`e7a22c8d` and then `f194caa9` were compared with `5f53012a` in the same way. Their runs are the first twelve of [fixes.jsonl](../docs/results/fixes.jsonl). Bold marks a median outside the range before.
 
-| Median | Before | After | Outside the spread of the runs before |
-|---|---|---|---|
-| The worst p99 over the floor, ms | 16.4 | 16.0 | no |
-| p99 of a call to an awake actor, ms | 10.5 | 12.2 | yes |
-| CPU an operation, µs | 172 | 177 | no |
-| Largest node, MiB | 1,165 | 1,216 | yes |
-| Space amplification | 1.99 | 2.38 | yes |
+| Median | Before | `e7a22c8d` | Before | `f194caa9` |
+|---|---|---|---|---|
+| The worst p99 over the floor, ms | 16.4 | 16.0 | 24.1 | **16.3** |
+| p99 of a call to an awake actor, ms | 10.5 | **12.2** | 11.9 | 12.3 |
+| CPU an operation, µs | 172 | 177 | 176.3 | **177.0** |
+| Largest node, MiB | 1,165 | **1,216** | 1,153 | **1,196** |
+| Space amplification | 1.99 | **2.38** | 1.99 | **2.40** |
+| Steal, s | 73 | **40** | 179 | **24** |
 
-We did not profile these runs, so we do not know which fixes cause the three differences. A likely part is [the record and the packet that each Save now takes](bug-spliced-state.md).
-The medians of `f194caa9` are all within the range of the runs of `e7a22c8d`, though the two did not run side by side.
+Steal was uneven, so we do not credit `f194caa9` with its lower worst p99.
 
 ## What that workload does not show
 
