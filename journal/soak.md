@@ -1,6 +1,6 @@
 # The soak
 
-`make soak` has not yet run as one command, since its simulators alone need about 35 core-hours. Its parts have, as far as this page says.
+`make soak` has not yet passed as one command. [Its one run](#as-one-command) had failures, and was stopped before its end. Its parts have run as far as this page says.
 
 The tests of real processes came first. This is their first run since the fixes that followed 5f53012a. Berth's code was that of 1471becb. Each test ran once, without the race detector, in a process of its own and two to four clusters at a time.
 The machine had 32 cores and other work: the load average was 40 to 150, and at most 20% of the CPU was stolen during any test, mostly none.
@@ -83,6 +83,23 @@ At 97de0bd7, `TestMixedFeatures` passed 8,000 fresh seeds and `TestRealStore` 20
 
 At 3438b294 and shortly before it, 33,475 fresh seeds passed: 15,000 with alarms and wrong clocks, 11,375 with restores, and 7,100 with mixed features.
 An earlier sweep had one failure, which was [the simulator's own](bug-simulator-repeats-refused-change.md).
+
+## As one command
+
+It ran for 100 minutes on the code of `fd780afd`, beside other work, at a load average of 45 to 480. The whole machine was also suspended several times, once for four minutes.
+The simulators now run at the lowest priority, so that they do not starve the real processes.
+
+| Part | Result |
+|---|---|
+| `store`, `consensus`, `shard`, `check` | Each ran whole, and passed. |
+| `sim` | Stopped by hand after three families of seeds: 100,000, 33,333 and 16,666. One seed failed, through [a wrong check](bug-simulator-counts-on-a-shard-that-must-stop.md). |
+| `TestScenarios` | 19 of 36 passed. Two failed and were wrong: the next sections have them. Fifteen had no verdict because the clock jumped, and passed later with the same seeds. |
+| `TestWorkloadsWithFaults` | All four workloads passed. |
+| `TestAnHoursCut` | **Failed P5,** with 24,770 forbidden failures. The long suspension fell just before the cut, and the generator itself sent almost nothing for 25 s. From 95 s on, requests failed at the cut's steady rate. The other promises held. It was not run again. |
+| The other 54 long tests of `e2e` | They ran apart, at `dfc58de8`, at a load average of up to 140, and 52 passed. |
+
+One of the two that failed is `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom`. In the other, `TestAnOldNodeCostsTheReplacementNothing`, a node lost a link once, in a run that made an eighth of the usual writes.
+Its logs were not kept. Five more runs, made to get such a log, all passed. The load is the likely cause, but that is not proven.
 
 ## A scenario that forbade a read under a lease
 
