@@ -9,7 +9,7 @@ A canvass compares only those too, so the restarted node got no records from it,
 **Fix.** Both parts only give a node newer records, and a node never goes back to an older one, so neither can hide a later revocation or suspension.
 
 - A namespace stays in `blocked.json` once it blocks nobody (`node/blocks.go: keepBlocks`). That covers a restart of every node that knew.
-- A node that is not current asks each other node for all its records, until that node has answered once (`admin/canvass.go: sumFor`). That covers one that was away for the whole suspension, or has an empty disk.
+- A node that is not current asks each node of its own datacenter for all its records, until that node has answered once (`admin/canvass.go: sumFor`). That covers one that was away for the whole suspension, or has an empty disk.
 
 The tester's case then gave no 403 in four restarts, one of them in a cut.
 
@@ -18,6 +18,10 @@ The tester's case then gave no 403 in four restarts, one of them in a cut.
 **Tests.** `TestARestartDoesNotBringBackABlockThatHasEnded` and `TestOnlyOneRecordIsSavedOfEachNamespaceThatHasBlocked` in `internal/node`, and `TestANodeThatMissedAWholeSuspensionDoesNotTakeItForNews` in `internal/admin`.
 The mutants are `node_forgets_a_resume` and `admin_misses_a_whole_suspension`.
 
+**Attacked.** At first the node asked other datacenters too. With 11 MB of records and links of 12 MB/s, a tester then had two nodes refuse every call for all of the 23 s that were watched after a heal, while 517 MB were sent.
+The answers came after the canvass had ended, and the next asked again. Only neighbours are asked now: `TestANodeThatReturnsDoesNotAskOtherDatacentersForAllTheirRecords` failed before.
+So if no neighbour knows of the resume either, a node can still apply the old suspension until it next compares with another datacenter, which it does every 2 s.
+
 **Cost.** The file has one record for each namespace that has ever blocked anybody, so at most 4,096, and is written again when one of them changes.
-A node that returns gets every record from each node in reach, as it already did if it had missed a revocation. That is 12 MiB from each at the limits, and has not been measured with large records.
+A node that returns gets every record from each of its neighbours. That is 12 MiB from each at the limits.
 No format or protocol changes.

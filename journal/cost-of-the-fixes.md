@@ -60,7 +60,7 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | A restore of several files | It first [reads them once more for each 500,000 actors](bug-backup-ranked-by-start.md), in some 100 MB of memory. |
 | A datacenter has no leader at all | Its nodes [refuse tenants after 5 s](bug-nodes-make-each-other-current.md), unless they reach leaders in a majority of the datacenters. So does one with [two silent nodes and no leader of shard 0](bug-minority-misses-revocation.md), which does not count towards that majority. |
 | Every disk in reach takes over about 1.3 s to sync | Nodes [refuse tenants](bug-thawed-leader-passes-for-leader.md) with `unavailable`: 10% of lookups at 1.4 s, 38% at 2 s, and 85% at 2.8 s, when the host was lost too. Before, they refused none. |
-| A node starts, or has been out of touch | Each node in reach [sends it every namespace's record](bug-restart-revives-suspension.md). |
+| A node starts, or has been out of touch | Each of its neighbours [sends it every namespace's record](bug-restart-revives-suspension.md). |
 | Always | Each node's question to shard 0, once a second, [takes a commit](bug-thawed-leader-passes-for-leader.md). Every 2 s each node sends [one small question to each other datacenter](bug-full-datacenter-misses-revocation.md). |
 | A kind has a hook for destroys | Its actors [cannot be destroyed while the namespace is suspended](bug-suspension-skips-destroy-hook.md). If it has no host, a destroy [waits until 3 s after the leader's last pause](bug-paused-leader-misses-restarted-host.md). |
 | A shard has no voter that vouches | The removal of a node [does not finish](bug-spare-removes-a-voter.md) meanwhile. |

@@ -113,12 +113,13 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 	return heard.reachedLeaders(a.cfg.View(), here)
 }
 
-// sumFor returns the sum to canvass a node with. A node that returns sends a wrong one at first, so as to get every record.
+// sumFor returns the sum to canvass a node with. A node that returns sends its neighbours a wrong one at first, to get every record.
 // If it was away for the whole of a suspension its sum is the same as the others', and it would not hear of the resume.
 // It would then take the suspension for news, if shard 0 has missed the resume too.
+// Other datacenters are not asked so: over a slow link, their answers would come too late and be asked for without end.
 func (a *Admin) sumFor(node wire.Addr, returning bool) uint64 {
 	sum := a.cfg.Namespaces.BlocksSum()
-	if _, heard := a.heardSinceExpiry.Load(node); returning && !heard && node != a.cfg.Self {
+	if _, heard := a.heardSinceExpiry.Load(node); returning && !heard && node != a.cfg.Self && node.DC() == a.cfg.Self.DC() {
 		return sum + 1
 	}
 	return sum

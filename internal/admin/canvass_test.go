@@ -415,3 +415,18 @@ func TestANodeThatMissedAWholeSuspensionDoesNotTakeItForNews(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatReturnsDoesNotAskOtherDatacentersForAllTheirRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a2, b1 := wire.NodeAddr(0, 1), wire.NodeAddr(1, 0)
+		w := newTown(t, false, false, nil, nil)
+		w.others[b1].Learn(&wire.Namespace{Name: "blocks-nobody", Version: 1})
+		w.reach(a2, wire.NodeAddr(0, 2), b1)
+		if w.await() == "never" {
+			t.Fatal("the node refuses tenants")
+		}
+		if w.Get("blocks-nobody") != nil {
+			t.Error("another datacenter has sent all its records")
+		}
+	})
+}
