@@ -147,3 +147,17 @@ Both now demand the hold (`audit/stage.go: expectHoldOnLoss`). Their faults, dra
 The checker accepts `held_for_restore` for older state only until that release has had the usual 5 s to spread. Five doctored records cover this.
 The seed passes, with 7.2 s. Against the Berth without the hold, it breaks `held-until-released` 211 times. `bad-disks-of-5` passed five seeds: two with no loss, two with a loss in four shards, and one with a loss in all.
 The other three scenarios with four or five nodes allow no loss, so they allow no hold, and are unchanged.
+
+## A test that demands more free space than a node works for
+
+The long form of `TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom` failed once, at a load average near 100. After the destroys each disk must fall below half within 90 s. They went from about 1,083, 1,088 and 1,101 MiB to 554, 462 and 345.
+
+A node frees what it can only [under twice the reserve](../docs/operations/full-disk.md) (`store/reclaim.go`). On 1,536 MiB that ends when its files take (1,536 - 768) × 8/9 = 683 MiB, and the test demands about 540.
+A pass of compaction that has begun runs on, which usually frees enough. Deletes that it missed wait for later writes, or for the next shortage. Nothing is refused meanwhile: at 554 MiB, actors may grow by over 500.
+
+A second run logged the sizes each second. The state's files stopped shrinking after 16 s, at 268, 490 and 311 MiB, of which about 130 were live, and had not changed 133 s later. So reclaiming had ended, and was not merely slow. That run passed, and writes resumed.
+Against a Berth that always counts these disks as short, those files fell to under 170 MiB on every node within 15 s. The run that failed logged no such series, but its sizes fit the same cause.
+
+The short form, which CI runs, cannot fail in this way. Its 512 MiB are less than twice the least reserve, so its nodes never stop freeing space. In one run its disks fell from 135, 119 and 120 MiB to 33 each, about 2 s after the destroys.
+
+Neither Berth nor the test was changed, so the long form can fail like this again.
