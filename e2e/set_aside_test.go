@@ -23,8 +23,14 @@ func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
 	w.host(usEast, tallies)
 	call := func(key, method string) (s storeTally) {
 		once := unique() // or the repeat of a call that was cut off would count again
+		var a answer
+		defer func() {
+			if a.Status != http.StatusOK {
+				t.Logf("the last answer to %s was %d %s", method, a.Status, a.Body)
+			}
+		}()
 		w.until(key+" answers", func() bool {
-			a := fetch("POST", old.URL+"/v1/namespaces/default/actors/tally/"+key+"/call/"+method, "", "Idempotency-Key", once)
+			a = fetch("POST", old.URL+"/v1/namespaces/default/actors/tally/"+key+"/call/"+method, "", "Idempotency-Key", once)
 			return a.Status == http.StatusOK && json.Unmarshal([]byte(a.Body), &s) == nil
 		})
 		return s
