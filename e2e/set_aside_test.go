@@ -43,7 +43,7 @@ func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
 	}
 	addToAll()
 	w.ready(nodes...)
-	w.each(w.Snapshot, old)
+	w.snapshotAsVoter(old)
 	w.each(w.Kill, behind)
 	addToAll()
 	addToAll()
