@@ -158,7 +158,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
-- [console-create-gives-up](bug-console-create-gives-up.md): The console gave up on a create that was refused for a moment
 - [console-takes-cut-answer](bug-console-takes-cut-answer.md): The console took a cut answer for a success, or for a refusal with no effect
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room

@@ -150,16 +150,6 @@ test("a listing is paged, and state is only text", async (t) => {
   await fact(page, "Home", "eu-west");
 });
 
-test("a create that is refused for a moment is sent again", async (t) => {
-  const page = await open(browser, t, `${address}/#/actors`);
-  const json = { code: "unavailable", detail: "not yet", retryable: true, executed: "no" };
-  const refuse = (route) => route.fulfill({ status: 503, contentType: "application/problem+json", json });
-  await page.route("**/actors/counter/refused-once", refuse, { times: 1 });
-  await page.getByLabel("Key prefix").fill("refused-once");
-  await click(page, "Create an actor with this key");
-  await see(page, ".actor h2", "refused-once");
-});
-
 test("it goes on when the node that it asks is killed, and when its datacenter is cut", async (t) => {
   const page = await open(browser, t, address);
   await healthy(page);

@@ -8,8 +8,6 @@ import { action, bind, choice, empty, explain, icon, skeleton } from "./parts.js
 
 const PAGE = 50;
 const TYPING_MS = 150;
-const CREATE_MS = 20_000; // longer than a node takes over one attempt
-const RETRY_MS = 500;
 const EXAMPLE = "default/counter";
 
 /** A kind is "namespace/name", or "namespace/" for every name. */
@@ -137,17 +135,7 @@ function step(event) {
 async function create() {
   const [namespace, name] = query.kind.split("/");
   const actor = { namespace, name, key: query.prefix };
-  const deadline = performance.now() + CREATE_MS;
-  for (;;) {
-    try {
-      await ask(`/v1${actorPath(actor)}`, { method: "PUT" });
-      break;
-    } catch (failure) {
-      // A node that has stalled refuses requests for a moment afterwards.
-      if (!failure.retryable || performance.now() > deadline) throw failure;
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-    }
-  }
+  await ask(`/v1${actorPath(actor)}`, { method: "PUT" });
   location.hash = actorLink(actor);
   await search();
 }
