@@ -304,6 +304,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [slow-wake-skips-destroy-hook](bug-slow-wake-skips-destroy-hook.md): A destroy skipped its hook if the hook for waking took over 2 s
 - [small-body-freezes-host](bug-small-body-freezes-host.md): A body of 20 bytes froze TypeScript hosts
 - [small-security-gaps](bug-small-security-gaps.md): Small gaps in access control
+- [snapshot-suspends-a-voter](bug-snapshot-suspends-a-voter.md): Three tests took a node away while another might not be voting
 - [socket-closes-too-soon](bug-socket-closes-too-soon.md): A socket closed cleanly before its actor had the messages
 - [socket-drops-silently](bug-socket-drops-silently.md): Sockets lost a message and did not say so
 - [spare-removes-a-voter](bug-spare-removes-a-voter.md): A cut-off node with no replica could mark a voter as removed

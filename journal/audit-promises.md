@@ -419,6 +419,11 @@ The one refusal in `blinks` came as those took up to 1.4 s, at about 180. For di
 
 **"Held" means in these runs.** The fixes that came after `8e363428` were not in them.
 
+## At `a870e672`: thirteen lines
+
+These ran on the later fixes, with `SEED=240708`. Ten [runs](results/promises-a870e672.txt) passed: `minority` 0 to 3, `revoked`, `keys`, `breaks`, `browser 0`, `locks` with TypeScript, and `backup 0`.
+The machine was then overloaded by mistake, to a load average of 736. `backup 4`, `lose1` and `repeats` failed during that, and the rest of the selection was stopped. Their results name the broken promises; they were not looked into.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
