@@ -422,7 +422,7 @@ The one refusal in `blinks` came as those took up to 1.4 s, at about 180. For di
 ## At `a870e672`: thirteen lines
 
 These ran on the later fixes, with `SEED=240708`. Ten [runs](results/promises-a870e672.txt) passed: `minority` 0 to 3, `revoked`, `keys`, `breaks`, `browser 0`, `locks` with TypeScript, and `backup 0`.
-The machine was then overloaded by mistake, to a load average of 736. `backup 4`, `lose1` and `repeats` failed during that, and the rest of the selection was stopped. Their results name the broken promises; they were not looked into.
+The machine was then overloaded by mistake, to a load average of 736. `backup 4`, `lose1` and `repeats` failed during that, and the rest of the selection was stopped. Their results name the broken promises. For diagnosis those three seeds [ran once more](results/promises-285cb50a.txt) at `285cb50a`, at a load average of 32, with `cut` and `tenants`. All five passed.
 
 ## What the fixes gave up
 
