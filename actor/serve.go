@@ -54,7 +54,7 @@ type Config struct {
 	// GOMEMLIMIT and GOGC still take precedence. Without it the host changes no setting, and only starts a collection near the budget.
 	// It is off by default because those settings apply to the whole program, and it spends memory. Turn it on if the process is only a host.
 	// In one noisy run the collector fell from 11.1% of a host's profile to no sample, and the largest host grew from 88 to 386 MiB
-	// (journal/memory-budget.md). The huge pages that it asks for saved 12 to 15% of user time (journal/heavy-writes.md).
+	// (journal/memory-budget.md).
 	TuneCollector bool
 	// Ready, if set, is called once every shard can place actors here. A rolling deploy should wait for that. It must not block.
 	Ready func()

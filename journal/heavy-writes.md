@@ -63,7 +63,7 @@ With writes of 4, 32 and 128 KiB, a buffered write and `fdatasync` took 530 to 6
 
 [Batching](batching.md) had found no gain from them, in noisy runs. This time one node and one host in each datacenter had them, beside others that did not, in the same run.
 They used 12 to 15% less user time, in all five datacenters. Under a hypervisor each TLB miss walks two page tables, and the profile is mostly cache misses.
-So a process that manages its own memory asks for huge pages while it uses less than half of its budget.
+So a process that manages its own memory asked for huge pages while it used less than half of its budget. That was later [taken out](bug-huge-pages-stall-nodes.md), since it could stall a node.
 
 ## The result on one machine
 

@@ -1,21 +1,36 @@
 package memory
 
-import "testing"
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"unsafe"
+)
 
-func TestTheHeapIsTheWritableRegionAroundAnAddress(t *testing.T) {
-	const maps = `1000-2000 rw-p 00000000 00:00 0
-2000-4000 ---p 00000000 00:00 0
-4000-5000 rw-p 00000000 00:00 0 [anon: Go: heap]
-5000-7000 rw-p 00000000 00:00 0 [anon: Go: heap]
-7000-9000 ---p 00000000 00:00 0
-9000-a000 rw-p 00000000 00:00 0
-`
-	for address, want := range map[uintptr][2]uintptr{
-		0x4800: {0x4000, 0x7000}, 0x6000: {0x4000, 0x7000}, 0x9000: {0x9000, 0xa000}, 0x3000: {}, 0xb000: {},
-	} {
-		start, end := regionAround(maps, address)
-		if got := [2]uintptr{start, end}; got != want {
-			t.Errorf("around %x: got %x, want %x", address, got, want)
+// Under a hypervisor the kernel took up to 15 s to supply huge pages, and a node could not stop meanwhile.
+func TestTheMonitorAsksForNoHugePages(t *testing.T) {
+	object := make([]byte, 16<<20) // too large for a stack
+	defer runtime.KeepAlive(object)
+	address := uintptr(unsafe.Pointer(&object[0]))
+	Watch(Config{Budget: 1 << 40, TuneCollector: true}).Release() // which waits for its first step
+
+	smaps, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Skip(err)
+	}
+	var from, to uintptr
+	for line := range strings.Lines(string(smaps)) {
+		fields := strings.Fields(line)
+		switch {
+		case !strings.HasSuffix(fields[0], ":"):
+			if _, err := fmt.Sscanf(fields[0], "%x-%x", &from, &to); err != nil {
+				t.Fatal(line, err)
+			}
+		case fields[0] == "VmFlags:" && from <= address && address < to && slices.Contains(fields, "hg"):
+			t.Fatalf("the heap at %x asks for huge pages", from)
 		}
 	}
 }

@@ -59,7 +59,7 @@ type Config struct {
 	// OffHeap is how much is expected to be allocated outside Go's heap. If more is measured, the heap gets less.
 	OffHeap int64
 	// TuneCollector lets the Monitor set the collector's soft limit and its pace, but for what GOMEMLIMIT and GOGC have set.
-	// It then also asks for huge pages while memory is ample. Without it no setting is changed, and the Monitor starts a collection itself when the heap nears its limit.
+	// Without it no setting is changed, and the Monitor starts a collection itself when the heap nears its limit.
 	// It is off by default because it changes the whole process. Turn it on where Berth owns that, as in a node.
 	// The collector's share of a node's profile fell from 3.9 to 2.6%, and the node grew from 257 to 851 MiB (journal/memory-budget.md).
 	TuneCollector bool
@@ -107,7 +107,6 @@ type Monitor struct {
 	setsLimit, setsPace bool
 	limit, percent      int64 // as last set
 	refreshAt           time.Time
-	hugePages           hugePages
 }
 
 var monitors = struct {
@@ -178,9 +177,6 @@ func (m *Monitor) step() time.Duration {
 	r, heap := m.measure()
 	garbage := garbageAllowed(r.Live, r.Limit)
 	m.tune(r.Limit, garbage, heap)
-	if m.cfg.TuneCollector {
-		m.hugePages.step(r.Resident < int64(m.cfg.Budget)/2)
-	}
 
 	overdue := !m.setsPace && heap.objects-heap.live > roomForGarbage(r.Live, r.Limit)
 	if overdue || r.Pressure >= Tight && time.Now().After(m.refreshAt) {

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package memory
-
-// hugePages does nothing outside Linux.
-type hugePages struct{}
-
-func (*hugePages) step(bool) {}
