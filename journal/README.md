@@ -310,6 +310,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [spare-removes-a-voter](bug-spare-removes-a-voter.md): A cut-off node with no replica could mark a voter as removed
 - [spliced-state](bug-spliced-state.md): A host's next Save landed on state that lacked its last
 - [stale-binding-never-corrected](bug-stale-binding-never-corrected.md): A missed decision stayed missing while its maker was down
+- [stale-node-skips-destroy-hook](bug-stale-node-skips-destroy-hook.md): A destroy skipped its hook while its leader's node kept the hosts out
 - [stalled-body-is-final](bug-stalled-body-is-final.md): A request whose body stalled was refused for good
 - [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority

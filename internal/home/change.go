@@ -187,7 +187,7 @@ func (h *Home) hookAwaitsResume(c Change) bool {
 	return h.owesHook(c.Binding, last)
 }
 
-// suspension reports whether a key's namespace is suspended, and until when its hosts may be on their way back from that.
+// suspension reports whether a key's namespace is suspended, and until when its hosts may be on their way back from being kept out.
 func (h *Home) suspension(key string) (suspended bool, hostsBackBy time.Duration) {
 	if h.t.Suspension == nil {
 		return false, 0
@@ -306,7 +306,7 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	able := h.byKind[kind].from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
 	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
-	// An operator's suspension disconnects hosts that are alive.
+	// An operator's suspension disconnects hosts that are alive, and a node that may have missed a revocation drops their heartbeats.
 	// No host can come back to a leader that is paused, so a pause begins the wait again.
 	suspended, hostsBackBy := h.suspension(key)
 	heardAllBy := h.t.ResumedAt() + clock.Outlast(sessionLength)

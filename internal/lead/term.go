@@ -95,7 +95,8 @@ type Config struct {
 	// Elsewhere returns a namespace's quotas, and what all other shards have reported that it uses. If it is nil, usage is
 	// counted and no quota is enforced.
 	Elsewhere func(namespace string) wire.Standing
-	// Suspension is optional. It reports whether an operator has suspended a namespace, and when that last resumed, or 0.
+	// Suspension is optional. It reports whether an operator has suspended a namespace, and when the node last let its hosts back in, or 0.
+	// That time is the present for as long as the node keeps them out because it may have missed a revocation.
 	Suspension func(namespace string) (suspended bool, resumedAt time.Duration)
 	// Space returns how much disk space the shard has left. If it is nil, or returns nil, there is enough.
 	Space func() *wire.Space

@@ -24,6 +24,7 @@ type Set struct {
 	blocks   atomic.Uint64 // see BlocksSum
 	complete atomic.Bool
 	expiry   atomic.Pointer[time.Duration] // see Current
+	returned atomic.Int64                  // when it last became Current, on clock.Now
 	resumed  sync.Map                      // by name: when its last suspension ended, on clock.Now
 	founding []string
 	learned  chan struct{}
@@ -80,12 +81,18 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 	}
 }
 
-// Suspension reports whether a namespace is suspended, and when on clock.Now this node last saw it resume, or 0.
+// Suspension reports whether a namespace is known to be suspended, and when on clock.Now this node last let its hosts back in, or 0.
+//
+// A node that is not Current keeps out every host, so for it that time is always now. Otherwise a destroy would take those hosts
+// for dead, and skip its hook. Such a node reports no suspension, since it may have missed the end of one.
 func (s *Set) Suspension(name string) (suspended bool, resumedAt time.Duration) {
+	if !s.Current() {
+		return false, clock.Now()
+	}
 	suspended = s.Get(name).GetSuspended() // first, since Learn stores the record last
 	at, _ := s.resumed.Load(name)
 	resumedAt, _ = at.(time.Duration)
-	return suspended, resumedAt
+	return suspended, max(resumedAt, time.Duration(s.returned.Load()))
 }
 
 // Blocks reports whether a record, which may be nil, suspends its namespace or revokes any subject.
@@ -125,6 +132,9 @@ func (s *Set) ExpireAt(at time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if expiry := s.expiry.Load(); expiry == nil || at > *expiry {
+		if !s.Current() {
+			s.returned.Store(int64(clock.Now())) // first, since Suspension reads it last
+		}
 		s.expiry.Store(&at)
 	}
 }

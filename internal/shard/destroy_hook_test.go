@@ -404,3 +404,37 @@ func TestASlowDestroyKeepsOnlyTheRequestsThatStillWait(t *testing.T) {
 		t.Errorf("the home holds %d requests that have expired", held)
 	}
 }
+
+// A node that may have missed a revocation drops the heartbeats of hosts that are alive, while its shards still lead.
+func TestADestroyWaitsWhileItsLeadersNodeIsNotCurrent(t *testing.T) {
+	t.Parallel()
+	for name, hostsReturn := range map[string]bool{"its hosts return": true, "they have died": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newBackupStage(t)
+			s.onRing = func(*host, *wire.Ring) {}
+			s.hookAllHosts()
+			s.run(time.Second)
+			h := s.call(dcA)
+			s.run(time.Second)
+			currentAt := s.now + time.Hour
+			s.leaders[dcA].t.Suspension = func(string) (bool, time.Duration) { return false, min(s.now, currentAt) }
+			for _, h := range s.hosts {
+				h.frozen = true
+			}
+			destroy := func(wait time.Duration) {
+				s.send(wire.Frame{From: wire.NodeAddr(dcA, gatewayNode), To: wire.LeaderAddr(dcA), Body: s.destroyIn(dcA)})
+				s.run(wait)
+			}
+			s.run(20 * time.Second)
+			if destroy(20 * time.Second); !s.latest().Live() {
+				t.Fatal("skipped the hook while the node was not current")
+			}
+			currentAt = s.now
+			s.after(time.Second, func() { h.frozen = !hostsReturn })
+			destroy(5 * time.Second)
+			if h.askedForHook != hostsReturn || !hostsReturn && s.latest().Live() { // the stage's hosts never finish a hook
+				t.Fatalf("whether the host was asked for the hook is %t, and whether the actor lives is %t", h.askedForHook, s.latest().Live())
+			}
+		})
+	}
+}
