@@ -15,7 +15,8 @@ info:
     A request or a connection over [a limit](operations/limits.md) gets 429 `overloaded`.
 
     A request needs a token, unless its namespace is open, as `default` is under `berth dev`. [security.md](security.md) says
-    which token allows what. A web page must be among the origins of the node or of the namespace, or else gets 403 `forbidden`.
+    which token allows what. A web page must be among the origins of the node or of the namespace, or else gets 403 `forbidden`
+    (503 `unavailable` from a node that has yet to hear the namespace's origins).
     One that is gets the headers of CORS, and an answer to its preflight on any path here.
 servers:
   - url: http://127.0.0.1:7710

@@ -119,6 +119,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
 - [two-kills-cost-a-quarantine](bug-two-kills-cost-a-quarantine.md): Two hosts that are killed in a row cost a harmless actor 18 s
+- [unheard-namespace-is-denied](bug-unheard-namespace-is-denied.md): A node denies a namespace of which it has yet to hear
 - [unwitnessed-rollback](bug-unwitnessed-rollback.md): A rollback that leaves no witness is not noticed
 - [varying-encoding-fails-reads](bug-varying-encoding-fails-reads.md): In Go, a read fails if the state's decoder and encoder both vary
 - [wake-hook-needs-room](bug-wake-hook-needs-room.md): A read fails if its actor's hook for waking has no room
@@ -196,6 +197,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [host-exhausts-memory](bug-host-exhausts-memory.md): A host exhausted a node's memory
 - [host-fills-log](bug-host-fills-log.md): A host filled a node's log
 - [host-reuses-reply-buffer](bug-host-reuses-reply-buffer.md): A Go host answered with other bytes than its handler returned
+- [huge-pages-stall-nodes](bug-huge-pages-stall-nodes.md): Asking for huge pages stalled nodes
 - [hung-handlers](bug-hung-handlers.md): Handlers that never return stop their actor
 - [ignored-writes-spin](bug-ignored-writes-spin.md): A loop that empties a queue can hang its host
 - [inherited-fence-never-passed](bug-inherited-fence-never-passed.md): After a full disk, an actor that sleeps quickly refused every call
@@ -276,6 +278,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [resent-request-told-no](bug-resent-request-told-no.md): A request that a browser sent twice was told "no"
 - [resent-stream-loses-parts](bug-resent-stream-loses-parts.md): A stream that a browser sent twice failed for good
 - [resent-stream-starts-twice](bug-resent-stream-starts-twice.md): A stream that a browser sent twice could start twice
+- [restart-forbids-allowed-origin](bug-restart-forbids-allowed-origin.md): A node that had just restarted refused an allowed origin for good
 - [restart-revives-suspension](bug-restart-revives-suspension.md): A restarted node brought back a suspension that had ended
 - [restore-falls-back-on-older-file](bug-restore-falls-back-on-older-file.md): An actor whose home was down for the newest file was restored from an older one
 - [restore-frees-newer-file](bug-restore-frees-newer-file.md): After a restore from an older file, a scheduled backup replaced the newer one
@@ -321,6 +324,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [test-cluster-goes-by-real-time](bug-test-cluster-goes-by-real-time.md): The TypeScript test cluster went by real time
 - [thawed-disk-passes-for-newer](bug-thawed-disk-passes-for-newer.md): A thawed leader's disk passed for newer than a backup of its successor
 - [thawed-leader-passes-for-leader](bug-thawed-leader-passes-for-leader.md): A deposed leader that had just thawed let a revoked subject in
+- [thawed-node-denies-new-namespace](bug-thawed-node-denies-new-namespace.md): A node that had been frozen said that a new namespace did not exist
 - [token-signed-by-withdrawn-key](bug-token-signed-by-withdrawn-key.md): `berth token` signed with a withdrawn key
 - [token-wait-outlasts-deadline](bug-token-wait-outlasts-deadline.md): A TypeScript call waited for its token past its deadline
 - [true-vouch-revives-bindings](bug-true-vouch-revives-bindings.md): A vouch whose promises were true brought bindings back

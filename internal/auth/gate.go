@@ -214,7 +214,7 @@ func (g *Gate) Admit(p *Pass, right Right, namespace, name, key string) *wire.Er
 	}
 	record := g.namespaces.Get(namespace)
 	if record == nil {
-		return cmp.Or(g.namespaces.Need(namespace), err, g.needCurrent(p, right))
+		return cmp.Or(g.RetryableIfStale(g.namespaces.Need(namespace)), err, g.needCurrent(p, right))
 	}
 	if err != nil {
 		return err

@@ -75,14 +75,18 @@ func (g *Gate) needCurrent(p *Pass, right Right) *wire.Error {
 	return wire.Errorf(wire.CodeUnavailable, "this node has just started or been out of reach, and has yet to hear whom operators have stopped")
 }
 
-// RetryableIfStale turns an error of Blocked into `unavailable` unless the node is current. A caller takes that error as final,
-// and an operator may have resumed the namespace or reinstated the subject while this node was away.
-func (g *Gate) RetryableIfStale(blocked *wire.Error) *wire.Error {
-	if blocked == nil || g.Current() {
-		return blocked
+// RetryableIfStale turns a refusal that rests on a namespace's record into `unavailable` unless the node is current. A caller takes
+// that refusal as final, and an operator may have created or resumed the namespace, or reinstated the subject, while this node was away.
+func (g *Gate) RetryableIfStale(refusal *wire.Error) *wire.Error {
+	if refusal == nil || g.Current() {
+		return refusal
 	}
+	return unconfirmed(refusal)
+}
+
+func unconfirmed(refusal *wire.Error) *wire.Error {
 	return wire.Errorf(wire.CodeUnavailable, "this node has just started or been out of reach, and has yet to hear whether this still holds: %s",
-		blocked.Detail)
+		refusal.Detail)
 }
 
 // Current reports whether the node knows whom operators have stopped.

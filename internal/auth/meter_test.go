@@ -84,6 +84,22 @@ func TestANodeThatMayHaveMissedAResumeGivesNoFinalRefusal(t *testing.T) {
 	}
 }
 
+func TestANodeThatMayHaveMissedACreateDoesNotDenyTheNamespace(t *testing.T) {
+	o := newOffice(t)
+	o.namespaces.MarkComplete()
+	scope := backend
+	scope.Namespace = "new"
+	ann := o.pass(o.sign(o.operator, "ann", scope, time.Hour))
+	o.namespaces.ExpireAt(clock.Now())
+	if err := o.Admit(ann, Call, "new", "doc", "k"); err.GetCode() != wire.CodeUnavailable {
+		t.Errorf("a node that is not current answers %v", err)
+	}
+	o.namespaces.ExpireAt(clock.Now() + time.Hour)
+	if err := o.Admit(ann, Call, "new", "doc", "k"); err.GetCode() != wire.CodeUnknownNamespace {
+		t.Errorf("a node that is current answers %v", err)
+	}
+}
+
 func TestWhichTokensHaveARate(t *testing.T) {
 	o := newOffice(t)
 	limited := func(subject string, scope Scope) bool {

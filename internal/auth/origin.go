@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"berth.dev/berth/internal/wire"
 )
 
 // An origin is as a browser sends it, but one * may stand for the subdomains, for the port, or for all of it.
@@ -28,4 +30,14 @@ func (g *Gate) Welcomes(origin, namespace string) bool {
 		return pattern == origin || wild && ok && strings.HasSuffix(rest, after)
 	}
 	return slices.ContainsFunc(g.cfg.Origins, matches) || slices.ContainsFunc(g.namespaces.Get(namespace).GetOrigins(), matches)
+}
+
+// RefuseOrigin returns the error for a page that is not welcome. It is final only if the node knows the namespace's origins.
+// One that has just started can be current before it has any record.
+func (g *Gate) RefuseOrigin(origin, namespace string) *wire.Error {
+	refusal := wire.Errorf(wire.CodeForbidden, "pages of %.64q are not among the origins that may use this", origin)
+	if namespace == "" || g.namespaces.Complete() && g.Current() {
+		return refusal
+	}
+	return unconfirmed(refusal)
 }

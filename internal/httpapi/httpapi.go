@@ -88,7 +88,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) (admitted bool) 
 	case route != nil && route.need == auth.Public:
 		route.serve(h, w, r, t)
 	case foreign:
-		refuse(w, wire.Errorf(wire.CodeForbidden, "pages of %.64q are not among the origins that may use this", r.Header.Get("Origin")))
+		refuse(w, h.gate.RefuseOrigin(r.Header.Get("Origin"), t.namespace))
 	case allowed != "" && isPreflight(r):
 		answerPreflight(w, r, allowed)
 	case allowed != "":

@@ -43,7 +43,13 @@ type backend struct {
 }
 
 // openGate is that of `berth dev`, but with no keys.
-var openGate, _ = auth.NewGate("test", cluster.Auth{Open: []string{"default"}}, namespace.NewSet([]string{"default"}))
+var openGate, _ = auth.NewGate("test", cluster.Auth{Open: []string{"default"}}, onlyDefault())
+
+func onlyDefault() *namespace.Set {
+	namespaces := namespace.NewSet([]string{"default"})
+	namespaces.MarkComplete()
+	return namespaces
+}
 
 func (*backend) Gate() *auth.Gate { return openGate }
 

@@ -42,7 +42,7 @@ func (n *node) passOf(hello *wire.Hello) (*auth.Pass, *wire.Error) {
 	case pass.Anonymous() || pass.Namespace() == auth.Everywhere:
 		return pass, nil
 	}
-	return pass, cmp.Or(n.namespaces.Need(pass.Namespace()), n.gate.RetryableIfStale(n.gate.Blocked(pass, pass.Namespace())))
+	return pass, n.gate.RetryableIfStale(cmp.Or(n.namespaces.Need(pass.Namespace()), n.gate.Blocked(pass, pass.Namespace())))
 }
 
 // clusterLimits are those of tokens for the whole cluster. They have no record, so nobody could raise a default.

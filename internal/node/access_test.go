@@ -5,8 +5,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/clock"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/limit"
 	"berth.dev/berth/internal/namespace"
@@ -73,5 +75,35 @@ func TestAListingKeepsNoLargeBody(t *testing.T) {
 				t.Errorf("a List of %d bytes gets %v; want %s", len(body), reply.Error, want)
 			}
 		})
+	}
+}
+
+func TestANodeThatMayHaveMissedACreateDoesNotDismissTheNamespacesClients(t *testing.T) {
+	dir, namespaces := t.TempDir(), namespace.NewSet(nil)
+	namespaces.MarkComplete()
+	signer, err := auth.NewSigner(filepath.Join(dir, "key"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys := filepath.Join(dir, provision.KeysFile)
+	if err := (&auth.Keys{Keys: []auth.Key{signer.Key(auth.Everywhere)}}).Write(keys); err != nil {
+		t.Fatal(err)
+	}
+	gate, err := auth.NewGate("test", cluster.Auth{Keys: keys}, namespaces)
+	if err != nil {
+		t.Fatal(err)
+	}
+	token, err := signer.Sign("test", "ann", auth.Scope{Role: auth.RoleClient, Namespace: "new"}, time.Now().Add(time.Hour))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, hello := &node{gate: gate, namespaces: namespaces}, &wire.Hello{Role: wire.Hello_CLIENT, Token: token}
+	namespaces.ExpireAt(clock.Now())
+	if _, err := n.passOf(hello); err.GetCode() != wire.CodeUnavailable {
+		t.Errorf("a node that is not current answers %v", err)
+	}
+	namespaces.ExpireAt(clock.Now() + time.Hour)
+	if _, err := n.passOf(hello); err.GetCode() != wire.CodeUnknownNamespace {
+		t.Errorf("a node that is current answers %v", err)
 	}
 }
