@@ -95,6 +95,11 @@ The same runs showed a second cause, three times in 600: another process was giv
 Both were checked independently. The outcome that is now accepted is safe, by reading: a process joins only with an answer from every member, and news of its link goes ahead of any question that is passed on for it.
 So a process of which the other neighbour has not heard has not joined, and has acknowledged nothing. The tests also fail if news is ignored, only closes a link, or is not sent when a link is made. `reservePort` changes no assertion.
 
+## A test that had become weaker
+
+An independent check of `admin/canvass_test.go` found that `TestANodeKeepsUpWithoutShardZero` no longer showed that a current node hears every answer to a canvass. The comparison that was added for [full datacenters](bug-full-datacenter-misses-revocation.md) brought it the same news.
+The test now drops those comparisons, and fails again if a canvass ends too soon.
+
 ## What was left
 
 - `TestRealStore`'s limit on runs that end unjudged depends only on the seeds and the code, so it gives the same result everywhere.

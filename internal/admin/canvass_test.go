@@ -23,6 +23,8 @@ type town struct {
 	self   wire.Addr
 	others map[wire.Addr]*namespace.Set
 	swept  atomic.Bool
+	// onlyCanvasses drops the questions of keepComparing, which would hide a canvass that ends too soon.
+	onlyCanvasses atomic.Bool
 
 	mu      sync.Mutex
 	inReach []wire.Addr
@@ -77,6 +79,9 @@ func newTown(t *testing.T, shardAnswers, leads bool, inReach, knowing []wire.Add
 	transmit := func(f wire.Frame) bool {
 		if census, ok := f.Body.(*wire.Census); ok {
 			return shardAnswers && deliver(wire.Frame{From: w.self, Body: &wire.Namespaces{Seq: census.Seq}})
+		}
+		if m, ok := f.Body.(*wire.Canvass); ok && m.Seq == 0 && w.onlyCanvasses.Load() {
+			return false
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -309,6 +314,7 @@ func TestANodeKeepsUpWithoutShardZero(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a2, c1 := wire.NodeAddr(0, 1), wire.NodeAddr(2, 0)
 		w := newTown(t, false, false, []wire.Addr{a2, c1}, []wire.Addr{a2, c1})
+		w.onlyCanvasses.Store(true)
 		w.await()
 		stays := func(span time.Duration) {
 			for began := time.Now(); time.Since(began) < span; time.Sleep(10 * time.Millisecond) {
