@@ -162,8 +162,20 @@ func (w *world) until(what string, happened func() bool) {
 	w.Helper()
 	for deadline := time.Now().Add(patience); !happened(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
+			w.logProblems()
 			w.Fatalf("gave up waiting until %s", what)
 		}
+	}
+}
+
+// logProblems asks every datacenter, since a cut hides what one that is behind it waits for.
+func (w *world) logProblems() {
+	w.Helper()
+	if w.cluster == nil {
+		return
+	}
+	for _, dc := range everywhere {
+		w.Logf("the problems as seen from %s: %+v", dc, w.status(dc).Problems)
 	}
 }
 
@@ -224,6 +236,11 @@ func (w *world) once(dc, method, path, body string, headers ...string) answer {
 func (w *world) do(status int, dc, method, path, body string, headers ...string) (a answer) {
 	w.Helper()
 	headers = append(headers, "Idempotency-Key", strconv.FormatInt(time.Now().UnixNano(), 36))
+	defer func() {
+		if w.Failed() && a.Retryable {
+			w.Logf("the last answer for %s was %d %s", path, a.Status, a.Body)
+		}
+	}()
 	w.until(method+" "+path+" is answered in "+dc, func() bool {
 		a = w.once(dc, method, path, body, headers...)
 		return !a.Retryable || a.Code == "stale_actor"

@@ -67,10 +67,13 @@ func (a *assembly) rebalancing(dc wire.DC) bool {
 }
 
 // onTwoVoters begins a sentence about the shards that have suspended a node. It is empty if none has.
+//
+// A silent node that is still the learner does not count. If a voter restarted on that word, the shard would wait for the silent one.
 func (a *assembly) onTwoVoters(node wire.Addr) string {
 	var numbers []string
+	name := a.cluster.Node(node).Name
 	for _, s := range a.Shards {
-		if s.Suspended == a.cluster.Node(node).Name && s.State != Leaderless {
+		if s.Suspended == name && s.State != Leaderless && (s.Learner != name || a.answered(node)) {
 			numbers = append(numbers, strconv.Itoa(s.Shard))
 		}
 	}

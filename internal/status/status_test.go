@@ -93,7 +93,7 @@ func (s *scene) apply(t *testing.T, line string) {
 			if r.Members = slices.Repeat([]*wire.Members{m}, s.cluster.Shards); learner != "" {
 				m.Learner, r.Members = uint32(s.named(learner)[0]), r.Members[:1]
 			}
-		case "suspended": // by every shard that it holds
+		case "suspended", "demoted": // by every shard that it holds; one that is demoted is the learner too
 			r.Members = nil
 			for shard := range wire.Shard(s.cluster.Shards) {
 				m := &wire.Members{Term: 1}
@@ -102,6 +102,9 @@ func (s *scene) apply(t *testing.T, line string) {
 					if voter == s.named(rest)[0] {
 						m.Absent = uint32(voter)
 					}
+				}
+				if words[1] == "demoted" {
+					m.Learner = m.Absent
 				}
 				r.Members = append(r.Members, m)
 			}
