@@ -19,7 +19,7 @@ The store is unchanged.
 
 **The test that was replaced.** It now times each restart. One that was surely within the lease must serve in the cut, as before.
 If a slower one leaves the shards waiting, they must serve after a heal, with no operator and nothing lost, and the restart is made again in a new cut.
-The test passes only once a clean restart and a crash have each been served in a cut. If five in a row are too slow, it is skipped.
+The test passes only once a clean restart and a crash have each been served in a cut. If five in a row are too slow, it fails.
 `TestSecondRestartWithOneNodeDead` and `TestSlowSecondRestartWithOneNodeDead`, in `internal/store`, check both outcomes on a simulated clock.
 
 A wait in `e2e` that gives up now logs each datacenter's problems, and a request logs its last answer.
