@@ -114,6 +114,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [late-write-is-silent](bug-late-write-is-silent.md): In Go, a late change to the typed state can be lost silently
 - [moves-put-off-close-hook](bug-moves-put-off-close-hook.md): Each move starts the wait for a vanished socket's close hook again
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
+- [restart-misses-lease](bug-restart-misses-lease.md): A second restart of just under 3 s can miss the lease
 - [shared-object-is-split](bug-shared-object-is-split.md): An object that the typed state holds twice comes back as two
 - [slow-link-looks-like-overload](bug-slow-link-looks-like-overload.md): A Go or Node.js client's slow link is taken for overload
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end

@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"testing"
+
+	"berth.dev/berth/internal/knownbug"
 )
 
 // The datacenter is cut off. c has been down for 10 s, and then a's machine reboots, which takes 4 s. b runs throughout.
@@ -42,4 +44,32 @@ func TestRestartsInTurnNeedNoOtherDatacenter(t *testing.T) {
 	for _, seed := range []uint64{482, 1935} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { newSim(t, seed, 3, 2).restartInTurn() })
 	}
+}
+
+// restartAtEveryPhase restarts one of two voters in a cut, at each tick between two of the other's questions.
+func restartAtEveryPhase(t *testing.T, downTicks int) {
+	for phase := range pollTicks {
+		t.Run(fmt.Sprint("phase=", phase), func(t *testing.T) {
+			s, l := cutOff(t)
+			s.crash(c)
+			s.run(100)
+			l.write(5)
+			s.run(phase)
+			s.crash(b)
+			s.run(downTicks)
+			s.start(b)
+			s.wantWrite(l, 20)
+		})
+	}
+}
+
+func TestASecondRestartOfUnderTwoAndAHalfSecondsServesInACut(t *testing.T) {
+	t.Parallel()
+	restartAtEveryPhase(t, 24)
+}
+
+// The other voter's lease runs from its last question that was answered, which may be half a second before the crash.
+func TestASecondRestartOfUnderThreeSecondsServesInACut(t *testing.T) {
+	knownbug.Expect(t, "restart-misses-lease")
+	restartAtEveryPhase(t, 29)
 }
