@@ -301,6 +301,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [simulator-repeats-refused-change](bug-simulator-repeats-refused-change.md): The simulator's network repeated a destroy that had been refused
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
+- [slow-disk-fails-a-stop](bug-slow-disk-fails-a-stop.md): `berth dev` said that a process did not stop, when only its own disk was slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
 - [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
 - [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP were taken for overload

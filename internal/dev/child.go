@@ -37,8 +37,9 @@ func environment(children int) []string {
 
 // child is one run of a command.
 type child struct {
-	pid  int
-	done chan struct{} // closed once it has ended
+	pid    int
+	exited chan struct{} // closed once it has ended
+	done   chan struct{} // and once that has been reported
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -59,7 +60,7 @@ func (cmd command) start(changed func(*child)) (*child, error) {
 	run := exec.Command(cmd.binary, cmd.args...)
 	run.Env, run.Stdout, run.Stderr, run.SysProcAttr = cmd.env, log, log, childAttributes()
 
-	c := &child{done: make(chan struct{})}
+	c := &child{exited: make(chan struct{}), done: make(chan struct{})}
 	c.changed.L = &c.mu
 	started := make(chan error)
 	go func() {
@@ -78,6 +79,7 @@ func (cmd command) start(changed func(*child)) (*child, error) {
 				changed(c)
 			}
 		}
+		close(c.exited)
 		changed(c)
 		close(c.done)
 	}()
@@ -237,7 +239,8 @@ func (c *child) kill() {
 func (c *child) stop(grace time.Duration) bool {
 	c.doom(syscall.SIGTERM, syscall.SIGCONT)
 	select {
-	case <-c.done:
+	case <-c.exited: // the report syncs cluster.json, and a slow disk must not pass for a child that did not stop
+		<-c.done
 		return true
 	case <-time.After(grace):
 		c.kill()
