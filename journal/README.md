@@ -259,6 +259,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-inner-call-writes-twice](bug-refused-inner-call-writes-twice.md): A call by an actor that was refused and retried wrote twice
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
+- [reinstate-skips-destroy-hook](bug-reinstate-skips-destroy-hook.md): A destroy skipped its hook just after its host's subject was reinstated
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
@@ -317,6 +318,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stalled-body-is-final](bug-stalled-body-is-final.md): A request whose body stalled was refused for good
 - [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
+- [stopped-host-loses-close-hooks](bug-stopped-host-loses-close-hooks.md): A host that an operator was stopping saved the failures that this caused
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
 - [suspension-skips-destroy-hook](bug-suspension-skips-destroy-hook.md): A destroy in a suspended namespace skipped its hook

@@ -62,7 +62,7 @@ It has no fault, no browser and no typed state. Few of these have been measured,
 | Every disk in reach takes over about 1.3 s to sync | Nodes [refuse tenants](bug-thawed-leader-passes-for-leader.md) with `unavailable`: 10% of lookups at 1.4 s, 38% at 2 s, and 85% at 2.8 s, when the host was lost too. Before, they refused none. |
 | A node starts, or has been out of touch | Each of its neighbours [sends it every namespace's record](bug-restart-revives-suspension.md). |
 | Always | Each node's question to shard 0, once a second, [takes a commit](bug-thawed-leader-passes-for-leader.md). Every 2 s each node sends [one small question to each other datacenter](bug-full-datacenter-misses-revocation.md). |
-| A kind has a hook for destroys | Its actors [cannot be destroyed while the namespace is suspended](bug-suspension-skips-destroy-hook.md). If it has no host, a destroy [waits until 3 s after the leader's last pause](bug-paused-leader-misses-restarted-host.md), and [until its node has been current for 3 s](bug-stale-node-skips-destroy-hook.md). |
+| A kind has a hook for destroys | Its actors [cannot be destroyed while the namespace is suspended](bug-suspension-skips-destroy-hook.md). If it has no host, a destroy [waits until 3 s after the leader's last pause](bug-paused-leader-misses-restarted-host.md) or [the namespace's last reinstatement](bug-reinstate-skips-destroy-hook.md), and [until its node has been current for 3 s](bug-stale-node-skips-destroy-hook.md). |
 | A shard has no voter that vouches | The removal of a node [does not finish](bug-spare-removes-a-voter.md) meanwhile. |
 | A proxy serves plain HTTP and drops `Content-Length: 0` | A call through `fetch` that returns nothing [fails with `"maybe"`](bug-cut-headers-pass-for-reply.md). |
 | An upgrade from `5f53012a` | The protocol and the data folder have new versions. An older folder is refused, and left untouched. |

@@ -306,7 +306,7 @@ func (h *Home) owesHook(b *wire.Binding, last past) bool {
 	able := h.byKind[kind].from(last.hostVersion)
 	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
 	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
-	// An operator's suspension disconnects hosts that are alive, and a node that may have missed a revocation drops their heartbeats.
+	// An operator's suspension or revocation disconnects hosts that are alive, and a node that may have missed a revocation drops their heartbeats.
 	// No host can come back to a leader that is paused, so a pause begins the wait again.
 	suspended, hostsBackBy := h.suspension(key)
 	heardAllBy := h.t.ResumedAt() + clock.Outlast(sessionLength)

@@ -25,7 +25,7 @@ type Set struct {
 	complete atomic.Bool
 	expiry   atomic.Pointer[time.Duration] // see Current
 	returned atomic.Int64                  // when it last became Current, on clock.Now
-	resumed  sync.Map                      // by name: when its last suspension ended, on clock.Now
+	resumed  sync.Map                      // by name: when a suspension or a revocation last ended, on clock.Now
 	founding []string
 	learned  chan struct{}
 }
@@ -68,7 +68,7 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 	for _, r := range decided {
 		if old := records[r.Name]; r.Version > old.GetVersion() {
 			records[r.Name], blocks = r, blocks-blockHash(old)+blockHash(r)
-			if old.GetSuspended() && !r.Suspended {
+			if liftsBlock(old, r) {
 				s.resumed.Store(r.Name, clock.Now())
 			}
 		}
@@ -79,6 +79,15 @@ func (s *Set) Learn(decided ...*wire.Namespace) {
 	case s.learned <- struct{}{}:
 	default:
 	}
+}
+
+// liftsBlock reports whether a record ends its namespace's suspension, or reinstates a subject, which may be a host's.
+func liftsBlock(old, next *wire.Namespace) bool {
+	reinstated := func(subject string) bool {
+		_, revoked := slices.BinarySearch(next.RevokedSubjects, subject)
+		return !revoked
+	}
+	return old.GetSuspended() && !next.Suspended || slices.ContainsFunc(old.GetRevokedSubjects(), reinstated)
 }
 
 // Suspension reports whether a namespace is known to be suspended, and when on clock.Now this node last let its hosts back in, or 0.

@@ -53,3 +53,18 @@ func TestHostsCountAsKeptOutUntilASetIsCurrent(t *testing.T) {
 		t.Error("the wait begins again though the set stayed current, so a destroy with no host would never finish")
 	}
 }
+
+// A host whose subject is reinstated is alive, but has yet to dial again.
+func TestHostsCountAsKeptOutUntilTheirSubjectIsReinstated(t *testing.T) {
+	s := NewSet(nil)
+	s.Learn(&wire.Namespace{Name: "acme", Version: 1, RevokedSubjects: []string{"host"}})
+	s.Learn(&wire.Namespace{Name: "acme", Version: 2, RevokedSubjects: []string{"ann", "host"}})
+	if _, resumedAt := s.Suspension("acme"); resumedAt != 0 {
+		t.Error("a destroy waits for hosts though nobody was let back in")
+	}
+	before := clock.Now()
+	s.Learn(&wire.Namespace{Name: "acme", Version: 4, RevokedSubjects: []string{"ann", "bob"}})
+	if _, resumedAt := s.Suspension("acme"); resumedAt < before {
+		t.Errorf("a destroy would skip its hook: hosts count as let in since %v, and not %v", resumedAt, before)
+	}
+}

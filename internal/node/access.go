@@ -119,7 +119,7 @@ func rightFor(op wire.Op) (_ auth.Right, ok bool) {
 	return 0, false
 }
 
-// allows reports whether a guest's request may go to a gateway. If not, it has been answered.
+// allows reports whether a guest's request may go to a gateway. If not, it has been answered, or the guest dismissed.
 func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 	var err *wire.Error
 	if right, ok := rightFor(m.Op); ok {
@@ -129,6 +129,12 @@ func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 	}
 	if err == nil {
 		err = g.pass.NeedHome(m)
+	}
+	if g.host && wire.Blocked(err.GetCode()) {
+		// A handler calls only its own namespace, so it is the host that has been stopped. Given the refusal, a close hook
+		// would fail, and its host would save that before the next sweep dismissed it. The hook would never run again.
+		g.Dismiss(err)
+		return false
 	}
 	if err != nil {
 		g.Charge(limit.RefusalPrice)
