@@ -17,6 +17,6 @@ The TypeScript client always sends it. Its connects never create: after `not_fou
 **Cost.** Over HTTP, creating a key's next actor takes one more local round trip. A socket that creates its actor takes two more requests, and the first of them asks a majority of the datacenters whether the key has one.
 As in Go, a connect that the actor refuses, or that its kind does not take, may have created it. HTTP has one more field and one more error code, and this client needs a node that knows them.
 
-A caller that uses plain HTTP and names no tombstone is as before: each try is a request of its own, and one that got no answer may yet create an actor until its deadline.
+A caller that uses plain HTTP and names no tombstone is as before: each try is a request of its own, and one that got no answer may yet create an actor until its deadline. The console [was such a caller](bug-console-create-revives-key.md).
 
 **Rerun.** The audit's scenario passed with the same seed. Its timing varies, so the test is the proof.

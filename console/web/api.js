@@ -31,15 +31,16 @@ export async function request(url, { timeout = LONGEST_MS, ...options } = {}, fe
   }
   if (response.ok) return { headers: response.headers, text };
   if (response.headers.get("Content-Type") === "application/problem+json") {
-    const { code, detail, fence } = JSON.parse(text);
+    const { code, detail, fence, retryable, tombstone } = JSON.parse(text);
     // A call that has had no answer may pass a fence. After a loss of state, every call meets one.
-    if (fence && fencesMet < MAX_FENCES) {
+    // A create may be told of one too, but a node refuses it if it names one.
+    if (fence && options.headers?.["Berth-Attempt"] && fencesMet < MAX_FENCES) {
       const past = { ...options.headers, "Berth-Fence": fence };
       return request(url, { ...options, timeout, headers: past }, fencesMet + 1);
     }
     if (code === "unauthenticated" || (code === "forbidden" && url.endsWith("/status"))) session.refused(token, detail);
     // A browser sends a request again by itself if its connection breaks, and a refusal speaks of one copy only.
-    throw new Failure(code, detail, changes);
+    throw Object.assign(new Failure(code, detail, changes), { retryable, tombstone });
   }
   // It is not a node's answer, and a proxy may have passed the request on.
   throw new Failure(response.status === 502 ? "unreachable" : "refused", text.trim(), changes);

@@ -150,6 +150,28 @@ test("a listing is paged, and state is only text", async (t) => {
   await fact(page, "Home", "eu-west");
 });
 
+test("every try at a create names a tombstone, and one that is refused for a moment is sent again", async (t) => {
+  const page = await open(browser, t, `${address}/#/actors`);
+  const refusal = (status, json) => ({ status, contentType: "application/problem+json", json });
+  const notYet = refusal(503, { code: "unavailable", detail: "not yet", retryable: true });
+  const answers = [
+    notYet,
+    refusal(409, { code: "confirm_actor", detail: "destroyed", retryable: true, tombstone: "2" }),
+    notYet,
+    { status: 201, json: {} },
+  ];
+  const sent = [];
+  await page.route("**/v1/namespaces/default/actors/counter/used", (route) => {
+    if (route.request().method() !== "PUT") return route.fallback();
+    sent.push(route.request().postDataJSON()?.tombstone);
+    return route.fulfill(answers.shift());
+  });
+  await page.getByLabel("Key prefix").fill("used");
+  await click(page, "Create an actor with this key");
+  await see(page, ".actor h2", "used");
+  assert.deepEqual(sent, ["0", "0", "2", "2"]);
+});
+
 test("it goes on when the node that it asks is killed, and when its datacenter is cut", async (t) => {
   const page = await open(browser, t, address);
   await healthy(page);

@@ -8,6 +8,8 @@ import { action, bind, choice, empty, explain, icon, skeleton } from "./parts.js
 
 const PAGE = 50;
 const TYPING_MS = 150;
+const CREATE_MS = 20_000; // longer than a node takes over one attempt
+const RETRY_MS = 500;
 const EXAMPLE = "default/counter";
 
 /** A kind is "namespace/name", or "namespace/" for every name. */
@@ -135,7 +137,24 @@ function step(event) {
 async function create() {
   const [namespace, name] = query.kind.split("/");
   const actor = { namespace, name, key: query.prefix };
-  await ask(`/v1${actorPath(actor)}`, { method: "PUT" });
+  await getOrCreate(`/v1${actorPath(actor)}`);
   location.hash = actorLink(actor);
   await search();
+}
+
+/** Each try creates only after the tombstone that it names, so a copy that comes late cannot bring a destroyed key back. */
+async function getOrCreate(path) {
+  const deadline = performance.now() + CREATE_MS;
+  let [tombstone, maybe] = ["0", false];
+  for (;;) {
+    try {
+      return await ask(path, { method: "PUT", body: JSON.stringify({ tombstone }) });
+    } catch (failure) {
+      maybe ||= failure.maybe;
+      if (!failure.retryable || performance.now() > deadline) throw Object.assign(failure, { maybe });
+      if (failure.tombstone && failure.tombstone !== tombstone) tombstone = failure.tombstone;
+      // A node that has stalled refuses requests for a moment afterwards.
+      else await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+  }
 }
