@@ -159,6 +159,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [console-create-revives-key](bug-console-create-revives-key.md): The console's create could give a key a new actor after a destroy
 - [console-takes-cut-answer](bug-console-takes-cut-answer.md): The console took a cut answer for a success, or for a refusal with no effect
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
@@ -317,6 +318,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [stale-node-skips-destroy-hook](bug-stale-node-skips-destroy-hook.md): A destroy skipped its hook while its leader's node kept the hosts out
 - [stalled-body-is-final](bug-stalled-body-is-final.md): A request whose body stalled was refused for good
 - [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
+- [status-tells-suspension-early](bug-status-tells-suspension-early.md): The status told of a suspension too soon, and a test counted on a quick restart
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
 - [stopped-host-loses-close-hooks](bug-stopped-host-loses-close-hooks.md): A host that an operator was stopping saved the failures that this caused
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
