@@ -18,4 +18,7 @@ These are four clusters of 15 nodes, started at once with the race detector, on 
 
 **Test.** `TestTheMonitorAsksForNoHugePages`, in `internal/memory`. It failed before, on a kernel that grants huge pages on request. The tests that had failed are unchanged.
 
+**Attacked.** A tester caught two stops of the old build waiting for that call, and other threads waiting in `mmap` behind it. With the fix, 1,517 stops in one cluster took at most 1.03 s, and 137 in four clusters on a busy machine at most 11 s.
+The tester also found [a second cause](bug-slow-disk-fails-a-stop.md) of the same message. CI kept no stacks, so we do not know which it met.
+
 **Cost.** Huge pages had saved [12 to 15% of user time](heavy-writes.md#huge-pages) in one comparison, and nothing in two others. [The cost of all the fixes](cost-of-the-fixes.md) was measured again without them.

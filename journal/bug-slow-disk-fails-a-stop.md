@@ -7,6 +7,6 @@ In both, `berth dev` had spent 15 to 18 s on writing `cluster.json` after the no
 
 **Fix.** The 20 s end when the process does (`internal/dev/child.go: stop`). A stop still returns only after the report.
 
-**Test.** `TestASlowReportOfItsEndIsNotHeldAgainstAProcess`, in `internal/dev`. It failed before. A node has the same 20 s as it had.
+**Test.** `TestASlowReportOfItsEndIsNotHeldAgainstAProcess`, in `internal/dev`. It failed before. A node has the same 20 s as it had, which was checked independently.
 
 **Cost.** None.
