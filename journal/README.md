@@ -160,6 +160,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [commands-delete-files](bug-commands-delete-files.md): `berth dev` and `berth init` deleted a cluster's files
 - [commands-mislead](bug-commands-mislead.md): Two commands misled
 - [connect-answer-panics](bug-connect-answer-panics.md): Two answers to a connect panicked a node
+- [console-create-revives-key](bug-console-create-revives-key.md): The console's create could give a key a new actor after a destroy
 - [console-takes-cut-answer](bug-console-takes-cut-answer.md): The console took a cut answer for a success, or for a refusal with no effect
 - [context-done-before-copy](bug-context-done-before-copy.md): In Go, a context was done before its reply and state had been copied
 - [create-fence-outlasts-full-disk](bug-create-fence-outlasts-full-disk.md): Creates were refused for a full disk long after there was room
@@ -260,6 +261,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [refused-declaration-destroys](bug-refused-declaration-destroys.md): A refused declaration of loss destroyed state
 - [refused-inner-call-writes-twice](bug-refused-inner-call-writes-twice.md): A call by an actor that was refused and retried wrote twice
 - [refused-save-gaps](bug-refused-save-gaps.md): Four gaps in the refusal of Saves
+- [reinstate-skips-destroy-hook](bug-reinstate-skips-destroy-hook.md): A destroy skipped its hook just after its host's subject was reinstated
 - [rejecting-firewall](bug-rejecting-firewall.md): A firewall that rejects, and one old disk, made two histories
 - [release-covers-unseen-loss](bug-release-covers-unseen-loss.md): A release could cover a loss that nobody had seen
 - [release-refused-after-declaration](bug-release-refused-after-declaration.md): A release straight after a declaration was refused
@@ -302,6 +304,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter
 - [simulator-repeats-refused-change](bug-simulator-repeats-refused-change.md): The simulator's network repeated a destroy that had been refused
 - [slow-answer-fills-disk](bug-slow-answer-fills-disk.md): One small disk refused writes when its peers' answers were slow
+- [slow-disk-fails-a-stop](bug-slow-disk-fails-a-stop.md): `berth dev` said that a process did not stop, when only its own disk was slow
 - [slow-inner-call-times-out](bug-slow-inner-call-times-out.md): A call between actors that read for over 8 s timed out with no fault
 - [slow-token-looks-refused](bug-slow-token-looks-refused.md): A token's source that was slow gave a final `unauthenticated`
 - [slow-uploads-look-like-overload](bug-slow-uploads-look-like-overload.md): Slow uploads over HTTP were taken for overload
@@ -319,6 +322,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [state-does-not-read-back](bug-state-does-not-read-back.md): A saved state came back as another, or could not be decoded
 - [status-tells-suspension-early](bug-status-tells-suspension-early.md): The status told of a suspension too soon, and a test counted on a quick restart
 - [stolen-key-outlives-authority](bug-stolen-key-outlives-authority.md): A stolen node key outlasted its authority
+- [stopped-host-loses-close-hooks](bug-stopped-host-loses-close-hooks.md): A host that an operator was stopping saved the failures that this caused
 - [stream-kills-hosts](bug-stream-kills-hosts.md): A stream that killed its host could be reopened without end
 - [surrogate-keys-collide](bug-surrogate-keys-collide.md): In TypeScript, keys that differed in half of a surrogate pair were one
 - [suspension-skips-destroy-hook](bug-suspension-skips-destroy-hook.md): A destroy in a suspended namespace skipped its hook
