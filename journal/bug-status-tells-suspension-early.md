@@ -19,8 +19,11 @@ The store is unchanged.
 
 **The test that was replaced.** It now times each restart. One that was surely within the lease must serve in the cut, as before.
 If a slower one leaves the shards waiting, they must serve after a heal, with no operator and nothing lost, and the restart is made again in a new cut.
-The test passes only once a clean restart and a crash have each been served in a cut. If five in a row are too slow, it fails.
+The test passes only once a clean restart and a crash have each been served in a cut. If ten in a row are too slow, it fails.
 `TestSecondRestartWithOneNodeDead` and `TestSlowSecondRestartWithOneNodeDead`, in `internal/store`, check both outcomes on a simulated clock.
+
+An independent check found that it fails if nobody vouches for one of two voters, and if a clean stop always outlasts the lease. It passed when only the first restart was slowed.
+Eighteen other tests that restart nodes or copy disks passed with 150 ms added to each sync, one run each.
 
 A wait in `e2e` that gives up now logs each datacenter's problems, and a request logs its last answer.
 
