@@ -4,38 +4,42 @@ Each bug's page gives its own cost. This page has the measurements of all of the
 
 ## At a quarter of the peak
 
-`5f53012a` and `6407f9b5` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
+`5f53012a` and `2f441f82` ran `docs/measure.sh peak` alternately, three times each, on an otherwise idle virtual machine of 32 cores. Nothing was tuned, and no run had a failure or a violation. [docs/performance.md](../docs/performance.md#what-the-fixes-for-correctness-cost) has every run.
 A difference counts only if the median after lies outside the range before.
 
 | Median (range) | Before | After | Outside the range before |
 |---|---|---|---|
-| The worst p99 over the floor, ms | 14.5 (14.4 to 17.1) | 18.0 (15.5 to 31.4) | yes, but the ranges overlap |
-| p99 of a call to an awake actor, ms | 9.8 (9.7 to 11.1) | 12.9 (12.3 to 18.0) | yes |
-| p99 of a call that wakes, ms | 10.1 (10.1 to 11.4) | 13.4 (12.8 to 18.5) | yes |
-| CPU an operation, µs | 163.3 (160.6 to 172.0) | 181.0 (180.2 to 186.8) | yes, by 11% over the median |
-| Largest node, MiB | 1,172 (1,170 to 1,191) | 1,198 (1,183 to 1,231) | yes, but the ranges overlap |
-| Space amplification | 1.99 (1.99 to 2.01) | 2.37 (2.36 to 2.38) | yes |
-| Steal, s | 35 (3 to 174) | 64 (44 to 151) | no |
+| The worst p99 over the floor, ms | 15.6 (15.1 to 17.2) | 16.0 (15.8 to 16.6) | no |
+| p99 of a call to an awake actor, ms | 10.2 (9.9 to 11.0) | 12.4 (12.3 to 12.6) | yes |
+| p99 of a call that wakes, ms | 10.6 (10.2 to 11.3) | 12.9 (12.9 to 13.1) | yes |
+| CPU an operation, µs | 167.5 (163.0 to 176.9) | 181.8 (179.9 to 184.9) | yes, by 9% over the median |
+| Largest node, MiB | 1,166 (1,158 to 1,173) | 1,199 (1,185 to 1,202) | yes |
+| Space amplification | 2.00 (1.97 to 2.00) | 2.41 (2.40 to 2.42) | yes |
+| Steal, s | 13 (5 to 54) | 10 (10 to 11) | no |
 
-**One run of `6407f9b5` missed the target of 25 ms**, with 31.4. It had 151 s of steal, the time that the cores waited for physical ones. We do not know that steal was the cause: the older build had 17.1 ms under 174 s here, though 27.7 under 179 s in an earlier comparison.
-The older build took 166 to 177 µs in the earlier comparisons, so part of the 11% may be noise.
+Every run met the target of 25 ms. Those of `2f441f82` had little steal, the time that the cores waited for physical ones, so they do not show how it does under more.
+The older build took 161 to 177 µs in the earlier comparisons, so part of the 9% may be noise.
 We did not profile these runs, so we do not know which fixes cause the differences. A likely part is [the record and the packet that each Save now takes](bug-spliced-state.md).
-The fixes that came after `6407f9b5` have not been timed.
+
+`2f441f82` [asks for no huge pages](bug-huge-pages-stall-nodes.md), which had once saved 12 to 15% of user time. Its 181.8 µs is close to the 181.0 of `6407f9b5`, which asked for them.
+That does not show that they saved nothing: the two builds did not run alternately, `6407f9b5` had more steal, and we did not check whether the kernel granted them.
+The fixes that came after `2f441f82` have not been timed.
 
 ## Earlier comparisons
 
-`e7a22c8d` and then `f194caa9` were compared with `5f53012a` in the same way. Their runs are the first twelve of [fixes.jsonl](../docs/results/fixes.jsonl). Bold marks a median outside the range before.
+`e7a22c8d`, `f194caa9` and then `6407f9b5` were compared with `5f53012a` in the same way. Their runs are the first eighteen of [fixes.jsonl](../docs/results/fixes.jsonl). Bold marks a median outside the range before.
 
-| Median | Before | `e7a22c8d` | Before | `f194caa9` |
-|---|---|---|---|---|
-| The worst p99 over the floor, ms | 16.4 | 16.0 | 24.1 | **16.3** |
-| p99 of a call to an awake actor, ms | 10.5 | **12.2** | 11.9 | 12.3 |
-| CPU an operation, µs | 172 | 177 | 176.3 | **177.0** |
-| Largest node, MiB | 1,165 | **1,216** | 1,153 | **1,196** |
-| Space amplification | 1.99 | **2.38** | 1.99 | **2.40** |
-| Steal, s | 73 | **40** | 179 | **24** |
+| Median | Before | `e7a22c8d` | Before | `f194caa9` | Before | `6407f9b5` |
+|---|---|---|---|---|---|---|
+| The worst p99 over the floor, ms | 16.4 | 16.0 | 24.1 | **16.3** | 14.5 | **18.0** |
+| p99 of a call to an awake actor, ms | 10.5 | **12.2** | 11.9 | 12.3 | 9.8 | **12.9** |
+| CPU an operation, µs | 172 | 177 | 176.3 | **177.0** | 163.3 | **181.0** |
+| Largest node, MiB | 1,165 | **1,216** | 1,153 | **1,196** | 1,172 | **1,198** |
+| Space amplification | 1.99 | **2.38** | 1.99 | **2.40** | 1.99 | **2.37** |
+| Steal, s | 73 | **40** | 179 | **24** | 35 | 64 |
 
 Steal was uneven, so we do not credit `f194caa9` with its lower worst p99.
+**One run of `6407f9b5` missed the target of 25 ms**, with 31.4, under 151 s of steal. We do not know that steal was the cause: the older build had 17.1 ms under 174 s in that comparison, though 27.7 under 179 s in the one before.
 
 ## What that workload does not show
 
