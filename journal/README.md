@@ -116,6 +116,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [restart-misses-lease](bug-restart-misses-lease.md): A second restart of just under 3 s can miss the lease
 - [shared-object-is-split](bug-shared-object-is-split.md): An object that the typed state holds twice comes back as two
+- [short-block-loses-close-hooks](bug-short-block-loses-close-hooks.md): A host that lost touch with its leader for a moment lost close hooks
 - [slow-link-looks-like-overload](bug-slow-link-looks-like-overload.md): A Go or Node.js client's slow link is taken for overload
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
