@@ -186,7 +186,11 @@ func (s *server) listen(conn *transport.Conn, node wire.Addr) {
 			shards[f.Shard].do(func(core *host.Shard, now time.Duration) { core.Receive(now, f) })
 		}
 	})
-	s.conns[node.Index()].CompareAndSwap(conn, nil)
+	s.mu.Lock() // or the shards could hear of this end after the start of the next connection
+	if s.conns[node.Index()].CompareAndSwap(conn, nil) {
+		s.eachShard(func(core *host.Shard, now time.Duration) { core.Disconnected(now, node) })
+	}
+	s.mu.Unlock()
 	s.log.Debug("connection ended", "peer", node, "error", err)
 }
 

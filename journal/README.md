@@ -116,7 +116,6 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [own-encoding-trusted](bug-own-encoding-trusted.md): In Go, a type's own encoding changed a value with no error
 - [restart-misses-lease](bug-restart-misses-lease.md): A second restart of just under 3 s can miss the lease
 - [shared-object-is-split](bug-shared-object-is-split.md): An object that the typed state holds twice comes back as two
-- [short-block-loses-close-hooks](bug-short-block-loses-close-hooks.md): A host that lost touch with its leader for a moment lost close hooks
 - [slow-link-looks-like-overload](bug-slow-link-looks-like-overload.md): A Go or Node.js client's slow link is taken for overload
 - [stream-kills-hosts-late](bug-stream-kills-hosts-late.md): A stream that kills its host after 10 s can be reopened without end
 - [two-dead-nodes](bug-two-dead-nodes.md): After a power cut, two dead nodes keep every shard waiting
@@ -300,6 +299,7 @@ These are the README's [known issues](../README.md#known-issues). Some are fixed
 - [second-loss-frees-file](bug-second-loss-frees-file.md): The release of a second loss freed a file that the first needed
 - [second-loss-hides-backup](bug-second-loss-hides-backup.md): After two losses in a row, a restore took older state for newer than the backup
 - [send-leaves-socket-open](bug-send-leaves-socket-open.md): A Go socket sent on after a `Send` had timed out
+- [short-block-loses-close-hooks](bug-short-block-loses-close-hooks.md): A host that lost touch with its leader for a moment lost close hooks
 - [simulator-counts-on-a-shard-that-must-stop](bug-simulator-counts-on-a-shard-that-must-stop.md): The simulator required a quorum to serve though one member had to stop
 - [simulator-dates-backups-wrongly](bug-simulator-dates-backups-wrongly.md): The simulator's backups were dated in 1970
 - [simulator-misses-emptied-disks](bug-simulator-misses-emptied-disks.md): The simulator did not see that damage had emptied a datacenter

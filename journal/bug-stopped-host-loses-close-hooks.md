@@ -14,7 +14,7 @@ Meanwhile it took the host's Saves and replies, so those failures counted as the
 - A token that has expired, or whose key is withdrawn, refuses no single request. A sweep ends its connection.
 
 **What is left.** The handler waits as on any lost connection. A host that is kept out for over 3 s loses its session, so nothing that it did meanwhile is saved, and its hooks run again.
-One that is let back in sooner keeps its session, and repeats the call 3 s after it was sent. A hook whose time limit ends before that repeat is answered has overrun, and is not run again: see [short-block-loses-close-hooks](bug-short-block-loses-close-hooks.md).
+One that is let back in sooner keeps its session, and repeats the call 3 s after it was sent. A socket's hook whose time limit ends before that repeat is answered is run again: see [short-block-loses-close-hooks](bug-short-block-loses-close-hooks.md).
 A handler that calls through a client of its own gets the refusal, as any client does.
 
 **Test.** `TestAStoppedHostIsDismissedAndNotAnswered`, with a mutant.

@@ -19,6 +19,7 @@ type Call struct {
 
 	// The flags are together, to keep a Call small.
 	hurried  bool // the caller left the handler less than its CallTimeout, so an overrun is not the actor's fault
+	heldUp   bool // it is a socket's message or close, and waited for another actor while its host was out of touch with the leader
 	runaway  bool // its handler was given up on, and has not returned
 	returned bool // see Return
 	detached bool // it is the View of another call

@@ -63,7 +63,7 @@ type outcall struct {
 
 	caller *actor
 	seq    uint64 // of the attempt in flight, or 0
-	term   uint64 // in which that was sent
+	term   uint64 // in which that was sent, or the handler asked
 	first  uint64 // the seq of the first attempt at the call itself since the last refusal, or 0
 	due    time.Duration
 }
@@ -94,7 +94,7 @@ func (s *Shard) Call(now time.Duration, c *Call, key, method string, body []byte
 	jitter := func() uint64 { return uint64(s.now) }
 	w.outcalls.waiting = append(w.outcalls.waiting, &outcall{
 		plan: planning.New(intent, now, max(c.Deadline-now, 0), jitter), done: done, caller: c.actor,
-		number: number, numbers: numbers,
+		number: number, numbers: numbers, term: s.term,
 	})
 	s.pursue(c.actor)
 }
@@ -149,6 +149,9 @@ func cycle(m *wire.Request) *wire.Error {
 // pursue does what is due for each of a running handler's calls.
 func (s *Shard) pursue(a *actor) {
 	for _, o := range slices.Clone(a.work.outcalls.waiting) {
+		if c := a.work.running; s.unlinked == s.leader || o.term != s.term || !s.leased() {
+			c.heldUp = c.Event().GetKind() > wire.SocketEvent_CONNECT
+		}
 		switch {
 		case s.now >= o.plan.Deadline():
 			s.conclude(o, o.plan.Abandon(wire.CodeTimeout, "no answer came in time"))

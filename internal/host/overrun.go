@@ -69,9 +69,12 @@ func (s *Shard) TimeLeft(now time.Duration, c *Call) time.Duration {
 	return c.Deadline - now
 }
 
-// overrun returns the error of a call whose handler is out of time, or nil.
+// overrun returns the error of a call whose handler is out of time, or may have failed for want of it, or else nil.
 func (s *Shard) overrun(c *Call, failed bool) *wire.Error {
 	switch {
+	case c.heldUp && (failed || s.now >= c.Deadline):
+		// A final error would close its socket, or drop a close hook's writes. If it is at fault, its next run will show that.
+		return wire.Errorf(wire.CodeTimeout, "the handler's call to another actor was held up while its host was out of touch")
 	case s.now >= c.Deadline && c.hurried:
 		return wire.Errorf(wire.CodeTimeout, "the call ran out of time in its handler")
 	case s.now >= c.Deadline:

@@ -22,6 +22,7 @@ type Shard struct {
 
 	term                     uint64
 	leader                   wire.Addr
+	unlinked                 wire.Addr // the last leader whose connection ended, until it has another
 	session                  uint64
 	leasedUntil              time.Duration
 	beat, seal               uint64 // the highest that it has been sent
@@ -148,9 +149,21 @@ func (s *Shard) Tick(now time.Duration) {
 	s.advanceTrials()
 }
 
+// Disconnected says that the host's connection to a node has ended.
+func (s *Shard) Disconnected(now time.Duration, node wire.Addr) {
+	if node == s.leader {
+		s.setTime(now)
+		s.unlinked = node
+		s.eachBusy(s.advance)
+	}
+}
+
 // Reconnected says that the host has a new connection to a node. If that is the leader, it may have missed any question,
 // and the next repeat could be seconds away.
 func (s *Shard) Reconnected(now time.Duration, node wire.Addr) {
+	if node == s.unlinked {
+		s.unlinked = 0
+	}
 	if node != s.leader {
 		return
 	}

@@ -16,6 +16,7 @@ interface Pending {
   readonly request: Request;
   readonly deadline: number;
   readonly resolve: (reply: Reply) => void;
+  readonly askedIn: bigint;
   sends: number;
   sentIn: bigint;
   againAt: number;
@@ -40,7 +41,7 @@ export class Outgoing {
   ask(turn: Turn, request: Request, timeout: number): Promise<Reply> {
     return new Promise((resolve) => {
       const deadline = Math.min(turn.deadline, this.#shard.host.now() + Math.min(timeout, MAX_TIMEOUT));
-      const pending = { turn, request, deadline, resolve, sends: 0, sentIn: 0n, againAt: 0 };
+      const pending = { turn, request, deadline, resolve, askedIn: this.#shard.term, sends: 0, sentIn: 0n, againAt: 0 };
       const siblings = this.#byTurn.get(turn) ?? new Set();
       request.seq = this.nextSeq();
       this.#bySeq.set(request.seq, pending);
@@ -70,8 +71,9 @@ export class Outgoing {
   }
 
   #send(pending: Pending): void {
-    const { host, term, leader } = this.#shard;
+    const { host, term, leader, outOfTouch } = this.#shard;
     const now = host.now();
+    if (outOfTouch || pending.askedIn !== term) pending.turn.heldUp = true;
     if (now >= pending.deadline) {
       this.#fail(pending, "timeout", "no answer came in time");
     } else if ((pending.sentIn !== term || now >= pending.againAt) && pending.turn.maySpeak) {

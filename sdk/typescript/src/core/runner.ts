@@ -233,6 +233,9 @@ export class Runner {
     const now = this.#now();
     if (turn.call?.stream?.silentAt(now))
       return new Failure("actor_timeout", "the handler emitted nothing for too long");
+    // A final error would close its socket, or drop a close hook's writes. If it is at fault, its next run will show that.
+    if (turn.heldUp && turn.task.job.type === "socket" && turn.task.recover && (failed || now >= turn.deadline))
+      return new Failure("timeout", "the handler's call to another actor was held up while its host was out of touch");
     if (now >= turn.deadline) {
       return turn.hurried
         ? new Failure("timeout", "the call ran out of time in its handler")

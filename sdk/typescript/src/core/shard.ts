@@ -25,6 +25,8 @@ import { Timers } from "./timers.js";
 
 /** A generation that is over is remembered for longer than a late State for it can be on its way. */
 const REMEMBER = MAX_FRAME_AGE * 1.05;
+/** A leader is silent after so many ticks with no lease. A handler that blocks the host lets the lease lapse too, but is not to be excused by that. */
+const SILENT_TICKS = 3;
 
 /** One host's share of one shard: a lease, and the actors that run under it. */
 export class Shard {
@@ -52,6 +54,8 @@ export class Shard {
   readonly #actors = new Map<string, Actor>(); // by ID
   #awake = 0;
   #leasedUntil = 0;
+  #lapsedTicks = 0; // since the last grant
+  #unlinked = 0; // the last leader whose connection ended, until it has another
   #witnessed = { beat: 0n, seal: 0n }; // the highest that it has been sent
   #earlier = this.#witnessed; // and the highest when this session began
   #stage: "serving" | "draining" | "closed" = "serving";
@@ -67,6 +71,11 @@ export class Shard {
 
   get leased(): boolean {
     return this.host.now() < this.#leasedUntil;
+  }
+
+  /** Whether the host knows that it is not getting through to the leader. */
+  get outOfTouch(): boolean {
+    return this.#unlinked === this.leader || this.#lapsedTicks >= SILENT_TICKS;
   }
 
   get leaseLeft(): number {
@@ -117,13 +126,21 @@ export class Shard {
     this.host.trials?.advance();
   }
 
+  disconnected(node: number): void {
+    if (node !== this.leader) return;
+    this.#unlinked = node;
+    this.#advanceAll();
+  }
+
   /** A leader that has been connected anew may have missed any question, so the next tick repeats them. */
   reconnected(node: number): void {
+    if (node === this.#unlinked) this.#unlinked = 0;
     if (node === this.leader) this.reconnections++;
   }
 
   /** Enforces deadlines, repeats unanswered questions and puts idle actors to sleep. */
   tick(): void {
+    if (!this.leased) this.#lapsedTicks++;
     for (const actor of [...this.busy]) actor.expire();
     this.runaways.dropState();
     this.#drain?.stopDue();
@@ -229,6 +246,7 @@ export class Shard {
     }
     if (m.duration <= 0n) return;
     const lapsed = !this.leased;
+    this.#lapsedTicks = 0;
     this.#leasedUntil = Math.max(this.#leasedUntil, toMilliseconds(m.askedAt + m.duration));
     if (lapsed) this.#advanceAll();
   }

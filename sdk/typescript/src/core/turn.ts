@@ -64,6 +64,8 @@ export class Turn {
   extended = 0;
   /** It runs for a destroy, and has met a gap that is known to have been a pause, and not code that blocked. */
   paused = false;
+  /** It has waited for another actor while its host was out of touch with the leader. */
+  heldUp = false;
 
   #ownDeadline: number;
   readonly #expires: number;

@@ -24,6 +24,7 @@ export interface LinksOptions {
   /** Hears of each new connection, and returns the first message to send on it. */
   introduce(welcome: Welcome): Message;
   received(node: number, frame: Frame): void;
+  disconnected(node: number): void;
   warn(message: string): void;
 }
 
@@ -75,7 +76,7 @@ export class Links {
 
   /** Stays connected to an address, for as long as that may be a node's own. */
   async #keep(address: string): Promise<void> {
-    const { tls, tokens, addr, introduce, received, warn } = this.#options;
+    const { tls, tokens, addr, introduce, received, disconnected, warn } = this.#options;
     let backoff = MIN_REDIAL;
     let warned = false;
     this.#byAddress.set(address, undefined);
@@ -106,7 +107,10 @@ export class Links {
       const error = await connection.ended;
       stopRefreshing?.();
       if (error?.message.startsWith("refused")) tokens?.doubt();
-      if (this.#byNode.get(node) === connection) this.#byNode.delete(node);
+      if (this.#byNode.get(node) === connection) {
+        this.#byNode.delete(node);
+        disconnected(node);
+      }
       if (this.#closed || this.#isAlias(address)) break;
 
       trouble ??= error?.message;

@@ -93,6 +93,9 @@ class Server implements Host {
       addr: randomBytes(8).readBigUInt64BE() | (1n << 63n),
       introduce: (welcome) => this.#introduce(welcome),
       received: (node, { shard, message }) => this.#shards[shard]?.receive(node, message),
+      disconnected: (node) => {
+        for (const shard of this.#shards) shard.disconnected(node);
+      },
       warn: (message) => settings.log.warn(`berth: ${message}`),
     });
   }

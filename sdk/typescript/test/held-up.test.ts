@@ -1,0 +1,89 @@
+// A socket's hook is not at fault if its call to another actor waited while the host was out of touch with the leader.
+
+import { deepEqual, equal } from "node:assert/strict";
+import { test } from "node:test";
+import { type ActorDefinition, actor } from "../src/index.js";
+import { SocketEvent_Kind as Kind } from "../src/wire/messages.js";
+import { LEASE, Story } from "./story.js";
+
+const LIMIT = 5000;
+
+/** Its hooks call another actor, which never answers, and then hang until they are told to fail. */
+async function connected() {
+  const hook = { runs: 0, fail: (_: Error) => {} };
+  const hang = (call: Promise<unknown>) => {
+    hook.runs++;
+    call.catch(() => {});
+    return new Promise<void>((_, reject) => (hook.fail = reject));
+  };
+  type Ledger = ActorDefinition<"ledger", object, { credit(): void }>;
+  const story = await Story.awake(
+    actor({
+      name: "room",
+      callTimeout: LIMIT,
+      methods: { run: (c) => hang(c.actor<Ledger>("ledger", "k").call.credit()) },
+      onMessage: (c) => hang(c.actor<Ledger>("ledger", "k").call.credit()),
+      onClose: (c) => hang(c.actor<Ledger>("ledger", "k").call.credit()),
+    }),
+  );
+  await story.socket({ kind: Kind.CONNECT });
+  await story.saved(1);
+  return { story, hook };
+}
+
+async function pass(story: Story, milliseconds: number) {
+  for (let left = milliseconds; left > 0; left -= 1000) {
+    await story.lease();
+    await story.wait(1000);
+  }
+}
+
+const ways: Record<string, (story: Story) => unknown> = {
+  "the connection ends for a moment": ({ shard }) => {
+    shard.disconnected(1);
+    shard.reconnected(1);
+  },
+  "the leader is silent": async (story) => {
+    for (const milliseconds of [LEASE, 100, 100]) await story.wait(milliseconds);
+  },
+  "another is elected": (story) => story.term++,
+};
+
+for (const [way, loseTouch] of Object.entries(ways)) {
+  for (const kind of [Kind.MESSAGE, Kind.CLOSE]) {
+    for (const how of ["overruns", "throws"]) {
+      test(`the hook for a ${Kind[kind]} that ${how} is run again, once, if ${way}`, async () => {
+        const { story, hook } = await connected();
+        await story.socket({ kind, number: 1n });
+        await loseTouch(story);
+        await story.lease();
+        if (how === "throws") hook.fail(new Error("no"));
+        await pass(story, LIMIT);
+        deepEqual([story.saves.length, story.replies.at(-1)?.error?.code], [1, "timeout"]);
+
+        await story.socket({ kind, number: 1n });
+        story.shard.disconnected(2);
+        await pass(story, LIMIT);
+        await story.saved(2);
+        await story.socket({ kind, number: 1n });
+        equal(hook.runs, 2);
+      });
+    }
+  }
+
+  test(`a call keeps its own error if ${way}`, async () => {
+    const { story } = await connected();
+    await story.call("run");
+    await loseTouch(story);
+    await pass(story, LIMIT);
+    equal(story.replies.at(-1)?.error?.code, "actor_timeout");
+  });
+}
+
+test("a hook is not excused by a lapse of the lease that its own code may have caused", async () => {
+  const { story } = await connected();
+  await story.socket({ kind: Kind.CLOSE });
+  await story.wait(LEASE); // with one tick
+  await pass(story, LIMIT);
+  equal(story.saves.at(-1)?.seq, 2n);
+});
