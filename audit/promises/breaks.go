@@ -224,3 +224,41 @@ func (r *run) brokenCalls(dc string) {
 		}
 	}
 }
+
+// cutRequests ends a plain and a chunked call at every byte, while the way back still works. None may be refused for good.
+func cutRequests(r *run, _ T) {
+	const key = "a/apart-cut-request"
+	const head = "POST /v1/" + actorsPath + key + "/call/add HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+	r.probes()
+	dc := r.shuffled()[0]
+	r.phase(Phase{Name: "requests are cut short"}, 0, nil)
+	r.callApart(dc, key, "get", Order{})
+	for _, whole := range []string{head + "Content-Length: 4\r\n\r\n{}  ", head + "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n2\r\n  \r\n0\r\n\r\n"} {
+		for length := 1; length < len(whole); length++ {
+			if status, text := r.sendPart(r.pickNode(dc, false), whole[:length]); status != 0 && !strings.Contains(text, `"retryable":true`) {
+				r.saw("E4", "a call that ended after %q was answered with %d %.200s", whole[max(0, length-20):length], status, text)
+			}
+		}
+	}
+	if n := r.writes(dc, key); n != 0 {
+		r.saw("E14", "calls that were cut short left %d writes", n)
+	}
+	r.heal("requests", "R8", nil)
+}
+
+// sendPart closes its own side for writing after some bytes. The status is 0 if there was no answer.
+func (r *run) sendPart(node, part string) (status int, text string) {
+	conn, err := net.DialTimeout("tcp", r.httpAddress(node), patience)
+	must(err)
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	_, _ = io.WriteString(conn, part)
+	_ = conn.(*net.TCPConn).CloseWrite()
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		return 0, ""
+	}
+	defer resp.Body.Close()
+	data, _ := io.ReadAll(resp.Body)
+	return resp.StatusCode, string(data)
+}

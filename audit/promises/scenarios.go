@@ -40,6 +40,7 @@ var scenarios = map[string]struct {
 	"movedbackup": {movedBackup, sec}, "destroyhooks": {destroyHooks, sec}, "subjects": {subjects, sec},
 	"thawed": {thawed, sec}, "newest": {newest, sec}, "arrivals": {arrivals, sec}, "orphans": {orphans, 30 * sec}, "breaks": {breaks, sec},
 	"unsavedalarms": {unsavedAlarms, sec}, "skippedhooks": {skippedHooks, sec}, "encodings": {encodings, sec}, "minority": {minority, 6 * sec}, "keys": {keys, sec},
+	"missedblocks": {missedBlocks, 7 * sec}, "cutrequests": {cutRequests, sec},
 }
 
 func except(out ...string) []string {

@@ -19,7 +19,8 @@ import (
 // minority revokes a subject while some nodes are away, and brings those back while all others are frozen.
 // They can lead a shard, but not shard 0, so they cannot have heard of the revocation. They must not serve that subject.
 func minority(r *run, d T) {
-	how := r.variant("two of five", "two of five in three datacenters", "two of five that restart", "three of five, of which two have no link")
+	how := r.variant("two of five", "two of five in three datacenters", "two of five that restart", "three of five, of which two have no link",
+		"two of five, and shard 0's leader")
 	r.order0, r.nodesOnly = r.shuffled(), true
 	o, rounds := r.order0, 1
 	if strings.HasPrefix(how, "three") {
@@ -32,9 +33,13 @@ func minority(r *run, d T) {
 		if strings.HasSuffix(how, "datacenters") {
 			away = slices.Concat(away, r.withoutShardZero(o[1], false), r.withoutShardZero(o[2], false))
 		}
+		var deposed []string
+		if strings.HasSuffix(how, "leader") {
+			deposed = []string{r.shardsOf(o[0])[0].Leader}
+		}
 		var rest []string
 		for _, dc := range dcs {
-			rest = append(rest, slices.DeleteFunc(nodesOf(dc), func(n string) bool { return slices.Contains(away, n) })...)
+			rest = append(rest, slices.DeleteFunc(nodesOf(dc), func(n string) bool { return slices.Contains(away, n) || slices.Contains(deposed, n) })...)
 		}
 		subject := fmt.Sprint("user-", round)
 		token, err := r.cli("token", "client", "-n", "default", "--actor", "a", "--prefix", "apart-", "--subject", subject)
@@ -51,7 +56,7 @@ func minority(r *run, d T) {
 		if strings.HasSuffix(how, "restart") {
 			verb, undo = "kill", "start"
 		}
-		r.phase(Phase{Name: fmt.Sprint(subject, " is revoked after a ", verb, " of ", away)}, 2*sec, func() { r.do(verb, away...) })
+		r.phase(Phase{Name: fmt.Sprint(subject, " is revoked after a ", verb, " of ", away)}, 2*sec, func() { r.do(verb, slices.Concat(away, deposed)...) })
 		r.command("S5", "namespace", "revoke", "default", subject, "--dc", o[4])
 		time.Sleep(d)
 		r.phase(Phase{Name: "only they run"}, 0, nil)
@@ -61,6 +66,8 @@ func minority(r *run, d T) {
 		}
 		r.do(undo, away...)
 		var calls sync.WaitGroup
+		// It believes that it leads for a second or two after its thaw. That must last until the others stop waiting for answers.
+		calls.Go(func() { time.Sleep(2200 * ms); r.do("resume", deposed...) })
 		for end := now() + 8*sec; now() < end; time.Sleep(10 * ms) {
 			calls.Go(func() {
 				node := pick(away)

@@ -34,7 +34,7 @@ const (
 var testedBy = map[string]string{
 	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
 	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites encodings",
-	"E12": "overload", "E13": "locks fulllocks browser lostfences", "E14": "breaks",
+	"E12": "overload", "E13": "locks fulllocks browser lostfences", "E14": "breaks cutrequests",
 	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
 	"R5": "vouch second cutrestart latedisk onedisk", "R6": "vouch", "R7": "faults hostkills blinks", "R10": "routine", "R11": "fulldisk fulllocks fullwake",
@@ -43,7 +43,7 @@ var testedBy = map[string]string{
 	"B7": "unheld founders leftover oldepoch lose1 lose2 zombie", "B8": "unheld founders movedbackup leftover", "B9": "afresh orphans", "B10": "twolosses",
 	"B11": "thawed newest arrivals", "B12": "arrivals",
 	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",
-	"S1": "tenants keys", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked minority", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
+	"S1": "tenants keys", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked minority missedblocks", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
