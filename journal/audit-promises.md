@@ -424,6 +424,52 @@ The one refusal in `blinks` came as those took up to 1.4 s, at about 180. For di
 These ran on the later fixes, with `SEED=240708`. Ten [runs](results/promises-a870e672.txt) passed: `minority` 0 to 3, `revoked`, `keys`, `breaks`, `browser 0`, `locks` with TypeScript, and `backup 0`.
 The machine was then overloaded by mistake, to a load average of 736. `backup 4`, `lose1` and `repeats` failed during that, and the rest of the selection was stopped. Their results name the broken promises. For diagnosis those three seeds [ran once more](results/promises-285cb50a.txt) at `285cb50a`, at a load average of 32, with `cut` and `tenants`. All five passed.
 
+## At `170788b6`: the whole plan
+
+Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=245333`, three clusters at once. It took 64 minutes.
+136 of the 152 runs passed, with 3,915,641 requests, 2,825,253 runs of handlers and 2,799 faults. There are [each run, with its seed](results/promises-170788b6.txt), and [the verdict for each promise](results/promises-170788b6-verdicts.txt).
+Other tests shared the 32 cores: each run met a load average of 28 to 496. The runs found no new bug.
+
+| Verdict | Promises |
+|---|---|
+| Held, 77 | K2 to K6, K9, A2 to A4, X1, X2, X4 to X6, D1 to D3, D5, D7 to D9, D11, D12, E1, E2, E4 to E9, E11 to E14, C3, C4, C6, R1, R6, R7, R9, R10, L1, L3, L4, B1, B2, B5 to B12, T1 to T4, W1, W2, W4 to W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, or a handler that had its turn before a pause, 6 | K1, K8, A1, X3, X7, X8 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 14 | K7, X9, D6, C1, C2, C5, R2, R3, R5, L2, B3, B4, H1, H4 |
+| Failed, 9 | The next table has them. D4, R4 and R8 are also given up in part. |
+
+| Failed | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The 285 losses are of writes that the cut-off datacenter acknowledged between the copy of its disks and the death of all its processes. |
+| D4, and so D10 | `twodisks 2` | The same bug. 65 writes of 14 actors were acknowledged in the last 300 ms before two nodes and every host died. The third node had been isolated just before them. Three of the six shards had a witness, and reported their loss. |
+| H5 | `hostkills` with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for one actor. Its second host was killed 0.1 s after waking it. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 40 reads were refused, all because the hook for waking had no room. |
+| E3, R4, R8, R11, W3 | `mayhem` and `fulllocks` in both SDKs, `oldepoch`, `unheld 0`, `leftover`, `browser 0` and `1`, `flushes` with TypeScript | Slow answers, retryable refusals and seven sockets closed with 1012, while the machine was starved. |
+| E10 | `browser 0` and `1`, and `mayhem` and `flushes` with TypeScript | Starved bridges of the audit, which counts from before them. Eleven of the 1,752 are not proven: see below. |
+
+**The evidence of starvation.** The machine was sampled every 4 s from the ninth minute on. In the six of those ten runs that came after that, the failures fell in seconds when most samples had 0 to 3% of the cores' time idle.
+The other four ran at a load average of 480 to 496. In all ten, lookups that need only the node's own copy took seconds, or nodes reported that their own processes were held up. In their lags the bridges waited for a core 6 to 18 times as long as they ran.
+For diagnosis each of the ten seeds [ran once more](results/promises-170788b6-diagnosis.txt), at a load average of up to 74, and passed. That clears none of the failures, and they are counted above.
+Berth may have caused part of the starvation. In the samples for `browser` the kernel took up to 58% of all time, and these builds still [asked for huge pages](bug-huge-pages-stall-nodes.md). No profile was taken.
+
+**Eleven handlers started 11.1 to 13.5 s after the TypeScript client was given their calls.** Each caller had been told `timeout` and `"maybe"`. Bridges stood still for up to 4.2 s at a time in those seconds.
+That fits a request that left its client late, or a handler that ran late after it had its turn, both of which the guarantees allow. The record has neither time, so it cannot prove that.
+
+**A starved node can refuse tenants** as one that "has yet to hear whom operators have stopped", after the faults have ended. Such refusals are among the violations of five of the ten runs. That fits [the cost of waiting for a leader's commit](bug-thawed-leader-passes-for-leader.md).
+
+### Scenarios for the bugs since `8e363428`
+
+Four lines were added to the plan. Each was run on `8e363428`, and then on `170788b6` and `83b6ce51`, where all pass. The whole plan was not run with the fixes between those two.
+
+| Line | Bug | At `8e363428` |
+|---|---|---|
+| `minority 4` | [`thawed-leader-passes-for-leader`](bug-thawed-leader-passes-for-leader.md) | S5 487. It passed in a first form, in which the leader thawed together with the others. |
+| `missedblocks 0` | [`missed-resume-gives-final-refusal`](bug-missed-resume-gives-final-refusal.md) | E4 74 |
+| `missedblocks 1` | [`full-datacenter-misses-revocation`](bug-full-datacenter-misses-revocation.md), [`restart-revives-suspension`](bug-restart-revives-suspension.md) | S5 33, E4 680. The second bug is later, so this does not show that the line would catch it alone. |
+| `cutrequests` | [`cut-request-is-final`](bug-cut-request-is-final.md) | E4 254 |
+
+**These still have no scenario:** `actors-close-passes-for-echo`, `fetch-ignores-timeout`, `remembered-id-fails-call`, `refused-inner-call-writes-twice`, `inner-retry-is-guessed`, `replacement-never-counted` and `slow-link-looks-like-overload`.
+One for `unpinned-connect-ends-for-good` did not show that bug at `8e363428`, and was left out.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
