@@ -15,4 +15,7 @@ The orders to `berth dev` have no key, so a fault or a storm may be repeated.
 
 **Test.** "every try at a create names a tombstone, and one that is refused for a moment is sent again", in `e2e/browser/console.test.js`.
 
+**Attacked.** Late copies revived nothing in eight runs. But a create that ended late opened its actor over one that had been chosen meanwhile, so that the next click could reach the wrong one.
+It now opens its actor only if the page is where it was. The test is "a create that ends late leaves open the actor that was chosen meanwhile".
+
 **Cost.** Creating a key's next actor takes one more request. A create that is refused throughout is reported after 20 to 30 seconds, where it took up to 10.

@@ -9,4 +9,6 @@ No hook ran on a Go host, and 5 ran on a TypeScript one. The host was alive and 
 
 **Test.** `TestHostsCountAsKeptOutUntilTheirSubjectIsReinstated`, with a mutant.
 
+**Attacked.** For another tester 60 of 60 hooks ran, also with nodes restarted or frozen, and with a suspension as well.
+
 **Cost.** If a kind has had the hook and has no host, a destroy waits until 3 s after its namespace's last reinstatement. No format changes.

@@ -10,4 +10,6 @@ The tester's script then got no 403, in three restarts of one node and one of al
 
 **Test.** `TestOnlyANodeThatKnowsTheOriginsRefusesAPageForGood`, in `internal/httpapi`. The other tests there now give their node a complete set of namespaces, and demand the same answers.
 
+**Attacked.** Another tester got no 403 in 14 kills of all three nodes, under 1.7 million preflights, and found the changed tests as strict as before.
+
 **Cost.** A page that really is foreign gets 503 from such a node, and not 403.

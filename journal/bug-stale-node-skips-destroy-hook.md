@@ -11,4 +11,6 @@ A node that is not current also reports no suspension to its leaders, since it m
 
 **Tests.** `TestHostsCountAsKeptOutUntilASetIsCurrent`, with two mutants, fails without the fix. `TestADestroyWaitsWhileItsLeadersNodeIsNotCurrent` shows what the home makes of that time.
 
+**Attacked.** Another tester ran the script again, and found nothing worse.
+
 **Cost.** If a kind has had the hook and has no host, its actors cannot be destroyed until their leader's node has been current for 3 s. A destroy that waits for 7 s is rolled back. Kinds that never had the hook do not wait. No format changes.

@@ -5,7 +5,7 @@
 **Cause.** A node that had once had all of its datacenter's records denied any other name, even when it knew that it was not current. The fix of [a missed resume](bug-missed-resume-gives-final-refusal.md) had left this refusal out.
 
 **Fix.** It now goes through the same rule (`auth/meter.go: RetryableIfStale`), for requests and for new connections. The tester's script then got only `unavailable` from that node, until it had caught up.
-After a shorter pause, or in a cut, a node is still current, and [the bug remains](bug-unheard-namespace-is-denied.md).
+After a shorter pause, a pause of several nodes, or in a cut, a node can be current without the record, and [the bug remains](bug-unheard-namespace-is-denied.md).
 
 **Tests.** `TestANodeThatMayHaveMissedACreateDoesNotDenyTheNamespace` in `internal/auth`, and `TestANodeThatMayHaveMissedACreateDoesNotDismissTheNamespacesClients` in `internal/node`.
 

@@ -172,6 +172,29 @@ test("every try at a create names a tombstone, and one that is refused for a mom
   assert.deepEqual(sent, ["0", "0", "2", "2"]);
 });
 
+test("a create that ends late leaves open the actor that was chosen meanwhile", async (t) => {
+  const page = await open(browser, t, `${address}/#/actors`);
+  const elsewhere = "#/actors?namespace=default&name=counter&key=chosen";
+  const listing = "**/v1/namespaces/default/actors?*";
+  let answered;
+  const searchedAgain = new Promise((resolve) => {
+    answered = () => resolve(page.waitForRequest(listing));
+  });
+  await page.route("**/v1/namespaces/default/actors/counter/late", async (route) => {
+    if (route.request().method() !== "PUT") return route.fallback();
+    await page.evaluate((hash) => {
+      location.hash = hash;
+    }, elsewhere);
+    await see(page, ".actor h2", "chosen");
+    answered();
+    return route.fulfill({ status: 201, json: {} });
+  });
+  await page.getByLabel("Key prefix").fill("late");
+  await click(page, "Create an actor with this key");
+  await searchedAgain;
+  assert.equal(await page.evaluate(() => location.hash), elsewhere);
+});
+
 test("it goes on when the node that it asks is killed, and when its datacenter is cut", async (t) => {
   const page = await open(browser, t, address);
   await healthy(page);

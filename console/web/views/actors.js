@@ -137,8 +137,10 @@ function step(event) {
 async function create() {
   const [namespace, name] = query.kind.split("/");
   const actor = { namespace, name, key: query.prefix };
+  const from = location.hash;
   await getOrCreate(`/v1${actorPath(actor)}`);
-  location.hash = actorLink(actor);
+  // If another actor has been opened meanwhile, a click meant for that one must not reach this one.
+  if (location.hash === from) location.hash = actorLink(actor);
   await search();
 }
 
