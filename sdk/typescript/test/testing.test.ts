@@ -239,6 +239,21 @@ test("a cycle is an error, and a call that is not awaited is only a warning", as
   equal(warnings.length, 1);
 });
 
+test("a handler's call is not sent if its key or method would overfill a frame", async () => {
+  type Peer = ActorDefinition<"peer", undefined, Record<string, () => void>>;
+  const long = "x".repeat(17 << 20);
+  const peer = actor({
+    name: "peer",
+    methods: {
+      longKey: (c) => c.actor<Peer>("peer", long).call.pass?.(),
+      longMethod: (c) => c.actor<Peer>("peer", "b").call[long]?.(),
+    },
+  });
+  const { call } = new TestCluster([peer], { log }).actor(peer, "a");
+  await rejects(call.longKey(), { code: "actor_error", detail: /key or method is far too long/ });
+  await rejects(call.longMethod(), { code: "actor_error", detail: /key or method is far too long/ });
+});
+
 test("a call of more small writes than a node would take fails, and its actor goes on", async () => {
   const eraser = actor({
     name: "eraser",

@@ -42,6 +42,8 @@ export class Caller {
     const { actor, call, task } = this.#turn;
     const key = `${this.#program.namespace}/${name}/${targetKey}`;
     if (name.includes("/")) throw new BerthError("bad_request", `"${name}" is not an actor name`);
+    // A node hangs up on a frame that is too long. A socket's hook would count as held up by that, and run again for ever.
+    if (key.length + method.length > MAX_BODY) throw new BerthError("bad_request", "the key or method is far too long");
     if (!isWellFormed(key)) throw new BerthError("bad_request", "a key cannot hold half of a surrogate pair");
     if (key === actor.key) throw new BerthError("call_cycle", "an actor cannot call itself");
     if (body.length > MAX_BODY) throw new BerthError("too_large", `a body is at most ${MAX_BODY} bytes`);
