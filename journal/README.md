@@ -100,6 +100,8 @@ One page for each decision: the problem, what was tried, the numbers, and the wr
 
 These are the README's [known issues](../README.md#known-issues). Some are fixed in part, as their pages say.
 
+- [blocking-hook-fails-for-ever](bug-blocking-hook-fails-for-ever.md): A TypeScript hook that blocks past its limit and then throws is run for ever
+- [brief-silence-loses-close-hooks](bug-brief-silence-loses-close-hooks.md): A leader that is silent for less than the lease can cost a close hook its writes
 - [corrupt-store-blocks-refill](bug-corrupt-store-blocks-refill.md): A corrupt store can take the room that its refill needs
 - [forgotten-removal-splits-rosters](bug-forgotten-removal-splits-rosters.md): A removal that was forgotten shuts out the node that remembers it
 - [founding-interrupted](bug-founding-interrupted.md): A power cut just as a shard is founded passes for a loss

@@ -21,6 +21,12 @@ Three of those cases were run again with the old Go SDK, and lost 21, 54 and 26.
 **What is left.** Any other wait for an actor counts against the hook's limit, as P8 says: one for a target that is slow or out of reach, or for a leader that has fallen silent too recently for the lease to have lapsed.
 A lost call is still repeated only after 3 s, so a hook for a destroy, which has 2 s, can fail by it. A hook that ignores its call's error and returns in time has succeeded.
 
+**The attack on the fix.** Another tester sent 35,000 numbered messages to hooks that each called another actor twice, on both SDKs, through 20 revocations, kills and freezes. The Go host had the race detector on.
+Hooks ran again 197 times. No message or inner call was lost, doubled or reordered, and no socket closed early. Afterwards, 72 hooks that failed or hung each ran once, so no host still took itself to be out of touch.
+The fix had made one thing worse. A TypeScript hook whose call named a method of 17 MiB made the node hang up, and so excused itself in every run. That host now refuses such a call, with a test in `testing.test.ts`.
+A short silence does still lose hooks: see [brief-silence-loses-close-hooks](bug-brief-silence-loses-close-hooks.md). A revocation of 0.3 s cost 23 of 40 hooks for a destroy their calls in Go, and 24 in TypeScript, and the destroys succeeded.
+The guarantees allow that, since each hook had its 2 s. The attack also found the older [blocking-hook-fails-for-ever](bug-blocking-hook-fails-for-ever.md).
+
 **Test.** `TestASocketsHookOutlastsAShortLossOfItsLeader`, with a mutant, and the two tests beside it. In TypeScript, `held-up.test.ts`.
 
 **Cost.** A hook that is held up, and then fails for a reason of its own, runs once more. No format changes.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -101,5 +102,25 @@ func TestACallThatWasHeldUpKeepsItsOwnError(t *testing.T) {
 				t.Errorf("the host did %q", s.log)
 			}
 		})
+	}
+}
+
+// W5: a close hook's writes survive faults. Its limit ends while its leader is silent, and before the lease has lapsed.
+func TestACloseHooksWritesOutlastASilenceShorterThanTheLease(t *testing.T) {
+	knownbug.Expect(t, "brief-silence-loses-close-hooks")
+	s := connectedStory(t)
+	s.event(&wire.SocketEvent{Kind: wire.SocketEvent_CLOSE})
+	s.pass(s.kind.CallTimeout - time.Second)
+	s.callOut("other")
+	s.lapse(time.Second)
+	s.renew()
+	knownSettle(s)
+
+	if s.event(&wire.SocketEvent{Kind: wire.SocketEvent_CLOSE}); s.running != nil { // its gateway's repeat
+		s.finish("", "left=ann")
+	}
+	knownSettle(s)
+	if _, saved := s.disk["uleft"]; !saved {
+		t.Error("the connection is gone, and its close hook has left no trace")
 	}
 }

@@ -14,6 +14,7 @@ import {
   SocketEvent_Kind,
   SocketEventSchema,
 } from "../src/wire/messages.js";
+import { knownBug } from "./known-bug.js";
 import { Story } from "./story.js";
 
 const knownDueAlarm = create(EntrySchema, {
@@ -212,6 +213,21 @@ test("a message that keeps blocking the event loop overruns, and is not handled 
   await knownSave(s);
   await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n }); // its gateway's repeat
   equal(runs, 1);
+});
+
+knownBug("blocking-hook-fails-for-ever", "a message that always blocks and then throws closes its socket", async () => {
+  const onMessage = () => {
+    s.time += 1200;
+    throw new Error("no");
+  };
+  const s: Story = await Story.awake(actor({ name: "room", callTimeout: 1000, onMessage }));
+  await s.socket({ kind: SocketEvent_Kind.CONNECT });
+  await knownSave(s);
+  for (let repeats = 0; repeats < 20 && s.saves.length === 1; repeats++) {
+    await s.lease();
+    await s.socket({ kind: SocketEvent_Kind.MESSAGE, number: 1n });
+  }
+  equal(s.saves[1]?.outbox?.posts[0]?.code, 1011);
 });
 
 test("a hook for sleep that keeps blocking the event loop is given up on", async () => {
