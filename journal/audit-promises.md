@@ -470,6 +470,32 @@ Four lines were added to the plan. Each was run on `8e363428`, and then on `1707
 **These still have no scenario:** `actors-close-passes-for-echo`, `fetch-ignores-timeout`, `remembered-id-fails-call`, `refused-inner-call-writes-twice`, `inner-retry-is-guessed`, `replacement-never-counted` and `slow-link-looks-like-overload`.
 One for `unpinned-connect-ends-for-good` did not show that bug at `8e363428`, and was left out.
 
+## At `8c0542a4`: the whole plan
+
+Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=250146`, five clusters at once. It took 38 minutes, and no line was run again.
+147 of the 156 runs passed, with 3,895,318 requests, 2,877,666 runs of handlers and 2,913 faults. There are [each run, with its seed](results/promises-8c0542a4.txt), and [the verdict for each promise](results/promises-8c0542a4-verdicts.txt).
+Other tests shared the 32 cores for the first three minutes, so the first 18 runs met a load average of 101 to 280. The rest met 15 to 78. The runs found no new bug.
+They lack the fixes that came after that commit, such as [that of held-up hooks](bug-short-block-loses-close-hooks.md).
+
+| Verdict | Promises |
+|---|---|
+| Held, 76 | K2, K3, K5, K6, K9, A2, A4, X1, X2, X5, X6, X8, D1 to D3, D5, D7 to D9, D11, D12, E1, E2, E4 to E9, E11 to E14, C3, C4, C6, R1, R6, R7, R9, R10, L1, L3, L4, B1, B2, B5 to B12, T1 to T4, W1 to W6, H2, H3, H6, S1 to S9 |
+| Held but for a false vouch, 8 | K1, K4, K8, A1, A3, X3, X4, X7 |
+| [Given up in part](#what-the-fixes-gave-up), and otherwise held, 16 | K7, X9, D6, C1, C2, C5, R2 to R5, R8, L2, B3, B4, H1, H4 |
+| Failed, 6 | The next table has them. D4 is also given up in part. |
+
+| Failed | In | By |
+|---|---|---|
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The 284 losses are of writes that the cut-off datacenter acknowledged between the copy of its disks and the death of all its processes. |
+| D4, and so D10 | `twodisks 2` | The same bug. 28 writes of 8 actors were acknowledged in the last 260 ms before two nodes and every host died, while the third node was isolated. |
+| H5 | `hostkills` in Go, `mayhem` with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for one actor in each. In `mayhem` the first host was paused past its lease, and the second was killed 30 ms after it ran the waiting call. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 40 reads were refused, all because the hook for waking had no room. |
+| E3, E10 | `afresh 1` and `browser 0`, with TypeScript | Starved bridges of the audit, at a load average of 234 and 276. All 164 slow answers came through a bridge. In their lags the bridges waited for a core three to six times as long as they ran. |
+
+Counted from when the client was given the call, the late handlers of `browser` started within 0.8 s, and those of `afresh` within 10.9 s. The longest call of `afresh` spent 11.2 s in the client, whose bridges stood still for up to 1.6 s at a time.
+Starvation fits that too, but the record cannot prove it. No bound on time failed once the other tests had ended.
+One [known issue](bug-brief-silence-loses-close-hooks.md) breaks W5 in a way that these runs did not show: "held" means in these runs.
+
 ## What the fixes gave up
 
 Where promises conflict, a right answer wins. These are reported as given up, and never as held. [`verdicts.go`](../audit/promises/verdicts.go) has the list, and [the other audit's](../audit/PROMISES.md#given-up-since) is at the end of its promises.
