@@ -18,25 +18,25 @@ build:
 	go build -o bin/berth ./cmd/berth
 
 # Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
-SLOWEST := ./internal/store ./internal/shard ./internal/consensus ./audit
+SLOWEST := ./internal/store ./internal/shard ./internal/shard/consensus ./audit
 TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
 
 # The clusters of e2e spend most of their time waiting, but must get a core at once when they want one.
 # So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
 test: check-generated
 	$(MAKE) $(TOGETHER) lint browser test-typescript
-	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(go list ./... | grep -v -e /internal/sim$$ -e /e2e$$)
+	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(go list ./... | grep -v -e /test/sim$$ -e /e2e$$)
 	$(MAKE) $(TOGETHER) test-e2e test-sim
-	$(TEST) -tags mutants ./mutants
+	$(TEST) -tags mutants ./test/mutants
 
 test-e2e:
-	$(TEST) $(E2E_RACE) ./e2e
+	$(TEST) $(E2E_RACE) ./test/e2e
 
 # The simulator runs each seed on one goroutine, so the race detector would only slow it tenfold.
 test-sim:
-	nice -n 19 $(TEST) ./internal/sim
+	nice -n 19 $(TEST) ./test/sim
 
-# Building is also the check of its types. The tests in e2e/ run what this builds.
+# Building is also the check of its types. The tests in test/e2e/ run what this builds.
 typescript: sdk/typescript/node_modules/.package-lock.json
 	npm --prefix sdk/typescript run build
 
@@ -49,31 +49,31 @@ sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json
 	npm --prefix sdk/typescript ci
 
 # What e2e needs to test pages in a real browser. Without it, those tests are skipped.
-browser: e2e/browser/node_modules
-	@e2e/browser/install-chromium.sh
+browser: test/e2e/browser/node_modules
+	@test/e2e/browser/install-chromium.sh
 
-e2e/browser/node_modules: e2e/browser/package-lock.json
-	npm --prefix e2e/browser ci --no-audit --no-fund
+test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
+	npm --prefix test/e2e/browser ci --no-audit --no-fund
 	@touch $@
 
 # BERTH_SOAK runs many more seeds, and the slow tests of real processes. It is off by default because the simulators alone need about
 # 35 core-hours. Turn it on before a release: of about 62,000 fresh mixed seeds, six have led to fixes (journal/soak.md).
 # The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
-SIMULATORS := sim store consensus shard check
+SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
 soak: browser typescript
 	$(MAKE) $(TOGETHER) --keep-going soak-processes soak-simulators
 
 soak-processes:
-	BERTH_SOAK=1 $(SOAK) $$(go list ./... | grep -v $(SIMULATORS:%=-e /internal/%$$))
+	BERTH_SOAK=1 $(SOAK) $$(go list ./... | grep -v $(SIMULATORS:%=-e /%$$))
 
 soak-simulators:
-	BERTH_SOAK=1 nice -n 19 $(SOAK) $(SHARE) $(SIMULATORS:%=./internal/%)
+	BERTH_SOAK=1 nice -n 19 $(SOAK) $(SHARE) $(SIMULATORS:%=./%)
 
 # Go fuzzes one target at a time. Those that run whole clusters get a twentieth of the inputs.
 FUZZ_INPUTS ?= 600000
 fuzz: typescript
-	@grep -r --include='*_test.go' '^func Fuzz' actor client internal | sed -E 's|/[^/]*:func ([A-Za-z]+).*| \1|' | while read -r dir target; do \
+	@grep -r --include='*_test.go' '^func Fuzz' actor client internal test | sed -E 's|/[^/]*:func ([A-Za-z]+).*| \1|' | while read -r dir target; do \
 		case $$dir in */hostile | */node) inputs=$$(($(FUZZ_INPUTS) / 20)) ;; *) inputs=$(FUZZ_INPUTS) ;; esac; \
 		echo "$$dir $$target"; \
 		go test ./$$dir -run '^$$' -fuzz "^$$target$$" -fuzztime $${inputs}x -fuzzminimizetime 100x || exit; \
@@ -81,8 +81,8 @@ fuzz: typescript
 	BERTH_FUZZ_INPUTS=$(FUZZ_INPUTS) node --test sdk/typescript/dist/test/random.test.js
 
 # golangci-lint also runs gofmt and go vet.
-lint: bin/golangci-lint e2e/browser/node_modules
-	cd console && ../e2e/browser/node_modules/.bin/biome ci . ../e2e/browser/*.js ../examples/whiteboard/web
+lint: bin/golangci-lint test/e2e/browser/node_modules
+	cd console && ../test/e2e/browser/node_modules/.bin/biome ci . ../test/e2e/browser/*.js ../examples/whiteboard/web
 	bin/golangci-lint run
 	GOOS=darwin go vet ./cmd/berth
 

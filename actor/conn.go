@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"time"
 
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

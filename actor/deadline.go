@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/harness"
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/harness"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

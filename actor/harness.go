@@ -4,8 +4,8 @@ import (
 	"context"
 	"log/slog"
 
-	"berth.dev/berth/internal/harness"
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/harness"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

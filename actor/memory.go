@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/memory"
+	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/sdkcore/host"
 )
 
 // relief is how a host answers the pressure on its process's memory. It belongs to the goroutine that keeps time.

@@ -15,10 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/bearer"
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/pki"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -139,7 +139,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	// This check reports a late change inside a type of the state that encodes itself, which would be lost silently.
 	// It is off by default because it decodes the state once more for each call, and ends the host if a map is being written just then.
-	// Turn it on in tests and staging, as actortest and berth dev do. Its cost was not measured (journal/bug-late-write-is-silent.md).
+	// Turn it on in tests and staging, as actortest and berth dev do. Its cost was not measured (journal/bugs/late-write-is-silent.md).
 	s.checksState = os.Getenv("BERTH_HOST_CHECK_STATE") == "1"
 	s.log = cfg.Log.With("host", cfg.Name)
 	s.logOverruns()

@@ -3,7 +3,7 @@ package actor
 import (
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestAValueThatTheStateHoldsTwiceIsNotSplitInSilence(t *testing.T) {

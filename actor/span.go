@@ -4,8 +4,8 @@ import (
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/trace"
 
-	"berth.dev/berth/internal/tracing"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/tracing"
 )
 
 // startSpan starts the handler's span, or returns nil if its caller does not trace. The handler must not have started.

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"time"
 
-	"berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/stream"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // MaxPart bounds one part of a streamed reply, in bytes.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/host"
 )
 
 // stateWatch holds one call's typed state, and logs a change that is made to it after the handler has returned.

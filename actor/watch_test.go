@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/test/knownbug"
 )
 
 // actortest makes the thorough check, and so would hide a fault in the one that every host makes.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"berth.dev/berth/internal/throttle"
+	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -32,10 +32,10 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"berth.dev/berth/internal/bearer"
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/throttle"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
 )
 

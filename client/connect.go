@@ -14,9 +14,9 @@ import (
 
 	"github.com/coder/websocket"
 
-	"berth.dev/berth/internal/attempt"
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/sdkcore/attempt"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/pki/pkitest"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/pki/pkitest"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/wire"
 )
 

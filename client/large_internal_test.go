@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"berth.dev/berth/internal/attempt"
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/sdkcore/attempt"
 	"berth.dev/berth/internal/wire"
 )
 

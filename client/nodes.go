@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/bearer"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

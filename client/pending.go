@@ -13,10 +13,10 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
-	"berth.dev/berth/internal/attempt"
-	"berth.dev/berth/internal/bearer"
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/throttle"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/sdkcore/attempt"
+	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
 )
 

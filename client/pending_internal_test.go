@@ -10,10 +10,10 @@ import (
 
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 
-	"berth.dev/berth/internal/attempt"
-	"berth.dev/berth/internal/bearer"
-	"berth.dev/berth/internal/throttle"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/sdkcore/attempt"
+	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"berth.dev/berth/internal/attempt"
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/sdkcore/attempt"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

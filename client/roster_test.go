@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/transport"
 )
 
 func TestNodesAreRememberedForTheNextDial(t *testing.T) {

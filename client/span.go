@@ -6,9 +6,9 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
-	"berth.dev/berth/internal/attempt"
-	"berth.dev/berth/internal/tracing"
+	"berth.dev/berth/internal/sdkcore/attempt"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/tracing"
 )
 
 // traced gives a request a span under the caller's, from the same provider. It returns what to send, and a done that ends it.

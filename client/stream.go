@@ -8,9 +8,9 @@ import (
 	"iter"
 	"sync"
 
-	"berth.dev/berth/internal/stream"
-	"berth.dev/berth/internal/stream/inbox"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
+	"berth.dev/berth/internal/wire/stream/inbox"
 )
 
 // Stream is a call whose reply comes in parts. Range over [Stream.Parts], and then ask for [Stream.Result]:

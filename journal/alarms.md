@@ -43,11 +43,11 @@ was 110 to 250, so that calls were slow with no alarms at all. These figures sho
 | 50,000 | 4,096 | 66, 261 ms | 2.3, 4.3 s | 12.9 s |
 
 Each is one run, and the load fell between the first two. Six more runs at 50,000 gave no figure: two paced ones had not finished their alarms after 12 s, and the rest timed out or were refused.
-So a backlog with no pacing can hold calls up for seconds, but **it has not been shown that this pace protects them**. To compare, change `ringWindow` in `internal/home/ring.go`.
+So a backlog with no pacing can hold calls up for seconds, but **it has not been shown that this pace protects them**. To compare, change `ringWindow` in `internal/shard/home/ring.go`.
 
 ## Checking
 
-The simulator's counter notes each alarm in a key of its own, so its checker knows nothing of how alarms are kept (`internal/sim/alarm.go`). Wall clocks step by up to a year
+The simulator's counter notes each alarm in a key of its own, so its checker knows nothing of how alarms are kept (`test/sim/alarm.go`). Wall clocks step by up to a year
 on nodes, or by seconds on hosts. The first 1,000 seeds, with 22,088 rings, found nothing. They had only 11 alarms run again after a lost save, so faults now also strike during hooks.
 
 ## actortest

@@ -121,10 +121,10 @@ So about 1% came after `c9a8cd1`, and by subtraction 3 to 4% came before it. Nea
 
 | New since `282ff26` | Share of that process's CPU | One of the defenses? |
 |---|---|---|
-| Raising and saving the beat in each batch that has a Save (`home/state.go: countSave`) | 0.8% of a node, besides storing and replicating that entry | No |
+| Raising and saving the beat in each batch that has a Save (`shard/home/state.go: countSave`) | 0.8% of a node, besides storing and replicating that entry | No |
 | Scoping an idempotency key to its subject (`wire.ScopeIdempotencyKey`) | 0.6% of a node | No |
 | Scanning a frame before it is decoded (`wire.Measure`) | 0.5% of a node | Yes |
-| Judging an actor's growth (`host/quota.go: chargeGrowth`) | 0.6% of a host | Yes |
+| Judging an actor's growth (`sdkcore/host/quota.go: chargeGrowth`) | 0.6% of a host | Yes |
 
 We would try the beat first: it writes the shard's whole progress record, where one number would do.
 
@@ -205,11 +205,11 @@ One run of each, on `1471becb`, with `-cores 27,28 -other-cores 29-31`. Other wo
 
 - **None of the victim's writes failed,** in 36 runs. Its p99 was between 8 and 87 ms, and over 25 ms in 9 of them. The node's peak was 796 MiB.
 - **Two new callers and two health checks failed,** all under `slow-headers`, and it did much the same in two more runs. The slowest took just over 5 s, which is when a node closes a connection that still waits for its handshake.
-  That is [an open bug](bug-handshake-flood-shuts-out-newcomers.md), and it fits the failures of the section above.
+  That is [an open bug](bugs/handshake-flood-shuts-out-newcomers.md), and it fits the failures of the section above.
 
 ## After gateways limited large calls
 
-One run of each, with [that limit](bug-large-calls-crowd-out-work.md#many-callers), and `-cores 27,28 -other-cores 29-31`. The load average was between 98 and 197, so the latencies say nothing about the target: with no attack, the victim's p99 was 26 ms.
+One run of each, with [that limit](bugs/large-calls-crowd-out-work.md#many-callers), and `-cores 27,28 -other-cores 29-31`. The load average was between 98 and 197, so the latencies say nothing about the target: with no attack, the victim's p99 was 26 ms.
 
 - **None of the victim's writes failed,** in 36 runs. Its p99 was between 13 and 578 ms, and over 25 ms in 30 of them. The node's peak was 797 MiB, under `large-calls`.
 - **Two new callers and four health checks failed,** under `bad-calls`, `slow-headers`, `half-bodies` and `half-frames`. Each connection was reset, and the slowest took just over 5 s, which fits the same open bug.

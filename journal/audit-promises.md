@@ -38,9 +38,9 @@ Two scenarios first missed their bugs. `deposed` needs one shard, little load, a
 
 At `48d0b369`, each once:
 
-- **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again. [Fixed](bug-late-attempt-creates.md).
+- **K6,** in `locks` with TypeScript, seed 132214320. A get-or-create waited in a paused node, and the client repeated it through another, with success. The actor was destroyed, the node thawed, and the key had an actor again. [Fixed](bugs/late-attempt-creates.md).
 - **W5,** in the other audit's `late-disk`, seed 935072818. A socket was opened after `dc vouch --off`. The missing disk returned and showed a loss, so the shard rejoined, and closed that socket with 1012.
-  Its actor had lost nothing, and was not told. Its close hook never ran, and it still listed the connection two minutes later. [Fixed](bug-late-loss-skips-close-hook.md).
+  Its actor had lost nothing, and was not told. Its close hook never ran, and it still listed the connection two minutes later. [Fixed](bugs/late-loss-skips-close-hook.md).
 - **D4 and X6,** in `vouch 4`, seed 132552004, after a false vouch. An actor that had moved away ran again in its old home. One write there was never reported as lost, and that copy's generation was above the true one's, which is what X6 saw.
 - An alarm of a busy actor was over 2 s late, in the other audit's `power-cut-of-4`, seed 866843569, at a load average of 147. The cause is not known.
 
@@ -62,13 +62,13 @@ There are [each run and the lines that did not run](results/promises-bf51e61c.tx
 
 | Broken | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md): all disks went back in a cut, and all processes died. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md): all disks went back in a cut, and all processes died. |
 | D4 | `losses 1` | Two writes, each acknowledged within 40 ms of the death of every node and host, after which one disk went back and one was emptied. That fits the same bug, if the third disk did not have them yet. |
 | D4 | `vouch 4` | A false vouch, for the second time. An actor that had moved away ran in its old home too. That copy's writes were dropped at the heal, and the true copy was not told. |
-| E4, W3, W5, and so X1 | `blinks` | [`pause-counts-as-overrun`](bug-pause-counts-as-overrun.md) |
-| H5 | `mayhem`, `pauses`, `flushes`, `hostkills` | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), which this run found. Pauses cause it too. |
-| R9 | `hangs` | [`hung-handlers`](bug-hung-handlers.md) |
-| E12 | `overload` | [`overload-not-refused`](bug-overload-not-refused.md) |
+| E4, W3, W5, and so X1 | `blinks` | [`pause-counts-as-overrun`](bugs/pause-counts-as-overrun.md) |
+| H5 | `mayhem`, `pauses`, `flushes`, `hostkills` | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), which this run found. Pauses cause it too. |
+| R9 | `hangs` | [`hung-handlers`](bugs/hung-handlers.md) |
+| E12 | `overload` | [`overload-not-refused`](bugs/overload-not-refused.md) |
 | R11 | `fulldisk` | One create was refused as `disk_full` with `"maybe"`, and not `"no"`, just after a rolling restart. Nothing was created. An earlier attempt was probably in doubt. |
 | C1, C2, C5, C6, R1, R3, R6, R7, R8, E3, W3 | `faults`, `cut`, `cutrestart`, `mayhem`, `onedisk 2`, `latedisk 1`, `vouch 5` | Refusals as `overloaded`, some slow answers, and ten sockets closed with 1012, at a load average of 330 to 461. Bounds on time are not promised on a starved machine, so this run neither confirms nor refutes them. |
 | E3, E10, D12, R10, L2, and more of the row above | Eight of the nine runs with TypeScript | Calls through the SDK took up to 14 s. D12 failed only by slow probes. |
@@ -94,10 +94,10 @@ Someone who wrote none of the fixes ran the whole plan with `SEED=165815`, seven
 
 | Broken | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). No other run lost a write untold. |
-| H5 | `hostkills` | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md) |
-| R11 | `fulldisk`, `fulllocks` | Eight refusals as `disk_full` said `"maybe"`, during or just after a fault. Berth did that when an earlier attempt was in doubt, as E2 requires. That is less than R11 promises, and has since been fixed in part: [`full-disk-leaves-doubt`](bug-full-disk-leaves-doubt.md). |
-| E12 | `overload` | 1,350 calls were refused as `overloaded`, but 383 timed out in doubt, and 58 of a burst were refused. The actor's rate had fallen from 85 to about 45 calls a second, which suggests the machine. **So this run does not confirm [the fix](bug-overload-not-refused.md).** |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). No other run lost a write untold. |
+| H5 | `hostkills` | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md) |
+| R11 | `fulldisk`, `fulllocks` | Eight refusals as `disk_full` said `"maybe"`, during or just after a fault. Berth did that when an earlier attempt was in doubt, as E2 requires. That is less than R11 promises, and has since been fixed in part: [`full-disk-leaves-doubt`](bugs/full-disk-leaves-doubt.md). |
+| E12 | `overload` | 1,350 calls were refused as `overloaded`, but 383 timed out in doubt, and 58 of a burst were refused. The actor's rate had fallen from 85 to about 45 calls a second, which suggests the machine. **So this run does not confirm [the fix](bugs/overload-not-refused.md).** |
 | X3, and so X1 | `pauses 0` | One handler started 26 ms after its host thawed, and 83 ms after its successor. It saved nothing. It probably [had its turn before the pause](#what-cannot-hold-in-full), but the audit dates a turn by its deadline, which a pause now moves. Not proven. |
 | W1, W3 | `unheld 2` and `pauses`, with TypeScript | Eight sockets waited 45 s for an echo, and eleven were closed with 1012. No message was skipped or doubled. In `pauses` one message waited 29 s to be repeated, amid faults, though other sockets of its actor were served for part of that time. The cause is not proven. |
 | R2, R3, R4, R8, R9, L3, T2 | `second`, `latedisk 1` and `5`, `rewind 0`, `unheld 1` and `2`, `backup 3` and `4`, `zombie 1`, `hangs` | Refusals as `overloaded`, and two alarms that were 3.3 s late, at a load average of 266 to 331. |
@@ -111,7 +111,7 @@ In `mayhem` the 3,095 slow calls waited a median of 20 s for the bridge, and 1.7
 **`restore from` gave up on one actor after 30 s,** in `unheld 2` and in an earlier run of `afresh 3`, while the load went on changing actors. It said so, and a repeat succeeded.
 
 **At `0abc5425`,** with the fixes of `rollback-loses-fence` and `resent-stream-starts-twice`, the five lines of `lostfences` and `browser` were run with `SEED=215494`, at a load average of up to 108. K6 and W6 held. Only `browser 1` failed, with E4 12 times.
-**At `87095308`,** with [the fix of that](bug-resent-stream-loses-parts.md), `browser 1` and `lostfences 1` passed with `SEED=216453`, at up to 128.
+**At `87095308`,** with [the fix of that](bugs/resent-stream-loses-parts.md), `browser 1` and `lostfences 1` passed with `SEED=216453`, at up to 128.
 
 ### What was added
 
@@ -119,7 +119,7 @@ In `mayhem` the 3,095 slow calls waited a median of 20 s for the bridge, and 1.7
 
 - With a host that ignores an earlier generation's notice of fences, `fulllocks` broke E13 95 times. With the real hosts it never did.
 - At `5dac0c51`, `revoked` broke S5: a datacenter that thawed sent a revoked subject's socket a broadcast from 6 s after the revocation. At `7ce45c89` it passes.
-- The other audit kept `hostLag`, which excused an untold loss of the last 200 ms when several disks failed. It has [since gone](bug-unwitnessed-rollback.md). No excuse for a fixed bug was found.
+- The other audit kept `hostLag`, which excused an untold loss of the last 200 ms when several disks failed. It has [since gone](bugs/unwitnessed-rollback.md). No excuse for a fixed bug was found.
 
 ## At `1471becb`: the failures again
 
@@ -128,7 +128,7 @@ The lines that had failed were run again with fresh seeds, one or two clusters a
 
 | What had failed | Cause |
 |---|---|
-| `restore from` gave up on an actor | A bug: [`destroy-blocks-restore`](bug-destroy-blocks-restore.md). The run of `afresh 3` left no record, so only that of `unheld 2` is proven. |
+| `restore from` gave up on an actor | A bug: [`destroy-blocks-restore`](bugs/destroy-blocks-restore.md). The run of `afresh 3` left no record, so only that of `unheld 2` is proven. |
 | W1 and W3, in `unheld 2` | Other actors stayed held for over a minute because of that bug. A relay to one waits for its 5 s, and the sockets' actors ran such relays almost back to back. |
 | W1, in `pauses` | Nothing was lost. The message's first run was not saved, and its actor changed hosts three times in the next 29 s, amid pauses and refusals for overload. The socket stayed open, so its gateway had word of some message every 20 s. Probably it was repeating ones that had been handled: the record cannot show that. |
 | X3, in `pauses 0` | The call was next in the queue of an actor whose last handler had started 13 ms before the pause. That fits a turn given before the pause, and the record cannot prove it. The audit's host now takes pauses out of a turn's date. |
@@ -158,9 +158,9 @@ The load average was 38 to 143 on 32 cores, and 72 on average, partly from simul
 
 | Broken | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The writes were acknowledged in a cut, and then all of the home's processes died and all its disks went back. No other run lost a write untold. |
-| H5 | `hostkills`, with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md). Two hosts were killed 1.2 s apart, each while it ran the same call. |
-| R11 | `fulllocks`, with TypeScript | A new bug, since fixed: [`create-fence-outlasts-full-disk`](bug-create-fence-outlasts-full-disk.md). |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). The writes were acknowledged in a cut, and then all of the home's processes died and all its disks went back. No other run lost a write untold. |
+| H5 | `hostkills`, with TypeScript | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md). Two hosts were killed 1.2 s apart, each while it ran the same call. |
+| R11 | `fulllocks`, with TypeScript | A new bug, since fixed: [`create-fence-outlasts-full-disk`](bugs/create-fence-outlasts-full-disk.md). |
 | K1, K8, A1, and so K2, A4, C3 | `vouch 4` | A false vouch, which the audit failed to note as one. See below. |
 
 **`vouch 4` brought back actors that had been destroyed** after the disks were copied, as a false vouch does. All 13 violations are of three such actors. After their destroys they were served only in that datacenter, from the vouch until 1.1 s after the heal.
@@ -190,14 +190,14 @@ There are [each run, with its seed](results/promises-e1d440e6.txt), and [the ver
 
 | Broken | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md), as before |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md), as before |
 | D4 | `twodisks 3` | The same bug, with no cut before it and the third node running. 76 writes of 14 actors, all of one shard, were acknowledged in the last 340 ms before two nodes and every host died. That is less than the time between two beats. The other five shards reported their loss. |
-| K6 | `lostfences 1` | [`rollback-loses-fence`](bug-rollback-loses-fence.md), shown here for the first time on real processes. 17 of 60 creates that were told `"no"` had an actor afterwards, and 21 with another seed. |
-| W6 | `browser 1` | [`resent-stream-starts-twice`](bug-resent-stream-starts-twice.md), 10 times |
+| K6 | `lostfences 1` | [`rollback-loses-fence`](bugs/rollback-loses-fence.md), shown here for the first time on real processes. 17 of 60 creates that were told `"no"` had an actor afterwards, and 21 with another seed. |
+| W6 | `browser 1` | [`resent-stream-starts-twice`](bugs/resent-stream-starts-twice.md), 10 times |
 | E4, and so X1 | `browser 1` | **Not known before.** If the first copy of a stream has finished when the browser sends the second, the page gets `parts_lost`, which is not retryable. That was so 29 times. |
-| H4 | `poisonstream` | [`stream-kills-hosts`](bug-stream-kills-hosts.md). Five openings killed five hosts, in both SDKs. |
-| H5 | `hostkills`, with Go | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md). The actor's hosts were killed at intervals of 1.5 to 2.6 s. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 36 of 168 reads were refused. |
+| H4 | `poisonstream` | [`stream-kills-hosts`](bugs/stream-kills-hosts.md). Five openings killed five hosts, in both SDKs. |
+| H5 | `hostkills`, with Go | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md). The actor's hosts were killed at intervals of 1.5 to 2.6 s. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 36 of 168 reads were refused. |
 | R9 | `hangs`, with TypeScript | Two of 718 probes were refused as `overloaded`, unexecuted, because the way to their host was full. The hosts were getting about 900 calls a second that hang, at a load average of about 200. The same seed passed at 97, which suggests starved hosts and does not prove it. |
 | E3 | `browser 1` | The audit's bridge, at a load average of up to 185. One answer took 11.8 s, of which 5.2 s passed before the client was given the request. |
 
@@ -255,9 +255,9 @@ Other work shared the 32 cores: each run met a load average of 45 to 220, and 11
 
 | Broken | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md), as before |
-| H5 | `hostkills`, with Go | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for two calls. One of them ran on two hosts that were killed 1.1 s apart. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 44 of 168 reads were refused. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md), as before |
+| H5 | `hostkills`, with Go | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for two calls. One of them ran on two hosts that were killed 1.1 s apart. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 44 of 168 reads were refused. |
 | E3, E10 | `mayhem`, with TypeScript | Starved bridges, by their own logs, at a load average of 147. Their event loops stood still for up to 1.8 s, and requests waited up to 3.6 s before the client was given them. Counted from then, no handler started later than 10.33 s. The longest call took 11.56 s, and none passed 10 s by more than 11 ms beyond the longest lag of a bridge at that time. It was not run again. |
 
 K6, W6, E4 and H4 broke at `e1d440e6`, in `lostfences 1`, `browser 1` and `poisonstream`. Those lines now pass.
@@ -266,12 +266,12 @@ Four scenarios were added, and run beside the plan. They are not in the figures 
 
 | Line | Bug | At `e1d440e6` | At `c43f3b73` |
 |---|---|---|---|
-| `founders 0` | [`replaced-founders-refound`](bug-replaced-founders-refound.md) | No verdict: it was stopped after 300 s. | passes |
+| `founders 0` | [`replaced-founders-refound`](bugs/replaced-founders-refound.md) | No verdict: it was stopped after 300 s. | passes |
 | `founders 1` | the same | R8 6: the replacement never served | passes |
-| `movedbackup 0` | [`backup-drops-moved-actor`](bug-backup-drops-moved-actor.md) | B8 1, B2 20 | passes |
+| `movedbackup 0` | [`backup-drops-moved-actor`](bugs/backup-drops-moved-actor.md) | B8 1, B2 20 | passes |
 | `movedbackup 1` | the same | not run | passes |
-| `destroyhooks` | [`pause-skips-destroy-hook`](bug-pause-skips-destroy-hook.md) | H2 188 | passes |
-| `subjects`, in each SDK | [`new-subject-saves-twice`](bug-new-subject-saves-twice.md) | E11 2: 20 calls were saved twice at each change of scope | passes |
+| `destroyhooks` | [`pause-skips-destroy-hook`](bugs/pause-skips-destroy-hook.md) | H2 188 | passes |
+| `subjects`, in each SDK | [`new-subject-saves-twice`](bugs/new-subject-saves-twice.md) | E11 2: 20 calls were saved twice at each change of scope | passes |
 
 A draft of `destroyhooks` failed R8 at both commits. It required success of a repeated destroy with no pin, which the guarantees allow to be `not_found`. It now pins its destroys. A draft of `subjects` could not read the Go client's counts after a line of its log.
 
@@ -294,10 +294,10 @@ The clusters shared 22 of the 32 cores with other work. Each run met a load aver
 
 | Failed | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The lost writes were acknowledged in a cut, between the copy of the disks and the death of every process. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). The lost writes were acknowledged in a cut, between the copy of the disks and the death of every process. |
 | D4, and so D10 | `twodisks 2` | The same bug. 40 writes of 10 actors, all of one shard, were acknowledged in the last 280 ms before two nodes and every host died. The third node had been isolated just before them. |
-| H5 | `hostkills`, with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for two actors. Their hosts were killed 1.2 to 1.6 s apart. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 23 of 168 reads were refused. |
+| H5 | `hostkills`, with TypeScript | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for two actors. Their hosts were killed 1.2 to 1.6 s apart. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 23 of 168 reads were refused. |
 | E3, E10 | `browser 0` and `1`, `afresh 1`, all with TypeScript | Probably [starved bridges](#a-starved-bridge-or-a-slow-client), at load averages of 155 to 197. |
 | R8 | `oldhosts`, with Go | The scenario was wrong. A destroy timed out with `"maybe"`. A new host then started, and the hook ran 9.8 s after the request, which took effect. The scenario required success of another destroy, and got `not_found`. |
 
@@ -327,11 +327,11 @@ B10 is new. These lines ran beside the plan, and are not in its figures. Each ra
 
 | Line | Bug | With the bug | At `7af3364f` |
 |---|---|---|---|
-| `leftover` | [`leftover-copy-prevents-hold`](bug-leftover-copy-prevents-hold.md) | B7 96, B2 44, and more | passes |
-| `twolosses 0` | [`restore-frees-newer-file`](bug-restore-frees-newer-file.md) | B10 2 | passes |
-| `twolosses 1` | [`second-loss-frees-file`](bug-second-loss-frees-file.md) | B10 1 | passes |
-| `twolosses 2` | [`lost-home-frees-file`](bug-lost-home-frees-file.md) | It was still open. | **B10 1** |
-| `slowhooks` | [`pause-cuts-wake-before-destroy`](bug-pause-cuts-wake-before-destroy.md), [`slow-inner-call-times-out`](bug-slow-inner-call-times-out.md) | H2 12, R8 12, with Go | passes, in both SDKs |
+| `leftover` | [`leftover-copy-prevents-hold`](bugs/leftover-copy-prevents-hold.md) | B7 96, B2 44, and more | passes |
+| `twolosses 0` | [`restore-frees-newer-file`](bugs/restore-frees-newer-file.md) | B10 2 | passes |
+| `twolosses 1` | [`second-loss-frees-file`](bugs/second-loss-frees-file.md) | B10 1 | passes |
+| `twolosses 2` | [`lost-home-frees-file`](bugs/lost-home-frees-file.md) | It was still open. | **B10 1** |
+| `slowhooks` | [`pause-cuts-wake-before-destroy`](bugs/pause-cuts-wake-before-destroy.md), [`slow-inner-call-times-out`](bugs/slow-inner-call-times-out.md) | H2 12, R8 12, with Go | passes, in both SDKs |
 
 **At `7f1bbda1`,** with the fix of `lost-home-frees-file` and others, [thirteen lines](results/promises-7f1bbda1.txt) were run with `SEED=226587`, at a load average of up to 95. They include all the new ones, and all passed. The whole plan was not run there.
 
@@ -350,9 +350,9 @@ Other work shared the 32 cores: each run met a load average of 30 to 250, and 10
 
 | Failed | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). Each of the 287 losses is of the cut-off datacenter, and begins with a write that was acknowledged between the copy of its disks and the death of all its processes. |
-| H5 | `hostkills` in both SDKs, and `mayhem` with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for four actors. Each lost a host, and the next was killed within 170 ms of starting the call that had been waiting. In `mayhem` the first host was paused for 4.6 s, and not killed. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 37 of 168 reads were refused, all because the hook for waking had no room. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). Each of the 287 losses is of the cut-off datacenter, and begins with a write that was acknowledged between the copy of its disks and the death of all its processes. |
+| H5 | `hostkills` in both SDKs, and `mayhem` with TypeScript | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for four actors. Each lost a host, and the next was killed within 170 ms of starting the call that had been waiting. In `mayhem` the first host was paused for 4.6 s, and not killed. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 37 of 168 reads were refused, all because the hook for waking had no room. |
 | E3 | `browser 1` | A starved bridge of the audit, at a load average of 150. See below. |
 
 **This time the logs show that the bridge was starved.** Three reschedules took 11.6 to 13.8 s. They waited 2.5 to 6.7 s before the client was given them, and it answered each within 10 s: in 5.7, 7.2 and 9.98 s.
@@ -371,21 +371,21 @@ Each line was run on `7af3364f`, and all pass at `8e363428`. A cell has the viol
 
 | Line | Bug | At `7af3364f` |
 |---|---|---|
-| `thawed 0`, `1` | [`thawed-disk-passes-for-newer`](bug-thawed-disk-passes-for-newer.md) | B11 20 each |
-| `newest 0` | [`backup-ranked-by-start`](bug-backup-ranked-by-start.md) | B11 20 |
-| `newest 1` | [`restore-falls-back-on-older-file`](bug-restore-falls-back-on-older-file.md) | B11 20, B3 1 |
-| `arrivals 0` | [`salvage-omits-arrival`](bug-salvage-omits-arrival.md) | B12 42 |
-| `arrivals 1` | [`abandoned-copy-goes-first`](bug-abandoned-copy-goes-first.md) | Not run, since the bug is later. With its mutant, B11 20 and B3 1. |
-| `orphans 0` | [`afresh-misses-late-orphans`](bug-afresh-misses-late-orphans.md) | **Passes**, in three forms. The orphans were told within a second of the release. |
-| `orphans 1` | [`afresh-waits-for-absent-datacenter`](bug-afresh-waits-for-absent-datacenter.md) | B9 1, before the scenario's keys and number of shards were changed |
-| `breaks` | [`cut-message-passes-for-whole`](bug-cut-message-passes-for-whole.md), [`half-closed-stream-succeeds`](bug-half-closed-stream-succeeds.md), [`unanswered-restore-told-no`](bug-unanswered-restore-told-no.md), [`clean-close-hides-gap`](bug-clean-close-hides-gap.md) | E14 50, E2 4, W2 4 |
-| `breaks` | [`broken-tunnel-damages-call`](bug-broken-tunnel-damages-call.md) | **Not shown** in 1,059 breaks. It was found about once in 3,000. |
-| `minority 0`, `1`, `3` | [`minority-misses-revocation`](bug-minority-misses-revocation.md) | S5 469, 481 and 2,384 |
-| `minority 2` | [`nodes-make-each-other-current`](bug-nodes-make-each-other-current.md) | **Passes.** Its nodes restart, where that bug's were new. |
-| `unsavedalarms` | [`unsaved-alarm-rings`](bug-unsaved-alarm-rings.md) | T3 24, in each SDK |
-| `skippedhooks 0`, `1`, `2` | [`suspension-skips-destroy-hook`](bug-suspension-skips-destroy-hook.md), [`paused-leader-misses-restarted-host`](bug-paused-leader-misses-restarted-host.md), [`many-pauses-skip-destroy-hook`](bug-many-pauses-skip-destroy-hook.md) | H2 12 each |
-| `encodings` | [`moved-pointer-is-lost`](bug-moved-pointer-is-lost.md), [`key-cycle-ends-host`](bug-key-cycle-ends-host.md), [`array-subclass-is-saved`](bug-array-subclass-is-saved.md) | D1 5, R9 19 and more in Go; D12 15 in TypeScript |
-| `keys` | [`withdrawn-key-comes-back`](bug-withdrawn-key-comes-back.md), [`token-signed-by-withdrawn-key`](bug-token-signed-by-withdrawn-key.md), [`claim-case-saves-twice`](bug-claim-case-saves-twice.md) | S1 39 |
+| `thawed 0`, `1` | [`thawed-disk-passes-for-newer`](bugs/thawed-disk-passes-for-newer.md) | B11 20 each |
+| `newest 0` | [`backup-ranked-by-start`](bugs/backup-ranked-by-start.md) | B11 20 |
+| `newest 1` | [`restore-falls-back-on-older-file`](bugs/restore-falls-back-on-older-file.md) | B11 20, B3 1 |
+| `arrivals 0` | [`salvage-omits-arrival`](bugs/salvage-omits-arrival.md) | B12 42 |
+| `arrivals 1` | [`abandoned-copy-goes-first`](bugs/abandoned-copy-goes-first.md) | Not run, since the bug is later. With its mutant, B11 20 and B3 1. |
+| `orphans 0` | [`afresh-misses-late-orphans`](bugs/afresh-misses-late-orphans.md) | **Passes**, in three forms. The orphans were told within a second of the release. |
+| `orphans 1` | [`afresh-waits-for-absent-datacenter`](bugs/afresh-waits-for-absent-datacenter.md) | B9 1, before the scenario's keys and number of shards were changed |
+| `breaks` | [`cut-message-passes-for-whole`](bugs/cut-message-passes-for-whole.md), [`half-closed-stream-succeeds`](bugs/half-closed-stream-succeeds.md), [`unanswered-restore-told-no`](bugs/unanswered-restore-told-no.md), [`clean-close-hides-gap`](bugs/clean-close-hides-gap.md) | E14 50, E2 4, W2 4 |
+| `breaks` | [`broken-tunnel-damages-call`](bugs/broken-tunnel-damages-call.md) | **Not shown** in 1,059 breaks. It was found about once in 3,000. |
+| `minority 0`, `1`, `3` | [`minority-misses-revocation`](bugs/minority-misses-revocation.md) | S5 469, 481 and 2,384 |
+| `minority 2` | [`nodes-make-each-other-current`](bugs/nodes-make-each-other-current.md) | **Passes.** Its nodes restart, where that bug's were new. |
+| `unsavedalarms` | [`unsaved-alarm-rings`](bugs/unsaved-alarm-rings.md) | T3 24, in each SDK |
+| `skippedhooks 0`, `1`, `2` | [`suspension-skips-destroy-hook`](bugs/suspension-skips-destroy-hook.md), [`paused-leader-misses-restarted-host`](bugs/paused-leader-misses-restarted-host.md), [`many-pauses-skip-destroy-hook`](bugs/many-pauses-skip-destroy-hook.md) | H2 12 each |
+| `encodings` | [`moved-pointer-is-lost`](bugs/moved-pointer-is-lost.md), [`key-cycle-ends-host`](bugs/key-cycle-ends-host.md), [`array-subclass-is-saved`](bugs/array-subclass-is-saved.md) | D1 5, R9 19 and more in Go; D12 15 in TypeScript |
+| `keys` | [`withdrawn-key-comes-back`](bugs/withdrawn-key-comes-back.md), [`token-signed-by-withdrawn-key`](bugs/token-signed-by-withdrawn-key.md), [`claim-case-saves-twice`](bugs/claim-case-saves-twice.md) | S1 39 |
 
 **These still have no scenario:** `clocks-order-backups`, which needs wrong clocks; `cut-headers-pass-for-reply` and `console-takes-cut-answer`, which need a real browser;
 `slow-token-looks-refused`, `old-refusal-fails-calls`, `sweep-takes-whole-second`, `added-node-goes-unlisted`, `spare-removes-a-voter` and `slow-uploads-look-like-overload`; and the bugs whose pages are later than `fd780afd`.
@@ -407,10 +407,10 @@ Other work shared the 32 cores: each run met a load average of 44 to 358, and 14
 
 | Failed | In | By |
 |---|---|---|
-| W5 | `losses 1` | **New:** [`moves-put-off-close-hook`](bug-moves-put-off-close-hook.md), for six sockets of one actor. |
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). Each of the 279 losses is of the cut-off datacenter, and begins with a write that was acknowledged between the copy of its disks and the death of all its processes. |
-| H5 | `mayhem` and `hostkills`, each in both SDKs | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for twelve actors. In `mayhem` both hosts were only paused. In `hostkills` with TypeScript, two of the nine had logged no run on the last host, which was probably dead before their trials reached it. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 18 reads were refused, all because the hook for waking had no room. |
+| W5 | `losses 1` | **New:** [`moves-put-off-close-hook`](bugs/moves-put-off-close-hook.md), for six sockets of one actor. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). Each of the 279 losses is of the cut-off datacenter, and begins with a write that was acknowledged between the copy of its disks and the death of all its processes. |
+| H5 | `mayhem` and `hostkills`, each in both SDKs | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for twelve actors. In `mayhem` both hosts were only paused. In `hostkills` with TypeScript, two of the nine had logged no run on the last host, which was probably dead before their trials reached it. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 18 reads were refused, all because the hook for waking had no room. |
 | E3 | `afresh 1`, `storms` and `hostkills`, all with TypeScript | Starved bridges of the audit: one call in each took 11.6 or 11.7 s. The client had them for 11.4, 9.7 and 10.7 s. The two that passed 10 s did so in a bridge's lags, in which its thread waited for a core over four times as long as it ran. |
 | C1, C2; C6, R1; R7 | `cut`; `faults 2`; `blinks` with TypeScript | 30 probes were refused as `overloaded`, unexecuted. Probably the machine: see below. |
 
@@ -439,22 +439,22 @@ Other tests shared the 32 cores: each run met a load average of 28 to 496. The r
 
 | Failed | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The 285 losses are of writes that the cut-off datacenter acknowledged between the copy of its disks and the death of all its processes. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). The 285 losses are of writes that the cut-off datacenter acknowledged between the copy of its disks and the death of all its processes. |
 | D4, and so D10 | `twodisks 2` | The same bug. 65 writes of 14 actors were acknowledged in the last 300 ms before two nodes and every host died. The third node had been isolated just before them. Three of the six shards had a witness, and reported their loss. |
-| H5 | `hostkills` with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for one actor. Its second host was killed 0.1 s after waking it. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 40 reads were refused, all because the hook for waking had no room. |
+| H5 | `hostkills` with TypeScript | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for one actor. Its second host was killed 0.1 s after waking it. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 40 reads were refused, all because the hook for waking had no room. |
 | E3, R4, R8, R11, W3 | `mayhem` and `fulllocks` in both SDKs, `oldepoch`, `unheld 0`, `leftover`, `browser 0` and `1`, `flushes` with TypeScript | Slow answers, retryable refusals and seven sockets closed with 1012, while the machine was starved. |
 | E10 | `browser 0` and `1`, and `mayhem` and `flushes` with TypeScript | Starved bridges of the audit, which counts from before them. Eleven of the 1,752 are not proven: see below. |
 
 **The evidence of starvation.** The machine was sampled every 4 s from the ninth minute on. In the six of those ten runs that came after that, the failures fell in seconds when most samples had 0 to 3% of the cores' time idle.
 The other four ran at a load average of 480 to 496. In all ten, lookups that need only the node's own copy took seconds, or nodes reported that their own processes were held up. In their lags the bridges waited for a core 6 to 18 times as long as they ran.
 For diagnosis each of the ten seeds [ran once more](results/promises-170788b6-diagnosis.txt), at a load average of up to 74, and passed. That clears none of the failures, and they are counted above.
-Berth may have caused part of the starvation. In the samples for `browser` the kernel took up to 58% of all time, and these builds still [asked for huge pages](bug-huge-pages-stall-nodes.md). No profile was taken.
+Berth may have caused part of the starvation. In the samples for `browser` the kernel took up to 58% of all time, and these builds still [asked for huge pages](bugs/huge-pages-stall-nodes.md). No profile was taken.
 
 **Eleven handlers started 11.1 to 13.5 s after the TypeScript client was given their calls.** Each caller had been told `timeout` and `"maybe"`. Bridges stood still for up to 4.2 s at a time in those seconds.
 That fits a request that left its client late, or a handler that ran late after it had its turn, both of which the guarantees allow. The record has neither time, so it cannot prove that.
 
-**A starved node can refuse tenants** as one that "has yet to hear whom operators have stopped", after the faults have ended. Such refusals are among the violations of five of the ten runs. That fits [the cost of waiting for a leader's commit](bug-thawed-leader-passes-for-leader.md).
+**A starved node can refuse tenants** as one that "has yet to hear whom operators have stopped", after the faults have ended. Such refusals are among the violations of five of the ten runs. That fits [the cost of waiting for a leader's commit](bugs/thawed-leader-passes-for-leader.md).
 
 ### Scenarios for the bugs since `8e363428`
 
@@ -462,10 +462,10 @@ Four lines were added to the plan. Each was run on `8e363428`, and then on `1707
 
 | Line | Bug | At `8e363428` |
 |---|---|---|
-| `minority 4` | [`thawed-leader-passes-for-leader`](bug-thawed-leader-passes-for-leader.md) | S5 487. It passed in a first form, in which the leader thawed together with the others. |
-| `missedblocks 0` | [`missed-resume-gives-final-refusal`](bug-missed-resume-gives-final-refusal.md) | E4 74 |
-| `missedblocks 1` | [`full-datacenter-misses-revocation`](bug-full-datacenter-misses-revocation.md), [`restart-revives-suspension`](bug-restart-revives-suspension.md) | S5 33, E4 680. The second bug is later, so this does not show that the line would catch it alone. |
-| `cutrequests` | [`cut-request-is-final`](bug-cut-request-is-final.md) | E4 254 |
+| `minority 4` | [`thawed-leader-passes-for-leader`](bugs/thawed-leader-passes-for-leader.md) | S5 487. It passed in a first form, in which the leader thawed together with the others. |
+| `missedblocks 0` | [`missed-resume-gives-final-refusal`](bugs/missed-resume-gives-final-refusal.md) | E4 74 |
+| `missedblocks 1` | [`full-datacenter-misses-revocation`](bugs/full-datacenter-misses-revocation.md), [`restart-revives-suspension`](bugs/restart-revives-suspension.md) | S5 33, E4 680. The second bug is later, so this does not show that the line would catch it alone. |
+| `cutrequests` | [`cut-request-is-final`](bugs/cut-request-is-final.md) | E4 254 |
 
 **These still have no scenario:** `actors-close-passes-for-echo`, `fetch-ignores-timeout`, `remembered-id-fails-call`, `refused-inner-call-writes-twice`, `inner-retry-is-guessed`, `replacement-never-counted` and `slow-link-looks-like-overload`.
 One for `unpinned-connect-ends-for-good` did not show that bug at `8e363428`, and was left out.
@@ -475,7 +475,7 @@ One for `unpinned-connect-ends-for-good` did not show that bug at `8e363428`, an
 Someone who wrote none of Berth or its fixes ran the whole plan once with `SEED=250146`, five clusters at once. It took 38 minutes, and no line was run again.
 147 of the 156 runs passed, with 3,895,318 requests, 2,877,666 runs of handlers and 2,913 faults. There are [each run, with its seed](results/promises-8c0542a4.txt), and [the verdict for each promise](results/promises-8c0542a4-verdicts.txt).
 Other tests shared the 32 cores for the first three minutes, so the first 18 runs met a load average of 101 to 280. The rest met 15 to 78. The runs found no new bug.
-They lack the fixes that came after that commit, such as [that of held-up hooks](bug-short-block-loses-close-hooks.md).
+They lack the fixes that came after that commit, such as [that of held-up hooks](bugs/short-block-loses-close-hooks.md).
 
 | Verdict | Promises |
 |---|---|
@@ -486,15 +486,15 @@ They lack the fixes that came after that commit, such as [that of held-up hooks]
 
 | Failed | In | By |
 |---|---|---|
-| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bug-unwitnessed-rollback.md). The 284 losses are of writes that the cut-off datacenter acknowledged between the copy of its disks and the death of all its processes. |
+| D4, and so D10 | `vouch 5`, `6`, `7` | [`unwitnessed-rollback`](bugs/unwitnessed-rollback.md). The 284 losses are of writes that the cut-off datacenter acknowledged between the copy of its disks and the death of all its processes. |
 | D4, and so D10 | `twodisks 2` | The same bug. 28 writes of 8 actors were acknowledged in the last 260 ms before two nodes and every host died, while the third node was isolated. |
-| H5 | `hostkills` in Go, `mayhem` with TypeScript | [`two-kills-cost-a-quarantine`](bug-two-kills-cost-a-quarantine.md), for one actor in each. In `mayhem` the first host was paused past its lease, and the second was killed 30 ms after it ran the waiting call. |
-| R11 | `fullwake` | [`wake-hook-needs-room`](bug-wake-hook-needs-room.md). 40 reads were refused, all because the hook for waking had no room. |
+| H5 | `hostkills` in Go, `mayhem` with TypeScript | [`two-kills-cost-a-quarantine`](bugs/two-kills-cost-a-quarantine.md), for one actor in each. In `mayhem` the first host was paused past its lease, and the second was killed 30 ms after it ran the waiting call. |
+| R11 | `fullwake` | [`wake-hook-needs-room`](bugs/wake-hook-needs-room.md). 40 reads were refused, all because the hook for waking had no room. |
 | E3, E10 | `afresh 1` and `browser 0`, with TypeScript | Starved bridges of the audit, at a load average of 234 and 276. All 164 slow answers came through a bridge. In their lags the bridges waited for a core three to six times as long as they ran. |
 
 Counted from when the client was given the call, the late handlers of `browser` started within 0.8 s, and those of `afresh` within 10.9 s. The longest call of `afresh` spent 11.2 s in the client, whose bridges stood still for up to 1.6 s at a time.
 Starvation fits that too, but the record cannot prove it. No bound on time failed once the other tests had ended.
-One [known issue](bug-brief-silence-loses-close-hooks.md) breaks W5 in a way that these runs did not show: "held" means in these runs.
+One [known issue](bugs/brief-silence-loses-close-hooks.md) breaks W5 in a way that these runs did not show: "held" means in these runs.
 
 ## What the fixes gave up
 
@@ -504,13 +504,13 @@ Where promises conflict, a right answer wins. These are reported as given up, an
 |---|---|---|---|
 | R3, and that part of R4 | `one-bad-disk` | A voter stays off after a power cut, or dies as the third node returns. | No call is served, each is refused at once, and the status prints `dc vouch --off`. After that, all that was owed before. |
 | R2, C1, C2 | `two-old-disks`, `rejecting-firewall`, `one-bad-disk` | In a cut, a second node is down for over 3 s, two restart together, or a voter is missing beside a restart. | The same, with `--cut-off` or the heal. |
-| C1, C2, C5, R5 | [`minority-misses-revocation`](bug-minority-misses-revocation.md), [`nodes-make-each-other-current`](bug-nodes-make-each-other-current.md) | A datacenter has two silent nodes and no leader of shard 0, or no leader at all, and too few others count. It refuses all tenants. | No revoked subject is served, and all others are once the nodes are back. The kind of refusal is checked only as any error is. |
+| C1, C2, C5, R5 | [`minority-misses-revocation`](bugs/minority-misses-revocation.md), [`nodes-make-each-other-current`](bugs/nodes-make-each-other-current.md) | A datacenter has two silent nodes and no leader of shard 0, or no leader at all, and too few others count. It refuses all tenants. | No revoked subject is served, and all others are once the nodes are back. The kind of refusal is checked only as any error is. |
 | R5 | `one-bad-disk` | In a cut, the voters that are off, empty or not yet refilled make a majority. A vouch does not end the wait. | Nothing more. |
-| R4 | [`leftover-copy-prevents-hold`](bug-leftover-copy-prevents-hold.md) | Any reported loss, in a datacenter that has ever had more than three nodes. | Its actors are held, and are served after the restore and the release. |
+| R4 | [`leftover-copy-prevents-hold`](bugs/leftover-copy-prevents-hold.md) | Any reported loss, in a datacenter that has ever had more than three nodes. | Its actors are held, and are served after the restore and the release. |
 | R8 | the fixes that hold actors | An actor is held. It needs an operator, though the faults have ended. | All of R8, after the release. |
-| K7 | [`rollback-loses-fence`](bug-rollback-loses-fence.md) | For 23 s after a rejoin, a get-or-create that creates is refused once. | K7 is checked only with no fault. |
-| B3 | [`clocks-order-backups`](bug-clocks-order-backups.md) | After a vouch for old disks, the clocks contradict the order of two states. The restore leaves that actor, and fails. | Nothing: no scenario has wrong clocks. |
-| B4 | [`only-copy-erased`](bug-only-copy-erased.md) | An operator asks for `restore --overwrite`. | B4 is checked for every other restore. |
+| K7 | [`rollback-loses-fence`](bugs/rollback-loses-fence.md) | For 23 s after a rejoin, a get-or-create that creates is refused once. | K7 is checked only with no fault. |
+| B3 | [`clocks-order-backups`](bugs/clocks-order-backups.md) | After a vouch for old disks, the clocks contradict the order of two states. The restore leaves that actor, and fails. | Nothing: no scenario has wrong clocks. |
+| B4 | [`only-copy-erased`](bugs/only-copy-erased.md) | An operator asks for `restore --overwrite`. | B4 is checked for every other restore. |
 | R4, L2 | `read-blocks-restore`, `hold-comes-too-late` | A declaration, or a shard with only empty disks. | Every actor is held, and none starts afresh. After `restore release` each is served within 10 s. |
 | D4, D6 | `restored-actor-unusable` | A kind with no hook for lost state serves older state, untold, once an operator has restored it, or has released the datacenter that had the loss. | Not before that datacenter's release, and with every write that the disks kept. |
 | X9 | `resent-request-told-no` | In a browser, a call's actor is destroyed just before the call arrives. | The call fails as retryable, and takes effect on one actor at most. |

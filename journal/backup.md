@@ -19,7 +19,7 @@ Considered and not built:
 
 ## The hold
 
-This is the first design. A loss now [holds its actors by itself](bug-hold-comes-too-late.md), and an actor that has only been read [can be restored](bug-read-blocks-restore.md).
+This is the first design. A loss now [holds its actors by itself](bugs/hold-comes-too-late.md), and an actor that has only been read [can be restored](bugs/read-blocks-restore.md).
 
 Traffic reaches busy actors long before a restore does, and their hooks start them afresh. A flag in the home cannot stop that: an orphan goes to whichever datacenter asks first,
 and a home that comes back empty has lost its flags. So the hold is a decision, under a key that no actor can have, and a rejoin reads it with the bindings.
@@ -31,7 +31,7 @@ A rejoin erases out-of-date state in a batch that the store has yet to show, so 
 
 ## What the checks found
 
-`go test ./internal/sim -run TestRestores` has an operator who backs up, restores, holds and walks away at random. Its first failures were three wrong checks, and no bug in Berth:
+`go test ./test/sim -run TestRestores` has an operator who backs up, restores, holds and walks away at random. Its first failures were three wrong checks, and no bug in Berth:
 
 - Restored state lists connections whose close hook never runs. That is as P8 says of any loss. The alternative, to restore connections, would rewind an outbox under a gateway that may still follow it.
 - An actor that had just moved in, by a decision that its new home had yet to learn, was missing from a backup. That is now a stated limit.

@@ -8,7 +8,7 @@ which give wrong answers. The runs below showed no violation all the same.
     bin/berth bench workloads/peak.json   --scale 0.01 --json peak.json
     bin/berth bench workloads/storm.json  --scale 0.01 --json storm.json
     bin/berth bench workloads/cutoff.json --scale 0.01 --json cutoff.json
-    go test ./e2e -run TestFourDatacentersRace -v
+    go test ./test/e2e -run TestFourDatacentersRace -v
 
 The benchmarks ran on a quiet 32-core machine (virtual, AMD EPYC, 125 GiB), which held 15 nodes, 10 hosts, the delay proxy
 and the generator, with TLS and fsync on. **Each figure is from one run,** so its spread is unknown. During `peak.json` the

@@ -44,7 +44,7 @@ Pings now ride along with other frames. With 3,000 hosts they would have been 70
   reading Pebble 4%, inserting into memtables 4%, the log 4%, parsing frames 3%, Raft 2%, out of 68% in use. Everything runs several times slower than in a
   microbenchmark, which looks like cold caches: each of 25 processes does a few microseconds of each kind of work, and sleeps.
 - **Huge pages** under the heap and the memtables, and a lazier collector, made no difference that rose above the noise. Both were taken out.
-- **Reading the clock** was 3% of a node and 6% of a host, as a system call. It now costs none, and still notices a suspend: see `internal/clock`.
+- **Reading the clock** was 3% of a node and 6% of a host, as a system call. It now costs none, and still notices a suspend: see `internal/base/clock`.
 
 ## Next
 

@@ -72,8 +72,8 @@ On a busy 32-core machine:
 
 | | |
 |---|---|
-| Drawing an operation at scale 1 (`go test -bench . ./internal/bench/workload`) | 0.42 to 0.51 µs; over half of it is the lookups in the Zipf table and the slots |
-| Drawing, building, checking and recording it, with a stand-in for the client (`go test -bench . -cpu 1 ./internal/bench`) | 2.8 µs |
+| Drawing an operation at scale 1 (`go test -bench . ./internal/ops/bench/workload`) | 0.42 to 0.51 µs; over half of it is the lookups in the Zipf table and the slots |
+| Drawing, building, checking and recording it, with a stand-in for the client (`go test -bench . -cpu 1 ./internal/ops/bench`) | 2.8 µs |
 | The whole process, client and TLS included, at 32,000 local reads a second | 58 µs; late by 1.4 ms at p99 |
 
 The standard library's Zipf generator needs an exponent above 1 and the workloads use 0.7, so ranks come from an alias table.

@@ -57,7 +57,7 @@ was routed by the old binding. Now the gateway hands its shard the decision befo
 
 ### The checker was wrong four times
 
-Each was a false alarm, and each has a test in `internal/check` now.
+Each was a false alarm, and each has a test in `internal/ops/check` now.
 
 - It took every create to be homed where it was sent from, so it could not explain a loss of state in an explicit home (seed 33).
 - A write can run before its home loses the state and again after, since the receipt is lost too. It allowed for that in executions, and not in counts (seed 805).
@@ -224,7 +224,7 @@ A throwaway test gave a host with two processors 6 s of handlers that only compu
 **The benchmark passed a cluster that had lost everything** (a build that never syncs, and a power cut). No answer was wrong, since there were none, and the 1,337 failed reads of
 the sweep were only counted. Now they fail the run, and P2 and P6 are reported as unverified.
 
-**The end-to-end tests ran out of descriptors, twice, for a few seconds** (`go test -race ./e2e` on a starved machine). We suspected redials that piled up in the delay proxies, but `/proc/PID/fd` showed timers.
+**The end-to-end tests ran out of descriptors, twice, for a few seconds** (`go test -race ./test/e2e` on a starved machine). We suspected redials that piled up in the delay proxies, but `/proc/PID/fd` showed timers.
 `punctual.Sleep` kept its timerfds in a `sync.Pool` and left those that it dropped to the collector, and under `-race` a pool drops one in four on purpose. One cluster leaked about 350 a second until the next collection:
 `TestTwoDatacentersAreLostAndOneIsReplaced` alone reached 5,405 descriptors, of which 5,021 were timers. Now idle timers wait in a bounded channel and the rest are closed, and the same test reaches 684, with 155 timers:
 `TestSleepsNeedNoCollectorToFreeDescriptors`.
@@ -343,7 +343,7 @@ A review found it. A leader now tells a peer no newer beat until that peer has a
 
 ## Found by reviewing the loss of a datacenter
 
-[The journal](declaring-a-loss.md) has the designs. The tests are in `internal/shard/declare_test.go` and `e2e/lost_test.go`.
+[The journal](declaring-a-loss.md) has the designs. The tests are in `internal/shard/declare_test.go` and `test/e2e/lost_test.go`.
 
 **`declare-lost` deadlocked with a rejoin.** A rejoining shard could not vote on the loss of the datacenter that it was waiting for. The simulator hid this: when a declaration
 did not pass, it filled the seat with an empty datacenter. It now requires the declaration to pass. Mutant: `directory_declaration_waits_for_a_rejoin`.
@@ -677,7 +677,7 @@ Letting executions advance it too was wrong (seed 2251799813685258): one whose c
 The backup now follows a proposed move: `TestABackupFollowsAMoveWhoseDecisionItsHomeMissed`.
 
 **The checker did not know of quarantines** (seeds 92000636 and 19792301301927). Faults killed an innocent actor's host twice or three times in a row, the last time during its trial, and it was quarantined as the guarantees say.
-The checker counted the failed calls against P5 or P3, and the simulator's operator did not end a second quarantine. That was [a bug in Berth](bug-innocent-quarantine.md).
+The checker counted the failed calls against P5 or P3, and the simulator's operator did not end a second quarantine. That was [a bug in Berth](bugs/innocent-quarantine.md).
 
 **A WebSocket's connect to a contested new key could be left without its close** (found by review). An early copy might have run, but the error named no actor to send the close to. Connects are no longer copied: `TestAConnectIsNotSentToCandidates`.
 A call whose actor could not wake also said "maybe" although all its copies had lost: `TestARefusalAfterAllCandidatesLostIsASureNo`.

@@ -5,7 +5,7 @@ The rules are in [docs/host-protocol.md](../docs/host-protocol.md#calls-between-
 ## Who makes the call
 
 A handler could use an ordinary client. But its call is an effect: it may tell of a write that is not saved, or come from a generation that has ended, and a client's retries
-know of neither. So the host makes it, and checks before every attempt what it checks before a reply. It follows the client's own plan (`internal/attempt`), which is pure.
+know of neither. So the host makes it, and checks before every attempt what it checks before a reply. It follows the client's own plan (`internal/sdkcore/attempt`), which is pure.
 
 It sends to the leader of the caller's shard, not the target's. That may cost a hop. In return a host needs no hash of keys, and the reply finds its shard by itself.
 
@@ -20,7 +20,7 @@ The inner idempotency key is a hash of the outer one and of these.
 
 - The actor's key, not its ID: after an inquest a call runs again on the key's next actor. See below for what that costs.
 - The target, the method, and a count of calls to those two. One count for all would change if a handler's goroutines ran in another order.
-- The body, though it may hold the time. Leaving it out [lost data](bug-inner-call-wrong-receipt.md). The count is among calls with the same body, and [leaves out those that were refused](bug-refused-inner-call-writes-twice.md).
+- The body, though it may hold the time. Leaving it out [lost data](bugs/inner-call-wrong-receipt.md). The count is among calls with the same body, and [leaves out those that were refused](bugs/refused-inner-call-writes-twice.md).
 
 `TestStreamsCallsAndHooks` has a host die between the inner call and its own save. The counter that it called counts once.
 
@@ -53,7 +53,7 @@ So a `Local` that a failed call used is dropped, and built again from the state.
 
 ## What a review found
 
-Each was found by reading, and then shown by a story in `internal/host` that failed.
+Each was found by reading, and then shown by a story in `internal/sdkcore/host` that failed.
 
 - A host gives up on an inner call after 3 s of silence, finds the actor, and repeats the call. A reply that came in between was dropped, so a slow call that only read ran twice and its caller ran out of time.
   The first attempt's result now counts until a later attempt is refused. After that the plan may name a tombstone, and a success must not leave a create behind it.

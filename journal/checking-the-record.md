@@ -1,7 +1,7 @@
 # Checking 65 million operations against the promises
 
 A full-scale run records 65 million operations on millions of keys, with 100,000 on the hottest and 5,000 at
-once on a storm key. `internal/check` has to judge that soon, miss nothing, and never cry wolf, since a checker
+once on a storm key. `internal/ops/check` has to judge that soon, miss nothing, and never cry wolf, since a checker
 that does gets loosened. Times are from a busy 32-core machine, using 6 cores.
 
 ## Porcupine cannot take a storm as it comes
@@ -52,10 +52,10 @@ that generated and checked them peaked at 9 GB.
 - A routine lookup's home is not checked, only its ID.
 
 ```sh
-go test ./internal/check -run 'Crowds' -v
-go test ./internal/check -run 'Agrees' -v -rapid.checks=20000
-BERTH_SOAK=1 go test ./internal/check -run 'Correct'
-go test ./internal/check -run '^$' -bench Peak -benchtime 1x
+go test ./internal/ops/check -run 'Crowds' -v
+go test ./internal/ops/check -run 'Agrees' -v -rapid.checks=20000
+BERTH_SOAK=1 go test ./internal/ops/check -run 'Correct'
+go test ./internal/ops/check -run '^$' -bench Peak -benchtime 1x
 ```
 
 ## A second review

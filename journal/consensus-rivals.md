@@ -11,7 +11,7 @@ A durable write takes 1 ms, and up to 0.5 ms of jitter is added to each write an
 Computing is free, nothing is lost, and nobody dies within a trial. Each trial checks that every client is answered once and all with the same owner,
 and that EPaxos's voters execute in one order. `go test ./experiments/quorums` repeats that with 300 ms of jitter.
 
-- **Berth** is the real `internal/consensus`.
+- **Berth** is the real `internal/shard/consensus`.
 - **Fast Paxos** sends votes and acceptances to everyone, and takes votes as promises, so its second round needs no prepare and no timer.
   Either the most central datacenter picks that round's value (coordinated), or all pick it from the votes of the three most central (uncoordinated).
 - **EPaxos** commits on two matching replies, sends acceptances to everyone, and executes by strongly connected components.

@@ -48,7 +48,7 @@ None of the papers was available in full. The safety argument (in `canvass.go`) 
 ## Latency
 
 From an event model around the real code, in which only the round trips cost time and there are no timers:
-`go test ./internal/consensus -v -run 'Claim|Conflicts'`.
+`go test ./internal/shard/consensus -v -run 'Claim|Conflicts'`.
 
 | Race | The slowest caller waits, ms |
 |---|---|
@@ -67,7 +67,7 @@ A create costs this package 4 allocations in each datacenter, and about 4 µs ov
 It drives the real `Instance` through every state within a scope, with any loss, duplication, reordering and
 restarts. It checks agreement, validity, and that every majority knows of a decided version.
 `go test` covers 121,526 states in seven scopes of 3 to 6 datacenters. The soak took four minutes on a busy 32-core machine:
-`BERTH_SOAK=1 go test ./internal/consensus -v -run Soak -timeout 30m`.
+`BERTH_SOAK=1 go test ./internal/shard/consensus -v -run Soak -timeout 30m`.
 
 | Datacenters | Claims | Recoveries | States |
 |---|---|---|---|
@@ -87,7 +87,7 @@ Dropping answers to ballots that are over left about 15,000. That last step assu
 
 ## The checks can fail
 
-`go test -tags mutants ./mutants` plants ten bugs in this part of the package: five of the design's six unsafe readings, Rivet's, Sutra's, and three more.
+`go test -tags mutants ./test/mutants` plants ten bugs in this part of the package: five of the design's six unsafe readings, Rivet's, Sutra's, and three more.
 The explorer catches each in under a second and prints the steps. The sixth reading, telling a decision before it is durable, is the directory's to get wrong.
 
 Writing them exposed a bug in the explorer. Code that sends without saving can send the same message for ever, and the

@@ -38,5 +38,5 @@ It is `storm.json`'s: 5,000 get-or-creates of one new key from four datacenters 
 It runs in the process that is also the delay proxy, so it is a demonstration and not a measurement. On a busy 32-core machine its slowest wait was 226 ms, and 666 ms (as in the pictures) to 1.9 s when that was badly overloaded.
 
 ```sh
-make browser && BERTH_SCREENSHOTS=/tmp go test ./e2e -run TestConsole -count=1
+make browser && BERTH_SCREENSHOTS=/tmp go test ./test/e2e -run TestConsole -count=1
 ```

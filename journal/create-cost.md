@@ -31,7 +31,7 @@ That build still had the rising slots described below. In its profile memtable i
 
 ## Not reading for a new key
 
-A leader keeps a Bloom filter of the keys that have a binding (`directory/filter.go`). Filling it at an election would take a scan of 2.5 million keys at full size.
+A leader keeps a Bloom filter of the keys that have a binding (`shard/directory/filter.go`). Filling it at an election would take a scan of 2.5 million keys at full size.
 So each read that finds nothing scans 128 more, and the filter speaks only for keys that the scan has passed. A shard that creates nothing pays nothing,
 and one of full size is done after 20,000 such reads. It grows by adding layers, so nothing is scanned twice.
 
@@ -87,7 +87,7 @@ A hit now costs three allocations, where it had none. The cache is bounded in by
 
 ## How many batches to have in flight
 
-A write waits to be proposed while two batches commit. `go test ./internal/lead -run - -bench Batching` models one shard over a store that pipelines, in simulated time.
+A write waits to be proposed while two batches commit. `go test ./internal/shard/lead -run - -bench Batching` models one shard over a store that pipelines, in simulated time.
 A shard has about 300 writes a second at a quarter of the peak, and 1,200 at all of it. Cells are the p50 and p99 of a write's wait in ms, and commits for each write.
 
 | `smallInFlight` | 1 ms commits, 300/s | 1 ms, 1,200/s | 5 ms, 300/s | 5 ms, 1,200/s |

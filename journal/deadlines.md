@@ -35,7 +35,7 @@ Between Berth's processes, a request carries a reading of its sender's clock, an
 The latest would not do: after a freeze it is as old as the requests behind it. A sample that decayed at the 5% by which clocks may differ would forgive 200 ms of a 4 s freeze, so samples expire after 4 to 8 s instead.
 The cost is one field and one type switch for each frame.
 
-For HTTP, `internal/arrival` keeps the time at which each socket and the accept backlog were last seen empty, and a history of stalls. Bytes count from the first stall since then. It works below TLS, and uses only `read` and `poll`.
+For HTTP, `internal/net/arrival` keeps the time at which each socket and the accept backlog were last seen empty, and a history of stalls. Bytes count from the first stall since then. It works below TLS, and uses only `read` and `poll`.
 After a stall it polls every open connection once. Without that, the next request on each idle connection would be refused, however much later it came.
 A write and a read over loopback took 4.0 to 4.8 µs, against 2.4 to 3.6 µs without it, on a busy machine. The Go client's calls do not go that way.
 

@@ -9,7 +9,7 @@ On Linux an idle Go process waits for its timers in `epoll_wait`, which counts w
 A timerfd in the same poller wakes it on time. Both were built, and run alternately three times on a
 busy 32-core virtual machine, with 200 round trips of 21 ms each:
 
-    go test ./internal/dev/wan -run '^$' -bench Lateness -benchtime 200x
+    go test ./internal/ops/dev/wan -run '^$' -bench Lateness -benchtime 200x
 
 | Sleep | Round trip's excess, p50 | p99 |
 |---|---|---|

@@ -12,7 +12,7 @@ A write went from the poller to a leader, the store, the log's writer, the store
 
 ## What was built
 
-`internal/loop`. Sockets, leaders, the store, handlers and the log's write are *tasks*, and a worker runs all that are due, in stages, before it sleeps.
+`internal/base/loop`. Sockets, leaders, the store, handlers and the log's write are *tasks*, and a worker runs all that are due, in stages, before it sleeps.
 The log is cut last, so a leader's entries share a sync with those that it takes as a follower.
 
 Two things can block: a user's handler and the sync. Handing them to another goroutine would bring the wake-ups back. So the worker runs them itself, and a

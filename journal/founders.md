@@ -9,7 +9,7 @@ The first Grant from a peer showed the loss, but until then the shard voted. In 
 
 Disks never vouch for themselves, and now a founder's is no exception.
 
-**Among datacenters** (`directory/founding.go`). A new shard exchanges only Renews and Grants, grants no lease, answers no caller, and does not count toward another's quorum for a rejoin, until it is *founded*.
+**Among datacenters** (`shard/directory/founding.go`). A new shard exchanges only Renews and Grants, grants no lease, answers no caller, and does not count toward another's quorum for a rejoin, until it is *founded*.
 It first tells each peer the beat 0. A peer that echoes more is a witness of a loss. A peer that echoes 0 is told a real beat, saves it, and echoes that. Once a rejoin's quorum has done so, the shard is founded.
 A Renew from a life that it has not met shows a loss too, since the peer must have surveyed it.
 
@@ -17,7 +17,7 @@ Any two such quorums overlap: in both others of three datacenters, in two of fiv
 If it never was, it never voted, and nothing is forgotten. With four or six datacenters the overlap may be a peer that has lost its own disks too. That peer has the beat again as soon as it has heard the shard serve,
 so it takes the two losses together, while every other datacenter that has heard the shard is out of reach.
 
-**Inside a datacenter** (`store/rejoin.go`). The shard may have moved to other nodes since, and three copies would start a second Raft group beside it. So founders wait until all the datacenter's nodes have answered: [even one may have the only copy](bug-founded-twice.md).
+**Inside a datacenter** (`store/rejoin.go`). The shard may have moved to other nodes since, and three copies would start a second Raft group beside it. So founders wait until all the datacenter's nodes have answered: [even one may have the only copy](bugs/founded-twice.md).
 Any node that has seen the shard run ends the founding (`TestFoundersDoNotStartASecondHistory`). A copy does not know of nodes that were added later. It learns of them from other datacenters, so it waits for those too.
 
 ## The price

@@ -37,7 +37,7 @@ A destroyed actor's state is erased at once, and only its receipts wait the usua
 
 All on a machine that was busy with other work, with a load average of 100 to 300 on 32 cores. Times are therefore upper bounds.
 
-- `e2e/space_test.go` fills three nodes of 512 MiB through Go and TypeScript hosts, and kills one while they are full. In its first run 3,677 writes were refused, every acknowledged write was there and no refused one,
+- `test/e2e/space_test.go` fills three nodes of 512 MiB through Go and TypeScript hosts, and kills one while they are full. In its first run 3,677 writes were refused, every acknowledged write was there and no refused one,
   and 4,821 reads all succeeded, the slowest in 155 ms. With one disk of 448 MiB and two large ones, 700 MiB were written with no refusal, and the full node came back by itself after the destroys.
 - `agents.json`, with a fifth of its population and half as many awake, at scale 0.02 for two minutes, with all 15 nodes on one tmpfs of 3,000 MiB. Free space fell by 60 MiB a second, touched 400, and then stayed between 570 and 1,020.
   Of 270,504 operations, 4 failed with `disk_full`, and 248 for overload.

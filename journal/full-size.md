@@ -86,7 +86,7 @@ and CPU is for each operation of the full rate. We forced the merge, and the che
 | CUBIC; 4; 500 µs | 24 | 62 | 94 | 5.2 |
 
 - `ss -ti` showed that these kernels default to BBR, which cuts a connection's window to four packets every ten seconds. Ours have one under way for each millisecond of distance.
-  We did not catch it in the act, but CUBIC took 10 ms off the p99 each time, and **Berth's sockets now ask for it** (`transport/congestion_linux.go`). The echo was bad too during the 117.
+  We did not catch it in the act, but CUBIC took 10 ms off the p99 each time, and **Berth's sockets now ask for it** (`net/transport/congestion_linux.go`). The echo was bad too during the 117.
   A link that loses packets would favour BBR for large copies, and we had none to try.
 - More batches in flight, or a shorter beat, each buy 2 to 4 ms of a create for about 4 µs. Neither comes near 25 ms, and CPU is the target within reach, so they stay as they were.
 - Two fifths of a node's segments to hosts were bare acknowledgements. Clearing `TCP_QUICKACK` after each write saved 3% of all segments and no time. It was left out.

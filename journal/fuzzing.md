@@ -5,12 +5,12 @@ and worst of all a record that a tenant can have stored, which then stops each l
 
 Random bytes hardly ever name a live actor in the present term. So `internal/wire/wiretest` starts from the message that an honest peer would send, and
 the fuzzer's input says which fields to change: to an edge number, a word that means something, a string of megabytes, a list of thousands.
-`internal/hostile` plays up to 24 such moves against three real gateways and leaders while a neighbour has a call under way. Then it elects new leaders from the disks and runs 13 s more.
+`test/hostile` plays up to 24 such moves against three real gateways and leaders while a neighbour has a call under way. Then it elects new leaders from the disks and runs 13 s more.
 Every request must get one reply, the neighbour's calls and state must be intact and unseen, no batch may be too big for the store, and no half second may take over 131,072 events or 128 MB.
 `FuzzInterleavings` plays up to 260 moves from a seed, with several hosts, quotas and the longest keys, and makes each while the frames of the last may still be on their way.
 
     make fuzz                      # 600,000 inputs for each target; 30,000 for those that run a cluster
-    go test ./internal/hostile -run '^$' -fuzz FuzzTenant -fuzztime 3m
+    go test ./test/hostile -run '^$' -fuzz FuzzTenant -fuzztime 3m
 
 ## What was run
 
@@ -75,4 +75,4 @@ False alarms: a token with a line break in its signature passes, since base64 sk
 - Nodes trust each other. Nothing fuzzes what one leader says to another, or what Raft does with a peer's message, or a leader opening records that no leader wrote: `lead.Decode` panics at those by design.
 - Pebble's files have Pebble's checksums, and are not fuzzed here.
 - Each frame of a host is bounded, but not their rate. A frame within the bounds may still parse into about 100 MB, and a host that says "gone" and comes back has its methods written again. What waits at a leader has [since been bounded](limits.md#what-hosts-have-waiting).
-- `internal/hostile` imitates the node's check of a guest's namespace. Only `FuzzGuest` runs the real one, and it checks no more than that the node lives.
+- `test/hostile` imitates the node's check of a guest's namespace. Only `FuzzGuest` runs the real one, and it checks no more than that the node lives.

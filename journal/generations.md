@@ -23,7 +23,7 @@ A home needs only the binding and its own incarnation number to work that out, a
 
 A new actor starts at 1, unless its creator had yet to hear of the home's latest incarnation. One actor can live through nine million incarnations, or 140,000 adoptions.
 
-Both bounds are enforced by refusal (`internal/home/generation.go`):
+Both bounds are enforced by refusal (`internal/shard/home/generation.go`):
 
 - **The end of a range.** Wakes stop a million short of it. Moves may use the rest, since a move starts a new range. At 500 reschedules a second, one actor would get there in 23 days.
 - **2^53 - 2.** Ranges are cut off there. The actor can still be adopted and destroyed, and the key's next actor starts from 1 again.

@@ -43,7 +43,7 @@ A turn now has as many frames as lately took 25 ms, from 8 to 256 (`shard/turn.g
 
 Our first guess was that the wait for a state was missing from the signal. That was true only of states over one page of 64 KiB. A host loads two of those at a time for each shard, and the rest wait in a line there, which counts as time at the actor.
 Adding the home's own queue of pages to its backlog still left 697 timeouts, because that queue is never longer than the hosts' windows. A wait reported in replies would be hidden by any quick reply, since a valve goes by the least.
-So the home, which sees the line in how late the host asks for each second page, treats a host as full once that has stood for 2 s (`home/loadline.go`). Those refusals come after a trip to the leader, and are not quick.
+So the home, which sees the line in how late the host asks for each second page, treats a host as full once that has stood for 2 s (`shard/home/loadline.go`). Those refusals come after a trip to the leader, and are not quick.
 
 These are single runs on one machine, at load averages of 25 to 220 from other cores. Its disk is too fast to cause timeouts, so the last four rows use builds that sleep before each read of a page of state.
 

@@ -20,7 +20,7 @@ sockets 11%, allocation 10%, copying 9%, the log 7%.
 | Delete the whole receipt when acknowledged, as RIFL does | Rejected. A delayed duplicate would run again, unless every hop could prove that it had made only one attempt. |
 | **The caller acknowledges to the home, which saves the receipt again without its reply** | Built. |
 
-**This has since been removed,** together with the replies that carried the tickets: [why](bug-unwitnessed-rollback.md).
+**This has since been removed,** together with the replies that carried the tickets: [why](bugs/unwitnessed-rollback.md).
 
 The home sends a reply of 512 bytes or more with a random *ticket*. The Go client returns its tickets every 50 ms, and a gateway returns those of calls whose key it chose itself.
 No gateway keeps any state for this: a ticket names its home. Hosts did not change. Whether a call runs once does not depend on the acknowledgement, since the key stays.
@@ -63,7 +63,7 @@ With writes of 4, 32 and 128 KiB, a buffered write and `fdatasync` took 530 to 6
 
 [Batching](batching.md) had found no gain from them, in noisy runs. This time one node and one host in each datacenter had them, beside others that did not, in the same run.
 They used 12 to 15% less user time, in all five datacenters. Under a hypervisor each TLB miss walks two page tables, and the profile is mostly cache misses.
-So a process that manages its own memory asked for huge pages while it used less than half of its budget. That was later [taken out](bug-huge-pages-stall-nodes.md), since it could stall a node.
+So a process that manages its own memory asked for huge pages while it used less than half of its budget. That was later [taken out](bugs/huge-pages-stall-nodes.md), since it could stall a node.
 
 ## The result on one machine
 

@@ -12,7 +12,7 @@ a wake-up on both sides. A round trip there took 2 to 4 ms, and 8 to 14 at p99. 
 
 ## The reply rides with the Save
 
-**This has since been removed,** so a write again takes two round trips: [why](bug-unwitnessed-rollback.md).
+**This has since been removed,** so a write again takes two round trips: [why](bugs/unwitnessed-rollback.md).
 
 The leader sends a write's reply to the gateway when the `Save` commits. It needs no lease: the home took the `Save` from the current generation after the
 handler had run, and the commit shows that the leader still led. A rider points into its receipt, so the reply's bytes travel once.
@@ -29,7 +29,7 @@ So it now also checks that every receipt first commits while its generation is c
 
 ## Saved waits for company
 
-This was undone, since it kept a host from witnessing a write for 200 ms: see [the bug](bug-spliced-state.md).
+This was undone, since it kept a host from witnessing a write for 200 ms: see [the bug](bugs/spliced-state.md).
 
 Nobody waits for most `Saved`s now. One that is *lazy* is queued without waking the connection, and leaves with the next frame, or within 200 ms.
 The next call to the same actor usually comes by the same connection, and so behind it. If it arrives first, the host sends a `Nudge`. That costs the call up to one

@@ -35,7 +35,7 @@ it again to see whether it changed. That is proportional to the state's size, so
 
 ## Figures
 
-On a busy 32-core machine, three runs each of `go test -run '^$' -bench . -cpu 4 ./internal/host ./actor`:
+On a busy 32-core machine, three runs each of `go test -run '^$' -bench . -cpu 4 ./internal/sdkcore/host ./actor`:
 
 | | Read | Write |
 |---|---|---|

@@ -9,7 +9,7 @@ Only narrowed tokens had keys of their own, and a host compared nothing but the 
 The node that takes a client's request replaces its key with a hash of the key and the subject, and appends a fingerprint of the method and body. That takes 0.2 µs for a body of 200 bytes.
 Every place that stores or compares a key therefore gets both, with no new field: receipts, outcome queries, and the keys of a handler's own calls.
 
-- **The node makes the fingerprint, not the host.** Calls by actors have none, since [their keys name their bodies](bug-inner-call-wrong-receipt.md).
+- **The node makes the fingerprint, not the host.** Calls by actors have none, since [their keys name their bodies](bugs/inner-call-wrong-receipt.md).
 - **The fingerprint is not simply hashed into the key.** A different request would then run as a new one, and its caller would never learn of the mistake.
 - **Only a receipt refuses a call.** Refusing as soon as another call with the key is queued was the first idea. But on an actor that is still loading, a different call may be queued ahead of the true repeat, which would then be refused for good although it had been saved.
   So the later of the two gets a retryable error, which its gateway retries.

@@ -46,13 +46,13 @@ Raft's heartbeats and the freshness leases of all shards already shared one pack
 
 ## What changed
 
-**One wake-up.** `internal/wakeup` runs periodic work at multiples of its period, from one timerfd. A runtime timer wakes the thread in `epoll_wait`, often twice because that counts whole milliseconds.
+**One wake-up.** `internal/base/wakeup` runs periodic work at multiples of its period, from one timerfd. A runtime timer wakes the thread in `epoll_wait`, often twice because that counts whole milliseconds.
 It also wakes a second thread to look for work, and the monitor thread. The timerfd wakes one thread, once. The nodes' thread switches fell from 12,000 to 15,000 a second, to between 6,600 and 8,400.
 
 A process that uses over an eighth of a core goes back to a runtime timer, and to a goroutine for each job. Under an HTTP flood, a goroutine that the poller woke would wait behind all the others, and the stall detector would take that for a pause of the process.
 
 The runtime's monitor thread sleeps until the next runtime timer. If one task of an idle process computes for a long time without a system call and without waking a goroutine, the timerfd goes unnoticed until then.
-At first that could be 500 ms, which is enough for an election. So one runtime timer still fires every 100 ms (`wakeup/alarm_linux.go: keepMonitorAwake`).
+At first that could be 500 ms, which is enough for an election. So one runtime timer still fires every 100 ms (`base/wakeup/alarm_linux.go: keepMonitorAwake`).
 Side by side at a load average of 100, the cluster used 0.60, 0.58 and 0.56 cores without it, and 0.61, 0.58 and 0.56 with it.
 
 **No polling for events that can be signalled.** See the last column above. Free disk space is measured twice a second while over 4 GiB is to spare, and at every tick below that.

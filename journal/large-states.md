@@ -43,7 +43,7 @@ A scan of flushed state does none of this, and we take its difference for noise.
 
 ## Second attack: a round trip for each page
 
-A host asked for a page only on getting the last, so reading, sending and decoding took turns, with a beat between each. Now [the home keeps four pages ahead](../internal/home/load.go),
+A host asked for a page only on getting the last, so reading, sending and decoding took turns, with a beat between each. Now [the home keeps four pages ahead](../internal/shard/home/load.go),
 and takes each `Load` as word that the pages before it arrived. A repeated `Load` sends it back. Hosts did not change, in Go or TypeScript.
 A shard sends one page a turn, at 512 MB/s at most for all its loads, so that a load cannot keep its leader from calls.
 

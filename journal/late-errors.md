@@ -59,7 +59,7 @@ A handler that adds no object pays nothing. An object that is shared with a modu
 ## What stays silent
 
 - **A change after the next handler has started.** To see it the host would have to keep every earlier state, and compare them all for ever.
-- **In Go, a key of a map that is replaced with another of the same value.** Only the map's length and [its values' memory](bug-late-write-is-silent.md) are compared, since the runtime ends the process if a map is read while the late writer is in it.
+- **In Go, a key of a map that is replaced with another of the same value.** Only the map's length and [its values' memory](bugs/late-write-is-silent.md) are compared, since the runtime ends the process if a map is read while the late writer is in it.
 - **In Go, memory behind a type that encodes itself.** JSON has not walked it, so it may need a lock.
 
 Go can trap a write only by protecting pages, and its heap puts unrelated objects on one page. In TypeScript, freezing the added objects would trap every change, but also broke programs that share them, as above.

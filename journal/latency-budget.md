@@ -78,7 +78,7 @@ On one machine a create's p50 fell from 9.5 to 6.2 ms in one run, and from 10.6 
 ### A share of the hosts for each node
 
 A host gets 100 calls a second. Spread over four connections, they come further apart than TCP's delayed acknowledgement waits, so two in five cost a packet more.
-Now each node prefers its own share of the hosts, if there are at least eight for each node (`home/choose.go: share`). Hosts still connect to every node, so failover and the protocol are unchanged.
+Now each node prefers its own share of the hosts, if there are at least eight for each node (`shard/home/choose.go: share`). Hosts still connect to every node, so failover and the protocol are unchanged.
 
 | 300 hosts at 100 calls a second, on one machine; single runs | Before | First attempt | Now |
 |---|---|---|---|

@@ -26,7 +26,7 @@ Then on real nodes with one thread each, made by `berth init`. The modest tenant
 Each phase lasts 8 s. The machine has 32 cores and was very busy, which is what set the nodes' speed, so the two builds ran side by side, twice.
 
 ```
-BERTH_SOAK=1 go test ./e2e -run TestAFloodStarvesNobodyElse -v
+BERTH_SOAK=1 go test ./test/e2e -run TestAFloodStarvesNobodyElse -v
 git apply experiments/variants/no-fair-share.patch     # for the second row
 ```
 

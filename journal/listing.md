@@ -15,7 +15,7 @@ So a listing is as fresh as a routine lookup, and works in a datacenter that is 
 
 ## How much to ask of each shard
 
-Records read for each actor listed, and rounds of questions for each page, over 50,000 keys (`go test ./internal/admin -run LittleMore -v`, with `share` changed):
+Records read for each actor listed, and rounds of questions for each page, over 50,000 keys (`go test ./internal/node/admin -run LittleMore -v`, with `share` changed):
 
 | Each shard is asked for | 12 shards, pages of 100 | 12, of 1,000 | 48, of 100 | 48, of 1,000 |
 |---|---|---|---|---|

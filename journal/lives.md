@@ -50,4 +50,4 @@ The price is that a datacenter which was declared lost by mistake no longer rejo
 
 That left two ways for old disks to harm a replacement. [A later change](declaring-a-loss.md) closed both, and took the declaration out of consensus.
 
-After the change, `BERTH_SOAK=1 go test ./internal/sim -run 'TestSeeds$' -first 8100000 -seeds 2500` had no failure. No seed starts a lost datacenter's old disks, so that shows only that nothing else is refused.
+After the change, `BERTH_SOAK=1 go test ./test/sim -run 'TestSeeds$' -first 8100000 -seeds 2500` had no failure. No seed starts a lost datacenter's old disks, so that shows only that nothing else is refused.

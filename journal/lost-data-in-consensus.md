@@ -46,7 +46,7 @@ See `testdata/vote_from_an_older_life.txt`.
 Scopes that lack any one of the three are safe. This is an assumption and not a bug to fix: the disks are then the same as if the rival had won
 and forgotten. Going back to the disk of an earlier life must be noticed too, or the dead claim returns.
 
-`go test ./internal/consensus -v -run Assumption` prints a counterexample for each assumption.
+`go test ./internal/shard/consensus -v -run Assumption` prints a counterexample for each assumption.
 
 **A bug in the explorer.** It reported a decision that nobody had voted for. Its cache of what a datacenter has been sent could mix up two receivers.
 Fixing that changed three of the thirteen older scopes, each by about 0.1% or less, and they still hold.
@@ -54,7 +54,7 @@ Fixing that changed three of the thirteen older scopes, each by about 0.1% or le
 ## States
 
 `go test` covers 220,955 states in eight scopes. The soak covers 44,590,697 in fourteen, in about five minutes on four cores of a busy 32-core machine:
-`BERTH_SOAK=1 go test ./internal/consensus -v -run LostDataIsSafeSoak -timeout 30m`.
+`BERTH_SOAK=1 go test ./internal/shard/consensus -v -run LostDataIsSafeSoak -timeout 30m`.
 
 | Datacenters | Proposers | Recoveries | Faults | States |
 |---|---|---|---|---|

@@ -54,7 +54,7 @@ The scenarios and the first 12 seeds passed at once. A longer run did not: of th
 
 After that, about 600 more runs had no failure, in four short turns on a very busy 32-core machine. That is few: `BERTH_SOAK=1 go test -run WhileReplicasMove ./internal/store` does 6,000.
 
-Each rule has a mutant in `mutants/testdata`. Three of them lose committed lines outright: an outsider that forgets the members, one that asks nobody, and doubt before all have answered.
+Each rule has a mutant in `test/mutants/testdata`. Three of them lose committed lines outright: an outsider that forgets the members, one that asks nobody, and doubt before all have answered.
 The others are caught only by a test that checks the rule itself, such as that a replica still waits, or ignores a message. We built no story in which they lose data.
 
 ## What a review found
@@ -101,8 +101,8 @@ What lost, on paper:
 - **Count nodes abroad whose roster is on disk.** Any one of them may have an old disk. A shard already solves that.
 - **Let each shard have one member that is not introduced,** which is no majority. A cut-off datacenter could then replace a node. It needs every node to remember who is introduced, which is a second kind of gossip.
 
-`BERTH_SOAK=1 go test ./e2e -run TestEmptyDisksDoNotRestartAShardThatMoved` runs the whole story on real processes. There the roster reaches the wiped nodes by gossip as soon as any datacenter does,
-so the count itself is held only by the shard's and `internal/admin`'s tests.
+`BERTH_SOAK=1 go test ./test/e2e -run TestEmptyDisksDoNotRestartAShardThatMoved` runs the whole story on real processes. There the roster reaches the wiped nodes by gossip as soon as any datacenter does,
+so the count itself is held only by the shard's and `internal/node/admin`'s tests.
 
 ## An old disk from before the move
 

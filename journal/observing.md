@@ -24,7 +24,7 @@ Leaders and the store publish a snapshot a few times a second. A scrape could ha
 - **A node starts no trace.** Sampling at the node would draw a random number for each call, and give traces with no caller in them.
 - **The limit is outside OpenTelemetry's sampler,** which the environment may replace. A request over it goes on with its flag cleared. At first a node with no exporter had no limit. But the next node must then either trust it or cut its traces short, and its hosts were left open, so every node now applies it.
 - **Wakes and creates are spans of the gateway,** named by the answer. The leader's own would show its commits, but would need the trace in every Ask and a hook in the directory, the home and the term.
-- **The SDKs take only OpenTelemetry's API,** and `internal/layers` checks that. The exporters make `berth` 46 MB, from 40. In TypeScript the API is a peer dependency: npm first gave us 1.10, which the current SDK refuses, and the program must be the one to choose.
+- **The SDKs take only OpenTelemetry's API,** and `test/layers` checks that. The exporters make `berth` 46 MB, from 40. In TypeScript the API is a peer dependency: npm first gave us 1.10, which the current SDK refuses, and the program must be the one to choose.
 
 `TestWhatAnOperatorSees` draws one trace through both SDKs' clients and hosts, from what its own OTLP/HTTP endpoint received. By hand, OpenTelemetry Collector's receiver (0.165) took a call's spans over gRPC.
 

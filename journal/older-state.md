@@ -44,7 +44,7 @@ The example `counter` starts afresh after a rollback, but should keep a count th
 ## Hosts as witnesses
 
 The beat used to rise with every Save, and only on a shard of one replica. It now rises once in each batch that has a Save, on every shard. With five datacenters that is a record of 250 bytes and 0.7 µs for each batch, including the clock and the keyed hash.
-Replies still go out with the commit, just after the host is sent the beat. To wait until it has arrived would put another hop into every write: see [what remains](bug-spliced-state.md).
+Replies still go out with the commit, just after the host is sent the beat. To wait until it has arrived would put another hop into every write: see [what remains](bugs/spliced-state.md).
 
 ## What the simulator found
 

@@ -32,7 +32,7 @@ Only a third death brings the long quarantine and its own code. The price is tha
 
 ## A third host was one too many
 
-*This rule has been withdrawn, since it [locked harmless actors out for hours](bug-innocent-quarantine.md).*
+*This rule has been withdrawn, since it [locked harmless actors out for hours](bugs/innocent-quarantine.md).*
 
 That price was too high: an alarm killed a third host after 40 s, and so did a call that someone sent again after 18 s. The signal says nothing, but the circumstances do, so the length of the first quarantine now follows the evidence.
 [The guarantees](../docs/guarantees.md#an-actor-that-kills-its-hosts) have the table.
@@ -48,7 +48,7 @@ That price was too high: an alarm killed a third host after 40 s, and so did a c
 
 What is left is an innocent actor whose second host is killed for good in the first second of its trial. It waits for an hour, or for an operator, with a retryable error and a line in `berth status`.
 The simulator aims at hosts that have just run a handler, and did that in 7 of 6,000 seeds. In seed 1099511633829 the host dies in the microsecond in which an alarm's trial begins, so no rule can both spare that actor and stop a poison alarm after two hosts.
-Its operator therefore rescheduled an actor 18 s into a long quarantine, but only if the host really is dead, and the last trial that it began was that actor's (`sim/quarantine.go`).
+Its operator therefore rescheduled an actor 18 s into a long quarantine, but only if the host really is dead, and the last trial that it began was that actor's (`test/sim/quarantine.go`).
 That excuses a wait which the simulator used to forbid, so a sweep fails if more than one seed in 200 needs the operator.
 
 A review ran 6,000 seeds without the operator, and 7 failed. In the four that it traced, the host was killed 0.2 to 0.7 s into a call's trial. It found no further evidence to use:

@@ -17,7 +17,7 @@ Only the option that we chose was built. The others were rejected on paper.
 | **The host sends the total** | |
 
 The total is kept in the actor's placement, which a wake reads anyway, and is written only when it changes. Each namespace's sum is written once in each batch that changes it.
-The simulator recounts every disk after each commit (`sim/usage.go`).
+The simulator recounts every disk after each commit (`test/sim/usage.go`).
 
 Receipts change with nearly every Save, so an exact count of them would add a write to each. They would also make a write that overwrites a value look like growth.
 They have a count of their own, which is updated in steps of 8 KiB. Of an alarm only the name and payload count, since its token and its count of failures grow by themselves.
@@ -25,7 +25,7 @@ They have a count of their own, which is updated in steps of 8 KiB. Of an alarm 
 ## Who refuses
 
 The home cannot refuse one call: a Save merges several, and later handlers have already seen their writes. So the host refuses, when the handler returns.
-The home only stops taking Saves from a host that has ignored a quota by 128 MiB. Hooks can bring an honest host there too, so the generation is then [ended and not stalled](bug-dropped-save-hangs.md).
+The home only stops taking Saves from a host that has ignored a quota by 128 MiB. Hooks can bring an honest host there too, so the generation is then [ended and not stalled](bugs/dropped-save-hangs.md).
 The first draft judged an actor by its size alone, so lowering `actor_bytes` would have stalled an honest actor whose hook then wrote one byte. It now counts growth.
 
 ## A host that lies

@@ -6,7 +6,7 @@ We followed one call and one create from the socket to the disk, and read the pa
 were defined in six. Many comments gave a reason without saying what the code did, or used a word (seat, beat, rider) that only a `.proto` file explained.
 The map of packages lacked seven of them, and a blank line broke its table.
 
-**Keeping the page true.** The [architecture](../docs/architecture.md) now names each step's files and functions, which would soon rot. A test in `internal/layers` fails if one has gone,
+**Keeping the page true.** The [architecture](../docs/architecture.md) now names each step's files and functions, which would soon rot. A test in `test/layers` fails if one has gone,
 if a package is missing from the map, or if the map is wrong about its being pure. It cannot tell whether the sentences are still true.
 
 **Showing that nothing changed.** A seed's digest covers every frame and commit, and its time. We compared those of 480 seeds, of every kind, before and after the moves and merges, and all were the same.
@@ -17,5 +17,5 @@ That says nothing of `node`, `httpapi` and `limit`, which the simulator does not
 **Left as it is.**
 
 - Small packages with two users or more: `kv`, `timer`, `namespace`, `balance` and `stream/inbox`. Only `seeds` went, into `transport`, which both of its users import. Its name suggested the simulator.
-- `sim/node.go` and `sim/leader.go` wire a node a second time. Sharing that would put the real node's locks and threads behind an interface, on the path of every call.
+- `test/sim/node.go` and `test/sim/leader.go` wire a node a second time. Sharing that would put the real node's locks and threads behind an interface, on the path of every call.
 - Some words have more than one meaning: a beat in `loop` and in `lead`, a party in `limit` and in `sockets`, a seal in `lead`, `node` and `transport`.

@@ -74,7 +74,7 @@ Actors whose destroy or move it had proposed stay stopped. The word is ignored f
 
 ## Evidence
 
-The explorer has a mode with lives, partial surveys and late answers (`explorer_quorum_test.go`). `go test ./internal/consensus -v -run EachPartOfTheQuorum` leaves out one part of the rule at a time, and prints a counterexample for each.
+The explorer has a mode with lives, partial surveys and late answers (`explorer_quorum_test.go`). `go test ./internal/shard/consensus -v -run EachPartOfTheQuorum` leaves out one part of the rule at a time, and prints a counterexample for each.
 
 | Datacenters | Proposers | Recoveries | Faults | States |
 |---|---|---|---|---|

@@ -8,7 +8,7 @@ A node checked each link's certificate, and then believed whichever sender a fra
 | A key for each pair of nodes, taken from their TLS link | Cheap enough for every frame. But a node that starts during a cut has no key, and a frame for "the shard's leader" does not know which node will check it. Not built. |
 | Sign with the certificate's key, and send the certificate along | Needs nothing beforehand. **Built.** |
 
-Signing took 100 µs and checking 175 µs, with P-256 on a very busy 32-core machine (`go test ./internal/pki -bench Seal`). That is several times a whole call, so calls' own frames go unsigned,
+Signing took 100 µs and checking 175 µs, with P-256 on a very busy 32-core machine (`go test ./internal/net/pki -bench Seal`). That is several times a whole call, so calls' own frames go unsigned,
 and the docs say that a relay is trusted with them. Everything else is signed, any kind of frame that is added later included, and only while it passes through a third datacenter. With no dead link nothing is.
 We have not measured creates under load across a relay.
 

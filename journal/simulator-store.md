@@ -10,7 +10,7 @@ together with the directory's rejoin that depends on it. It also drew only three
 A seed with the bit `storeSeeds` has 3 to 6 datacenters of 1, 3, 4 or 5 nodes. Each node runs the real store, with Pebble, on a file system in memory, and sends Raft's packets over the simulated network.
 `store.Stepper` drives the store's logic on the simulator's one goroutine. The bit combines with those for alarms, sockets, agents, deploys and restores.
 
-| File in `internal/sim` | |
+| File in `test/sim` | |
 |---|---|
 | `realstore.go` | Wires the store as `node` does: ticks, closed and refused connections, reach, and the balancer. |
 | `storefaults.go`, `split.go` | Faults of single nodes, links and disks, and moves of replicas. |

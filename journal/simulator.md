@@ -2,13 +2,13 @@
 
 ## The problem
 
-Berth's promises are about orders of events that real processes seldom produce, and never twice. `internal/sim` runs the real shard leaders, gateways,
+Berth's promises are about orders of events that real processes seldom produce, and never twice. `test/sim` runs the real shard leaders, gateways,
 meshes, hosts and client retries in one goroutine, so that a seed picks one such order and replays it.
 
-    go test ./internal/sim                                           # 600 seeds, and those that once failed
-    BERTH_SOAK=1 go test -timeout 0 -v ./internal/sim                # 100,000 seeds, with a count of each rare branch
-    go test -v ./internal/sim -run 'TestSeeds$' -first 5000 -seeds 100
-    go test ./internal/sim -run TestReplay -seed 42                  # every frame, fault and operation of one seed
+    go test ./test/sim                                           # 600 seeds, and those that once failed
+    BERTH_SOAK=1 go test -timeout 0 -v ./test/sim                # 100,000 seeds, with a count of each rare branch
+    go test -v ./test/sim -run 'TestSeeds$' -first 5000 -seeds 100
+    go test ./test/sim -run TestReplay -seed 42                  # every frame, fault and operation of one seed
 
 A seed is about 120 operations during 4 to 18 s of faults, and then the recovery. On a busy 32-core machine 12,000 seeds took 46 s on 12 cores.
 `bugs.md` has what it found.
@@ -50,5 +50,5 @@ The rejoin mutant is caught by the rule that it breaks, that everyone has met th
 
 ## The long run
 
-On 574db90, `BERTH_SOAK=1 go test ./internal/sim -run 'TestSeeds$' -first 43000` ran 100,000 seeds and 12.2 million operations in ten minutes, with no failure.
+On 574db90, `BERTH_SOAK=1 go test ./test/sim -run 'TestSeeds$' -first 43000` ran 100,000 seeds and 12.2 million operations in ten minutes, with no failure.
 It reached every noted branch but the refusal of overload, the rarest 17 times. The two long runs before it had each stopped at two failing seeds: see `bugs.md`.

@@ -7,7 +7,7 @@ and the p99 of every caller went from 6 ms to 200. A throttled disk was noticed 
 
 ## The rule
 
-A process is slow if a measure has been bad in four of its last twenty half-second samples, and is three times worse than most of its peers' (`internal/health`).
+A process is slow if a measure has been bad in four of its last twenty half-second samples, and is three times worse than most of its peers' (`internal/cluster/health`).
 A node has two measures: the share of time for which its process was paused, and the mean time to sync its log. A host has one: the round trip of the node's pings.
 
 | Choice | The option that lost, and why |

@@ -71,7 +71,7 @@ The same run against a Berth in which only voters renew that lease broke `serves
 **Mixed seed 27039189950678131** failed with "the count reached 18 with too few writes". Call 94 wrote at 2.96 s, and its datacenter was lost before the caller had the answer, and its receipt with it.
 At 9.94 s it ran again on restored state, where it had no reason to write, and that run answered it and said that state had been lost. The simulator recorded the call as a read, so the checker had no write left for the count that others had seen before the loss.
 
-Each execution now records the count that it made. A call that was answered as a read after a loss may stand for one count before it, only if it overlaps that loss and an execution shows that it wrote there (`check/p6.go: withStraddlers`).
+Each execution now records the count that it made. A call that was answered as a read after a loss may stand for one count before it, only if it overlaps that loss and an execution shows that it wrote there (`ops/check/p6.go: withStraddlers`).
 `TestACallMayWriteBeforeALossAndOnlyReadAfterIt` has that record, and six doctored ones that must still fail: no earlier run, one that only read, another call's, two counts, a count after the loss, and no loss. The seed is in `TestSeedsThatOnceFailed`.
 
 **Both replacements were checked independently.** The guarantees limit the absence only in a datacenter of three nodes, so the old scenario was wrong, and the new one demands more. Its seed passed again on real processes, with service 0.4 s after the node's return.
@@ -82,7 +82,7 @@ The simulator's seed fails under the old rule. The new rule is narrow, but no re
 At 97de0bd7, `TestMixedFeatures` passed 8,000 fresh seeds and `TestRealStore` 200, both from number 500,000.
 
 At 3438b294 and shortly before it, 33,475 fresh seeds passed: 15,000 with alarms and wrong clocks, 11,375 with restores, and 7,100 with mixed features.
-An earlier sweep had one failure, which was [the simulator's own](bug-simulator-repeats-refused-change.md).
+An earlier sweep had one failure, which was [the simulator's own](bugs/simulator-repeats-refused-change.md).
 
 ## As one command
 
@@ -92,7 +92,7 @@ The simulators now run at the lowest priority, so that they do not starve the re
 | Part | Result |
 |---|---|
 | `store`, `consensus`, `shard`, `check` | Each ran whole, and passed. |
-| `sim` | Stopped by hand after three families of seeds: 100,000, 33,333 and 16,666. One seed failed, through [a wrong check](bug-simulator-counts-on-a-shard-that-must-stop.md). |
+| `sim` | Stopped by hand after three families of seeds: 100,000, 33,333 and 16,666. One seed failed, through [a wrong check](bugs/simulator-counts-on-a-shard-that-must-stop.md). |
 | `TestScenarios` | 19 of 36 passed. Two failed and were wrong: the next sections have them. Fifteen had no verdict because the clock jumped, and passed later with the same seeds. |
 | `TestWorkloadsWithFaults` | All four workloads passed. |
 | `TestAnHoursCut` | **Failed P5,** with 24,770 forbidden failures. The long suspension fell just before the cut, and the generator itself sent almost nothing for 25 s. From 95 s on, requests failed at the cut's steady rate. The other promises held. It was not run again. |
@@ -105,7 +105,7 @@ Its logs were not kept. Five more runs, made to get such a log, all passed. The 
 
 **`returns-as-one-dies`, seed 532566726,** broke `waits-for-a-voucher` once. One of a shard's two voters had stopped, the third node was started, and 21 ms into the required refusal a get was answered.
 
-The scenario was wrong. A host answers a call that only reads on its lease alone, without the store (`host/run.go: release`). No lease ends more than 3 s after the shard's last commit, and a later leader waits them out (`home/lease.go`), so the answer is right.
+The scenario was wrong. A host answers a call that only reads on its lease alone, without the store (`sdkcore/host/run.go: release`). No lease ends more than 3 s after the shard's last commit, and a later leader waits them out (`shard/home/lease.go`), so the answer is right.
 [P7](../docs/guarantees.md) promises a wait where that and a right answer conflict, and [refusals begin](../docs/operations.md) after 3 s without a leader. The scenario demanded them from the third node's start, which may follow the voter's end at once.
 In the scenarios that restart every node, no gateway has a route to a host. Here one runs on. The load hid this, since a read waits behind any unsaved write to its actor.
 
@@ -135,7 +135,7 @@ All 15 of them, from `two-bad-disks` to `empty-after-a-vouch`, were later played
 
 **`past-in-a-cut-of-4`, seed 504438610,** broke `heals`, `proper-error` and `serves-within-10s`. The shards found their loss 5 s after the heal, and from then on their actors answered `held_for_restore`.
 
-The scenario was wrong. A datacenter that has had more than three nodes [holds its actors at any reported loss](bug-leftover-copy-prevents-hold.md), as [P6](../docs/guarantees.md) says. The scenario was older than that rule, and its operator released only empty disks.
+The scenario was wrong. A datacenter that has had more than three nodes [holds its actors at any reported loss](bugs/leftover-copy-prevents-hold.md), as [P6](../docs/guarantees.md) says. The scenario was older than that rule, and its operator released only empty disks.
 Against a Berth without that hold (`shardsMayHaveMoved` always false), the old scenario passes with the same seed. `bad-disks-of-5` had the same fault whenever a shard lost writes and a disk was left for each shard, as with seed 3.
 
 Both now demand the hold (`audit/stage.go: expectHoldOnLoss`). Their faults, draws and load are unchanged.

@@ -23,7 +23,7 @@ A sleeping key needs one wide-area round trip, one commit for the wake and two f
 These are the simulator's figures, with the workloads' round trips and the real gateway, leader and host. It charges no CPU time, and a shard commits one batch at a time, so the slower commits stand for a loaded cluster.
 Each is the slowest request of ten storms: five choices of datacenters, and two seeds.
 
-    go test ./internal/sim -run - -bench Storms
+    go test ./test/sim -run - -bench Storms
 
 | Slowest request, ms | Mean commit, ms | Before | Extra places | Early copies | Both |
 |---|---|---|---|---|---|

@@ -59,13 +59,13 @@ An actor is busy while it streams, so a reader that fills the window would hold 
 ## What is left
 
 A call that uses none of this makes as many allocations as before (3 for a read, 17 for a write), but 80 bytes more of them: 708 against 629, and 1,688 against 1,608
-(`go test ./internal/host -run '^$' -bench 'Call$' -benchmem`). `Request`, `Reply` and `Call` each gained fields. Nothing more goes on the wire.
+(`go test ./internal/sdkcore/host -run '^$' -bench 'Call$' -benchmem`). `Request`, `Reply` and `Call` each gained fields. Nothing more goes on the wire.
 
 Other calls of a streaming actor wait, even reads. Running them beside it would need a handler to say that it only reads.
 
 ## Checks
 
-`go test ./internal/sim -run TestAgents` adds agents to a seed's usual work and faults. They have checks of their own, since package `check` knows only calls that are answered once.
+`go test ./test/sim -run TestAgents` adds agents to a seed's usual work and faults. They have checks of their own, since package `check` knows only calls that are answered once.
 1,500 such seeds passed at the first try, on a busy 32-core machine, with 359 streams broken by a gateway and 119 that ended well after more than 10 s. That was suspicious, so
 eight mutants were written, here and for [calls and hooks](calls-between-actors.md). The simulator caught each.
 

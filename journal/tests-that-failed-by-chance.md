@@ -8,11 +8,11 @@ Each entry says what was wrong with the test, and why its replacement is as stri
 | Test and seed | What was wrong | The replacement | Why it is as strict |
 |---|---|---|---|
 | The store's `TestOldDisksAreNeverServedAsCurrent/seed=1797` | A leader froze just after its election, thawed after a takeover, and reported `Elected` from old acknowledgements. The ledger took its lines for current. | A term of an older epoch that is not suspect counts as disowned (`store/ledger_test.go: onElected`). | Any commit by such a term fails the test as "two histories". |
-| `TestRestores` 17592506044438, "not held" | A home recorded the size of a sleeping actor, which rewrites its placement. The checker took that for a wake. | `sim/backups.go: wakes` | It leaves out only a placement that repeats the generation and the session on the disk, when that session has ended. No host can run that. |
+| `TestRestores` 17592506044438, "not held" | A home recorded the size of a sleeping actor, which rewrites its placement. The checker took that for a wake. | `test/sim/backups.go: wakes` | It leaves out only a placement that repeats the generation and the session on the disk, when that session has ended. No host can run that. |
 | Agents with restores, "torn backup" and "restored in the wrong place" | The checks of backups knew only counters. | Agents' keys are known to `inspectRestoration`, and an agent's backup is not compared with a counter's echo. | No test had both before. The checks of counters are the same. |
-| `TestSurges` 2251800173685269, "no progress" | The model of a slow node went on charging its price after the surge, for as long as it had a backlog. It charged that even for frames that were too old to be handled, so a backlog of 14 s took over 25 s to drain. | After the surge a frame waits for the backlog, and adds nothing to it (`sim/surge.go: serve`). | Throughput and recovery are judged while the node is still slow, as before. |
+| `TestSurges` 2251800173685269, "no progress" | The model of a slow node went on charging its price after the surge, for as long as it had a backlog. It charged that even for frames that were too old to be handled, so a backlog of 14 s took over 25 s to drain. | After the surge a frame waits for the backlog, and adds nothing to it (`test/sim/surge.go: serve`). | Throughput and recovery are judged while the node is still slow, as before. |
 | `TestSurges` 2251800153685299 and 2251800163685281, P5 | The same: the final sweep met a node that was still slow, though the checker had been told that the surge was over. | The same. Both seeds pass, and nothing is excused. | |
-| `TestSockets` 1000100051, "needless close" | About 90 sockets had one actor post more than 64 MiB at once, in the part of a run in which no socket may close. The guarantees say that sockets close beyond that. | In that part an actor's large posts stop at 63 MiB (`sim/deeds.go: promisedBurst`). | Every burst that Berth promises to carry is still made. |
+| `TestSockets` 1000100051, "needless close" | About 90 sockets had one actor post more than 64 MiB at once, in the part of a run in which no socket may close. The guarantees say that sockets close beyond that. | In that part an actor's large posts stop at 63 MiB (`test/sim/deeds.go: promisedBurst`). | Every burst that Berth promises to carry is still made. |
 
 ## Branches that few seeds reach
 
@@ -31,7 +31,7 @@ Each note was counted over three ranges of every test's seeds. These are all tha
 
 `TestRareBranches` now requires those, and "learned of a late loss", which nothing required. It bends a seed's plan towards the branch, judges the run like any other, and tries up to 60 seeds.
 
-Every other note is still required of the same test, which runs the same seeds. If those miss one, the test now goes on with up to five times as many again before it fails (`sim/sim_test.go: cover`).
+Every other note is still required of the same test, which runs the same seeds. If those miss one, the test now goes on with up to five times as many again before it fails (`test/sim/sim_test.go: cover`).
 The further seeds are judged too, so this cannot hide a failure. The same goes for a mutant that the usual seeds miss: it must still be caught, with the same words.
 What is no longer shown is that the very first range catches each mutant, which was a matter of luck for the rare ones.
 
@@ -46,10 +46,10 @@ What is no longer shown is that the very first range catches each mutant, which 
 
 | Test and seed | What was wrong | The replacement | Why it is as strict |
 |---|---|---|---|
-| `TestSeeds` 1333, "held for a restore, with no hold in force" | An empty datacenter took a lost one's seat, and rightly held its actors. The checker dated the hold from when a disk showed it, a moment after the first refusal. | The hold is dated from when the seat is filled, as it is from a wipe (`sim/loss.go: refill`). | A call may still be held only between the loss of everything and the release. |
-| `TestRestores` 19791209300139 and 19792209300135, "no progress" | The operator walked away from a restore that had erased older state, and at the end repeated only its last three files. The guarantees hold such an actor until the restore is run again. | The operator first repeats each file that has such an actor (`sim/operator.go: hasHalfReplacedActor`). | Those restores must finish, and every actor must then serve, as before. |
-| `TestMixedFeatures` 18173831990496973, "restored over newer state" | A newer backup rightly replaced an agent's restored state, which it had not changed. The checker assumed that a hook for lost state always writes, as a counter's does. | `sim/backups.go: unchangedAgent` | The agent's count must still be the one that its hook found, and each of its writes raises that. |
-| `TestMixedFeatures` 107243069933375557, "in a surge, 122 calls were answered" | The node was busy with Saves, many of them alarms', and the floor counts only calls. | A surge has no alarms. | No test had both before. But this proved to be [a bug of Berth](bug-alarms-deepen-overload.md). |
+| `TestSeeds` 1333, "held for a restore, with no hold in force" | An empty datacenter took a lost one's seat, and rightly held its actors. The checker dated the hold from when a disk showed it, a moment after the first refusal. | The hold is dated from when the seat is filled, as it is from a wipe (`test/sim/loss.go: refill`). | A call may still be held only between the loss of everything and the release. |
+| `TestRestores` 19791209300139 and 19792209300135, "no progress" | The operator walked away from a restore that had erased older state, and at the end repeated only its last three files. The guarantees hold such an actor until the restore is run again. | The operator first repeats each file that has such an actor (`test/sim/operator.go: hasHalfReplacedActor`). | Those restores must finish, and every actor must then serve, as before. |
+| `TestMixedFeatures` 18173831990496973, "restored over newer state" | A newer backup rightly replaced an agent's restored state, which it had not changed. The checker assumed that a hook for lost state always writes, as a counter's does. | `test/sim/backups.go: unchangedAgent` | The agent's count must still be the one that its hook found, and each of its writes raises that. |
+| `TestMixedFeatures` 107243069933375557, "in a surge, 122 calls were answered" | The node was busy with Saves, many of them alarms', and the floor counts only calls. | A surge has no alarms. | No test had both before. But this proved to be [a bug of Berth](bugs/alarms-deepen-overload.md). |
 
 ## Independent check
 
@@ -61,7 +61,7 @@ Somebody who wrote none of these changes read each of them. Only the rows that s
 | P5 excuses `quarantined` | Yes. The guarantees allow that refusal. | Yes, but for that. It needs a refusal of that very operation, and a dead host that held a trial of its key. While faults go on, the length is not judged, and the list of hosts is taken from the home's record. The tests in `shard/quarantine_test.go` check both. |
 | The two directed tests of a harmless actor | | They allowed five minutes. They now allow 5 s after cuts, and 25 s after two kills. |
 | A surge's cost after its end | Yes. In a replay of 2251800173685269 the host's repeats backed off to one in 3.2 s, and the backlog fell steadily from 14 s to 2 s. So no storm of repeats is hidden. | For a surge alone, yes. After a surge amid faults, recovery is now judged on a fast node only. |
-| A surge has no alarms | Only in part: its floor should count alarms too. | **No. It hid [a bug](bug-alarms-deepen-overload.md),** which has since been fixed. Surges have alarms again. |
+| A surge has no alarms | Only in part: its floor should count alarms too. | **No. It hid [a bug](bugs/alarms-deepen-overload.md),** which has since been fixed. Surges have alarms again. |
 | `promisedBurst` | Yes. The guarantees already had the limit of 64 MiB. | Yes. It applies only in the last, calm part. |
 | `unchangedAgent`, and agents left out of `inspectBackedUp` | No old test had agents with restores. | Counters are checked as before. Every write of an agent raises its count, so a restore over one is caught. Nothing checks that an agent's backup is whole or fresh. |
 | `wakes`, `refill`, and the store's ledger | Yes. | Yes. A disowned term's proposals are marked late, and the commit of one is fatal. |

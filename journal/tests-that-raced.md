@@ -41,10 +41,10 @@ All of `e2e` passed without the race detector, two clusters at a time, at a load
 and the Go packages that go by real time, the audit among them, three times on six cores with the detector.
 
 With the detector, at a load of 170 to 300 and with up to 60% of the CPU stolen, `e2e` cannot pass: nodes stall for 20 s and more, and clusters take over two minutes to start.
-One of those failures was [a bug](bug-stalled-body-is-final.md). The others were taken for overload, and not traced one by one. Twice the test's own process ran out of its 20,000 descriptors:
+One of those failures was [a bug](bugs/stalled-body-is-final.md). The others were taken for overload, and not traced one by one. Twice the test's own process ran out of its 20,000 descriptors:
 greetings time out after 1.5 s, nodes dial again at once, and the starved proxy between datacenters holds every abandoned connection.
 
-Reading the tests found [another bug](bug-busy-replacement-unnoticed.md).
+Reading the tests found [another bug](bugs/busy-replacement-unnoticed.md).
 
 ## Two faults of the tests' own tools
 
@@ -97,7 +97,7 @@ So a process of which the other neighbour has not heard has not joined, and has 
 
 ## A test that had become weaker
 
-An independent check of `admin/canvass_test.go` found that `TestANodeKeepsUpWithoutShardZero` no longer showed that a current node hears every answer to a canvass. The comparison that was added for [full datacenters](bug-full-datacenter-misses-revocation.md) brought it the same news.
+An independent check of `node/admin/canvass_test.go` found that `TestANodeKeepsUpWithoutShardZero` no longer showed that a current node hears every answer to a canvass. The comparison that was added for [full datacenters](bugs/full-datacenter-misses-revocation.md) brought it the same news.
 The test now drops those comparisons, and fails again if a canvass ends too soon.
 
 ## What was left

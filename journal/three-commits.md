@@ -7,7 +7,7 @@ Each takes 2 to 7 ms under load, and new keys set the number. We looked for one 
 
 The explorer now has a leader that does not wait and is then deposed, losing the write (`haste_test.go`). This prints each story below:
 
-    go test ./internal/consensus -v -run EachCommit
+    go test ./internal/shard/consensus -v -run EachCommit
 
 ## Answering before the decision is durable
 

@@ -5,7 +5,7 @@ and with nothing that a cut-off datacenter would have to ask anyone for. [docs/s
 
 ## Where a token is checked
 
-`go test ./internal/auth -run XXX -bench Check -count 3`, on a very busy 32-core machine, so only the ratios mean much:
+`go test ./internal/tenant/auth -run XXX -bench Check -count 3`, on a very busy 32-core machine, so only the ratios mean much:
 
 | Check | Time | Allocations |
 |---|---|---|
@@ -14,7 +14,7 @@ and with nothing that a cut-off datacenter would have to ask anyone for. [docs/s
 | Once for the connection; then the key against its bounds, and that the namespace exists | 0.1 to 0.3 µs | 0 |
 
 So connections get the third, and HTTP the second. The table has one slot for each hash and no lock. It belongs to one version of the file of keys, so a withdrawn key needs no purge.
-A sweep, [now twice a second](bug-sweep-takes-whole-second.md), ends what has outlived its token. That keeps the clock off a frame's path.
+A sweep, [now twice a second](bugs/sweep-takes-whole-second.md), ends what has outlived its token. That keeps the clock off a frame's path.
 
 ## Hosts had been trusted with everything
 
@@ -25,7 +25,7 @@ We read each frame that a host may send, asking what a hostile one could do with
   An old disk has that secret too. An empty one does not, and needs no witness.
 - **`Reply`** was taken from anyone who knew the request's number. Random numbers would not have closed it for a host that had seen one, so the gateway remembers which host it asked.
   A late result from an earlier host is now dropped, as if it had been lost.
-- **A rider** was a reply that the leader sent for a host, so the same forgery worked with a node as its sender. The gateway then checked the actor's ID in it. Riders have [since been removed](bug-unwitnessed-rollback.md).
+- **A rider** was a reply that the leader sent for a host, so the same forgery worked with a node as its sender. The gateway then checked the actor's ID in it. Riders have [since been removed](bugs/unwitnessed-rollback.md).
 - **A host's address** was its own choice, and a second connection with the same address replaces the first. Nodes now hash it with the namespace.
 - **The catalog** of methods only grows, and goes with every `Renew`. It now has a bound for each namespace. Since the review it is sent only to a peer whose last `Renew` showed another checksum. Each kind's newest version still goes every time.
 

@@ -3,8 +3,8 @@
 All figures are from a busy 32-core virtual machine, with the benchmark held to four cores, TLS on, and every end in one
 process. Variants ran alternately, three times each; the tables give the range.
 
-    GOGC=1000 go test ./internal/transport -run '^$' -bench Relay -cpu 4
-    go test ./internal/transport -run '^$' -bench Idle -benchtime 4x -cpu 4
+    GOGC=1000 go test ./internal/net/transport -run '^$' -bench Relay -cpu 4
+    go test ./internal/net/transport -run '^$' -bench Idle -benchtime 4x -cpu 4
 
 `GOGC` is raised because the benchmark's heap is tiny, so the collector runs all the time. One run at the default gave
 15 µs where the table has 9.5 to 10.5.

@@ -12,17 +12,17 @@ It could not ask what became of a call whose actor had been destroyed. The Go cl
 | HTTP/2 | It multiplexes, but gives no inquests, tickets or news of leaders, and nodes do not serve it. |
 | **Frames in a WebSocket, at `/v1/frames`** | It needs nothing new in the configuration, and the SDK already depends on `ws`. One message holds all the frames of one turn of the event loop. |
 
-Only the last was built. On the node it is an ordinary client connection without its own TLS (`transport/tunnel.go`), so it has the same metering, pings, deadlines and token refreshes.
+Only the last was built. On the node it is an ordinary client connection without its own TLS (`net/transport/tunnel.go`), so it has the same metering, pings, deadlines and token refreshes.
 
 The client asks `/v1/nodes` for the nodes' own URLs. A load balancer names none, so the client dials that once for each node, and drops any connection that leads to a node which it already has.
 If no WebSocket can be opened, a request that cannot have taken effect starts again over HTTP. That also gives the exact error for a bad token.
 
 ## The same retries
 
-`src/framed/plan.ts` is a translation of `internal/attempt`. `TestTypeScriptPlan` gives the Go plan 20,000 requests with random answers, and demands the same attempts, waits and results of the TypeScript one.
+`src/framed/plan.ts` is a translation of `internal/sdkcore/attempt`. `TestTypeScriptPlan` gives the Go plan 20,000 requests with random answers, and demands the same attempts, waits and results of the TypeScript one.
 The cases are made in each run and are not checked in, so they cannot fall behind the Go code. Compiling the Go plan to WebAssembly would have needed no translation, but megabytes of runtime and a copy of each message.
 
-`src/framed/window.ts` follows `internal/throttle` in the same way, but has only a unit test, and has not been measured under overload.
+`src/framed/window.ts` follows `internal/sdkcore/throttle` in the same way, but has only a unit test, and has not been measured under overload.
 
 `TestTypeScriptFrames` kills a node and a host, and freezes a node, under 64 callers. No call may fail, and each actor's replies must be exactly 1 to its final count.
 

@@ -25,8 +25,8 @@ Heartbeats from a worker thread would keep the lease through a block. We did not
 ## Retries over HTTP
 
 The Go client sends a call unpinned, and works out the pin afterwards if it loses its gateway. That needs four things that HTTP does not offer, and a bound on a request's age, which HTTP cannot give.
-So this client takes the option that lost in [retries-and-the-next-actor.md](retries-and-the-next-actor.md): find the ID first, and pin every attempt. It remembered the IDs of 10,000 to 20,000 keys, until [a stale one failed a call](bug-remembered-id-fails-call.md). Now only calls between actors do.
-Calls between actors use the same code, and then [ask for an inquest](bug-inner-call-has-no-inquest.md) themselves.
+So this client takes the option that lost in [retries-and-the-next-actor.md](retries-and-the-next-actor.md): find the ID first, and pin every attempt. It remembered the IDs of 10,000 to 20,000 keys, until [a stale one failed a call](bugs/remembered-id-fails-call.md). Now only calls between actors do.
+Calls between actors use the same code, and then [ask for an inquest](bugs/inner-call-has-no-inquest.md) themselves.
 
 It costs a round trip on each call, and there is no inquest: a call in doubt when its actor is destroyed fails with `stale_actor` and "maybe". Its receipts last 10 minutes and not 30 s, since a frozen node may read a request very late.
 
@@ -43,7 +43,7 @@ connection that had opened: the client would have sent its first messages into i
 
 ## Conformance
 
-`go test ./e2e -run TestConformance` tells 16 stories, each starting on a host of one language and most going on with the other's. So each language meets every fault, and reads the other's state, receipts, alarms and connections.
+`go test ./test/e2e -run TestConformance` tells 16 stories, each starting on a host of one language and most going on with the other's. So each language meets every fault, and reads the other's state, receipts, alarms and connections.
 On real processes a stale answer would lose a race with the retry, and so would not show. The suite checks instead that the stale generation starts no handler. `test/core.test.ts` checks the answers, on a made-up clock:
 we removed nine safety checks from the host and client by hand, one at a time, and the unit tests caught each.
 

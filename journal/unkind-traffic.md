@@ -28,7 +28,7 @@ It showed in setup, before the workload began. 1,800 actors each wrote 512 KB tw
 
 A host sent every `Save` at once. They queued ahead of its pings and leases. After 400 ms it sent them all again, so the longer the queue, the faster it grew. Loading had the same shape: a megabyte for every actor that wakes.
 
-Now [bulky questions take turns](../internal/host/bulk.go), with 512 KB unanswered for each host and shard, and are given longer before a repeat. Small ones pass them.
+Now [bulky questions take turns](../internal/sdkcore/host/bulk.go), with 512 KB unanswered for each host and shard, and are given longer before a repeat. Small ones pass them.
 A page is 256 KB, and the first, which cannot wait for a turn because nobody knows its size, is 64 KB.
 Here 600 actors write 1 MB each, and then 120 of them are woken within 200 ms. The builds ran alternately; the first pair had the busiest machine.
 

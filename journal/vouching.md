@@ -22,7 +22,7 @@ member, go on "in doubt" if two disks are blank, an operator's override, two kin
 | A voter that is silent for 5 s is suspended | `store/swap.go` | A second restart having to wait for a dead node |
 | Otherwise all nodes but one leave the old group, and the newest disk starts a new epoch | `store/takeover.go` | Two groups committing at once |
 | The epoch is the high part of every term | `store/epoch.go` | Two histories giving different entries the same term and index |
-| A new epoch serves only once other datacenters have judged it | `directory/rejoin.go` | Bindings and state from the past |
+| A new epoch serves only once other datacenters have judged it | `shard/directory/rejoin.go` | Bindings and state from the past |
 
 Gone are the override, both term leaps, the blank flag, the doubt that travelled with votes, the separate way of joining for non-members, the leader's announcements of the members,
 and the introduction of nodes through the first shard of every other datacenter. A replica whose history was lost is now refilled, where it used to stop its whole node as corrupt.

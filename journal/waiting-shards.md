@@ -29,7 +29,7 @@ The promise holds for 15 s and is not saved by the nodes: it must cover the take
 
 ## Recovery times
 
-From the tests in `e2e/recovery_test.go`, on one busy machine, with three shards and 24 actors. Each runs until the last actor has answered.
+From the tests in `test/e2e/recovery_test.go`, on one busy machine, with three shards and 24 actors. Each runs until the last actor has answered.
 
 | Situation | Seconds |
 |---|---|

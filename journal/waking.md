@@ -21,7 +21,7 @@ Only the last was built. The others were rejected on paper.
 ## The design
 
 A sleep already has a commit. It now also places the next generation on a host drawn at random, which is told nothing. So does a get-or-create that creates. The record is an ordinary placement
-with one more field, `reserved_in`, the term that wrote it. We call it a *reservation* (`internal/home/reserve.go`).
+with one more field, `reserved_in`, the term that wrote it. We call it a *reservation* (`internal/shard/home/reserve.go`).
 
 A wake sends the state and the route at once. It also rewrites the placement without `reserved_in`, but nothing waits for that write, so it usually shares another's commit.
 
@@ -49,9 +49,9 @@ a wake whose `State` is still on its way, which it always had to allow for. So t
 The first version of this argument took two things for granted, and both were false.
 
 - **That no earlier term can see a reservation.** A leader hears that it is deposed only between turns, while its replica applies what the successor commits. So a turn that was held up could read a later reservation, and start it.
-  The store now gives each term its own reader, which ends the turn once the term is over (`internal/kv/term.go`). A reservation that names a later term also counts as none. [The bug](bug-held-up-leader.md).
+  The store now gives each term its own reader, which ends the turn once the term is over (`internal/base/kv/term.go`). A reservation that names a later term also counts as none. [The bug](bugs/held-up-leader.md).
 - **That a host which names a generation has heard of it from this leader.** Two leaders can give out the same number, one of them only in memory, and a gateway's call names no term.
-  So a home now answers nothing about a generation until its own placement of that is durable (`Home.current`). [The bug](bug-deposed-leader-state.md).
+  So a home now answers nothing about a generation until its own placement of that is durable (`Home.current`). [The bug](bugs/deposed-leader-state.md).
 
 `TestWakes` in the simulator deposes a leader at one in four of its early wakes, within two network delays. A new invariant, in every seed, fails any placement that replaces a generation
 which was sent to a host and may still run. We added it because the obvious mutant, a leader that ignores its predecessor's reservations, broke a promise in only 2 of 100 seeds:
@@ -157,7 +157,7 @@ In the second pair the new build also refused 90 operations as `overloaded` befo
 
 ### Two seeds that fail
 
-`TestWakes` has no sockets and no real store. We ran 500 seeds of each combination once, as `go test ./internal/sim -run 'TestSeeds$' -first N -seeds 500`. One of each failed, and neither failure involves a reservation.
+`TestWakes` has no sockets and no real store. We ran 500 seeds of each combination once, as `go test ./test/sim -run 'TestSeeds$' -first N -seeds 500`. One of each failed, and neither failure involves a reservation.
 
 - **4503600628170918:** a host is paused for 1.7 s as a close hook starts. The hook overruns, so its writes are dropped, and the checker reported that it never ran. The checker was wrong: see [bugs](bugs.md).
 - **4538784000259651:** a node queued 64 reads for each snapshot during a disk stall, and later transfers timed out behind them. The simulator makes this worse than a real disk would, since work that is queued in a stall stays slow after it.

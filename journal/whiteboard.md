@@ -23,7 +23,7 @@ A newcomer in ap-northeast then loaded the 8 MiB from us-east in 10 s, and movin
 
 ## What the test found, and missed
 
-`go test ./e2e -run TestWhiteboard` draws with the mouse, and holds the points that it went through against the actor's saved log and both pages'.
+`go test ./test/e2e -run TestWhiteboard` draws with the mouse, and holds the points that it went through against the actor's saved log and both pages'.
 It passed at once, and the screenshot showed a boat with no portholes: a canvas skips a line of no length, so dots were saved and not shown,
 alike on both pages. It now also looks for ink where each stroke starts.
 

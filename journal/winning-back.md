@@ -32,7 +32,7 @@ larger messages (0.5%) and tokens (0.5%). Each is a check that we want. Medians 
 A call to a sleeping actor should take one commit more than one to an awake actor: 2.7 ms. It took 6 or 7 more. The node's counts of events said why: 909 of `evicted a stale generation`, about one for each such call.
 
 A gateway keeps a route for 45 to 90 s, and by default an actor sleeps after 30. The call followed the route. The host had forgotten the actor, and asked the home for its state.
-The home refused, after a commit. Only then did the gateway ask for a wake. Now a home tells its datacenter's gateways when an actor leaves its host (`home/home.go: retireRoute`).
+The home refused, after a commit. Only then did the gateway ask for a wake. Now a home tells its datacenter's gateways when an actor leaves its host (`shard/home/home.go: retireRoute`).
 It is the message that a destroy already sends, and it may wait for company. If it is lost, the call goes the old way.
 
 | Calls to sleeping actors, ms over the floor; four pairs | Before | After |
@@ -47,7 +47,7 @@ The first try sent only the key, and at once. The simulator refused it, since ev
 ## Votes and wakes pass Saves
 
 A write waits to be proposed while two batches commit, and a create pays that [three times](three-commits.md). [Four in flight](full-size.md#the-attacks) had bought 2 to 4 ms for 4 µs.
-But only votes, decisions and wakes need it, and they are few. So their batch now gathers only behind others like it (`lead/term.go: Hurry`). A flood of them is batched as before.
+But only votes, decisions and wakes need it, and they are few. So their batch now gathers only behind others like it (`shard/lead/term.go: Hurry`). A flood of them is batched as before.
 
 | A create's p50, ms over the floor | Before | After |
 |---|---|---|

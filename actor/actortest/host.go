@@ -23,8 +23,8 @@ import (
 	"time"
 
 	"berth.dev/berth/actor"
-	"berth.dev/berth/internal/harness"
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/harness"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -2,8 +2,8 @@ package actortest
 
 import (
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/stream"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // inflow is the reading end of the one stream that a test may have open.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"berth.dev/berth/internal/cli"
+	"berth.dev/berth/internal/ops/cli"
 	"berth.dev/berth/internal/wire"
 )
 

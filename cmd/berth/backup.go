@@ -8,8 +8,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/cli"
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/ops/cli"
 )
 
 const maxRound = 100 * 365 * 24 * time.Hour
@@ -59,12 +59,12 @@ type restoreCmd struct {
 	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter. This is the default."`
 	// The hold on older state keeps actors from writing, which would shut out a newer backup. It is off by default because they then serve
 	// nobody until an operator acts. Leave it on if that is better than going on from older state. The gain was not measured
-	// (journal/backup.md, journal/bug-hold-comes-too-late.md).
+	// (journal/backup.md, journal/bugs/hold-comes-too-late.md).
 	Hold    struct{} `cmd:"" help:"Also hold actors whose disks go back in time, until they are restored. Those that lose all of their state are held without this."`
 	Release struct {
 		Datacenter string `arg:"" optional:"" help:"Accept only the losses of this datacenter. The default is those of all."`
 		// Afresh brings back actors that have no hook, and those whose alarms were lost. It is off by default because a hook that writes shuts
-		// its actor's backup out. Give it once every backup has been restored. The gain was not measured (journal/bug-lost-alarm-wakes-nobody.md).
+		// its actor's backup out. Give it once every backup has been restored. The gain was not measured (journal/bugs/lost-alarm-wakes-nobody.md).
 		Afresh bool `help:"Also let an actor with no state and no hook for lost state start empty, and wake every affected actor once, so that its hook can set its alarms again. Those that have no home come to the node's datacenter."`
 	} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
 }

@@ -5,9 +5,9 @@ import (
 	"os"
 	"time"
 
-	"berth.dev/berth/internal/bench"
-	"berth.dev/berth/internal/dev"
-	"berth.dev/berth/internal/memory"
+	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/ops/bench"
+	"berth.dev/berth/internal/ops/dev"
 )
 
 type benchCmd struct {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/net/pki"
 	"berth.dev/berth/internal/node"
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
 	"berth.dev/berth/internal/wire"
 )
 

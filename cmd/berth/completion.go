@@ -14,7 +14,7 @@ import (
 	"github.com/posener/complete"
 	"github.com/willabides/kongplete"
 
-	"berth.dev/berth/internal/cli"
+	"berth.dev/berth/internal/ops/cli"
 )
 
 // completionTime bounds how long a Tab waits. It outlasts a status that waits for a node.

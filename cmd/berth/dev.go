@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"berth.dev/berth/examples/whiteboard"
-	"berth.dev/berth/internal/dev"
-	"berth.dev/berth/internal/memory"
-	"berth.dev/berth/internal/provision"
-	"berth.dev/berth/internal/punctual"
+	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/ops/dev"
+	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/ops/punctual"
 )
 
 type devCmd struct {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"berth.dev/berth/internal/dev"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/dev"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 type faultCmd struct {

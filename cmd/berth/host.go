@@ -18,9 +18,9 @@ import (
 	"berth.dev/berth/examples/counter"
 	"berth.dev/berth/examples/reminder"
 	"berth.dev/berth/examples/whiteboard"
-	"berth.dev/berth/internal/bench/testactor"
-	"berth.dev/berth/internal/memory"
-	"berth.dev/berth/internal/telemetry"
+	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/node/telemetry"
+	"berth.dev/berth/internal/ops/bench/testactor"
 )
 
 type hostCmd struct {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 type initCmd struct {

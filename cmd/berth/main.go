@@ -11,8 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"berth.dev/berth/internal/dev"
-	"berth.dev/berth/internal/telemetry"
+	"berth.dev/berth/internal/node/telemetry"
+	"berth.dev/berth/internal/ops/dev"
 )
 
 type commands struct {

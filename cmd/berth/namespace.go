@@ -5,7 +5,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"berth.dev/berth/internal/cli"
+	"berth.dev/berth/internal/ops/cli"
 )
 
 type namespaceCmd struct {

@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"berth.dev/berth/internal/base/memory"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/httpapi"
-	"berth.dev/berth/internal/memory"
 	"berth.dev/berth/internal/node"
-	"berth.dev/berth/internal/provision"
-	"berth.dev/berth/internal/telemetry"
+	"berth.dev/berth/internal/node/httpapi"
+	"berth.dev/berth/internal/node/telemetry"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 type nodeCmd struct {

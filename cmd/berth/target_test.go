@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"berth.dev/berth/internal/dev"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/dev"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 // The nodes of `berth dev` have the names that docs/operations.md gives real ones, and these commands cannot be undone.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/tenant/auth"
 )
 
 type tokenCmd struct {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/tenant/auth"
 )
 
 func TestNoTokenIsSignedWithAWithdrawnKey(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 // trustCluster has this process's HTTPS trust the authority in BERTH_CA, or else that of the cluster which the

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 func TestOnlyAClusterThatIsNamedIsTrusted(t *testing.T) {

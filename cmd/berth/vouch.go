@@ -8,8 +8,8 @@ import (
 	"os"
 	"strings"
 
-	"berth.dev/berth/internal/cli"
-	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/node/httpapi"
+	"berth.dev/berth/internal/ops/cli"
 )
 
 // An operator can vouch for what no node can know. Each of these commands does harm if they are wrong.

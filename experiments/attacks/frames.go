@@ -15,8 +15,8 @@ import (
 	"github.com/coder/websocket"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 

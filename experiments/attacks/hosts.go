@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -20,8 +20,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/tenant/auth"
 )
 
 const heading = `                    ------- victim, ms -------  - new callers, ms -  -- /healthz --  ----- node -----

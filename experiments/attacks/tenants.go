@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/tenant/auth"
 )
 
 var wholeNamespace = auth.Scope{Role: auth.RoleClient, Namespace: attackerNamespace}

@@ -14,7 +14,7 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/auth"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 

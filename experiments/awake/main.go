@@ -13,7 +13,7 @@ import (
 	"sort"
 	"time"
 
-	"berth.dev/berth/internal/host"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

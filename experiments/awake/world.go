@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"time"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/gateway"
-	"berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/lead"
-	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/shard"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	"berth.dev/berth/client"
 	"berth.dev/berth/examples/reminder"
-	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/ops/dev"
 )
 
 const (

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"berth.dev/berth/internal/consensus"
+	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/wire"
 )
 

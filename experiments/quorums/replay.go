@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"berth.dev/berth/internal/bench/workload"
+	"berth.dev/berth/internal/ops/bench/workload"
 )
 
 // rivalWithin is how soon after a key's first request another may still bear on its creation.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/bench/testactor"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/bench/testactor"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 // local is the datacenter in which calls are measured.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"berth.dev/berth/internal/bench/testactor"
+	"berth.dev/berth/internal/ops/bench/testactor"
 )
 
 type callsCmd struct {

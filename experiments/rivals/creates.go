@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"berth.dev/berth/internal/dev"
+	"berth.dev/berth/internal/ops/dev"
 )
 
 // confirmOneIn is how few of the new keys are asked for again, from another datacenter, after a measurement.

@@ -17,8 +17,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"berth.dev/berth/internal/dev/wan"
-	"berth.dev/berth/internal/punctual"
+	"berth.dev/berth/internal/ops/dev/wan"
+	"berth.dev/berth/internal/ops/punctual"
 )
 
 // etcdLayout says where five etcd members keep their data and listen.

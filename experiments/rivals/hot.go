@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"berth.dev/berth/internal/bench/testactor"
+	"berth.dev/berth/internal/ops/bench/testactor"
 	"berth.dev/berth/internal/wire"
 )
 

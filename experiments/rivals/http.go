@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"berth.dev/berth/internal/bench/testactor"
+	"berth.dev/berth/internal/ops/bench/testactor"
 )
 
 const actorsPath = "/v1/namespaces/" + testactor.Namespace + "/actors/" + testactor.Name + "/"

@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"berth.dev/berth/internal/pki"
+	"berth.dev/berth/internal/net/pki"
 )
 
 // The parts into which CPU is split.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"berth.dev/berth/internal/bench/testactor"
+	"berth.dev/berth/internal/ops/bench/testactor"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"berth.dev/berth/internal/bench/testactor"
+	"berth.dev/berth/internal/ops/bench/testactor"
 )
 
 func TestWrongAnswersAreCaught(t *testing.T) {

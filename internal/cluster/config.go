@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"berth.dev/berth/internal/memory"
+	"berth.dev/berth/internal/base/memory"
 )
 
 // Format is the version of a node's file. It rises when a field changes its meaning, or goes.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 func TestRostersMergeInAnyOrder(t *testing.T) {

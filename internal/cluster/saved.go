@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"berth.dev/berth/internal/durable"
+	"berth.dev/berth/internal/base/durable"
 	"berth.dev/berth/internal/wire"
 )
 

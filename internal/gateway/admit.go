@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/wire"
 )
 

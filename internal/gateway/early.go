@@ -3,13 +3,13 @@ package gateway
 import (
 	"slices"
 
-	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/wire"
 )
 
 // A call to a new key may find that other datacenters have claimed the key too. If it waited here for the decision, it
 // would only then start on its round trip to the winner's home. So the gateway sends an early copy of the call to the home
-// of each candidate (see directory/candidate.go), and the copies wait for the decision there.
+// of each candidate (see shard/directory/candidate.go), and the copies wait for the decision there.
 //
 // Each copy is an ordinary forwarded call, pinned to its candidate's ID. A home runs it only once that ID is decided, and
 // at most one candidate ever is, so at most one copy can run. When this datacenter learns the decision, the winner's copy

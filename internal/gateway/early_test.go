@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"berth.dev/berth/internal/sockets"
+	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/wire"
 )
 

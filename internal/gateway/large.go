@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/wire"
 )
 

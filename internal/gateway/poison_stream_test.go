@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"berth.dev/berth/internal/stream"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // Only an actor of which the home has heard this becomes a suspect, and only a suspect is ever quarantined.

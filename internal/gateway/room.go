@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"berth.dev/berth/internal/sockets"
+	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/wire"
 )
 

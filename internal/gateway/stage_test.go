@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/wire"
 )
 

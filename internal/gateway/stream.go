@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/stream"
-	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // A request for a stream is over once the stream has opened, so nothing that retries, pins or admits requests

@@ -3,8 +3,8 @@ package gateway
 import (
 	"testing"
 
-	"berth.dev/berth/internal/stream"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 func TestARepeatThatOvertakesAnOpeningWaitsForIt(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/stream"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // mill is a stage whose two namespaces' hosts share one queue, which answers five calls a millisecond.

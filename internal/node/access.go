@@ -8,9 +8,9 @@ import (
 	"math"
 	"net"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/limit"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/limit"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 

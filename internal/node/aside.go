@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/store"
 )
 

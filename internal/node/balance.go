@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/balance"
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/wakeup"
+	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/wire"
 )
 

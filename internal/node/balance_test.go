@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/balance"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/cluster/balance"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )

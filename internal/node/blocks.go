@@ -8,12 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/namespace"
+	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
 )
 
 // blocksFile has the records of the namespaces that are suspended or have revoked subjects. A node may serve before shard 0
-// has told it of the namespaces (see admin/canvass.go), so without the file a restart of all could let those callers in for a while.
+// has told it of the namespaces (see node/admin/canvass.go), so without the file a restart of all could let those callers in for a while.
 //
 // A namespace stays in the file once it blocks nobody, so the file has at most one record for each. Shard 0 may have missed the
 // resume, and a node that had forgotten it would take that shard's older record for news.

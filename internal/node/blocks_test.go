@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/namespace"
+	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
 )
 

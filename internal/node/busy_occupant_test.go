@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/gateway"
-	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 

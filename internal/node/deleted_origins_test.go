@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
 	"berth.dev/berth/internal/wire"
 )
 

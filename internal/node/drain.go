@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/node/httpapi"
 )
 
 // A node stops in four steps: it says that it is not ready, hands over its shards, sends its

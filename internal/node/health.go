@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/arrival"
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/health"
-	"berth.dev/berth/internal/mesh"
-	"berth.dev/berth/internal/wakeup"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/wakeup"
+	"berth.dev/berth/internal/cluster/health"
+	"berth.dev/berth/internal/cluster/mesh"
+	"berth.dev/berth/internal/net/arrival"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/health"
+	"berth.dev/berth/internal/cluster/health"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/stream"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // maxHeldParts bounds the cost of the parts that a node holds back. A stream's window does not, since a host may ignore it.

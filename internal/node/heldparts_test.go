@@ -9,12 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/namespace"
-	"berth.dev/berth/internal/stream"
+	"berth.dev/berth/internal/tenant/auth"
+	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/stream"
 )
 
 // partReader is a client's connection, which notes the seq of each part that it is sent.

@@ -3,7 +3,7 @@ package node
 import (
 	"sync"
 
-	"berth.dev/berth/internal/limit"
+	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/shard"
 	"berth.dev/berth/internal/wire"
 )

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/provision"
+	"berth.dev/berth/internal/ops/provision"
 )
 
 // An operator deletes only the store, and uses the folder for a new cluster whose nodes have the same names.

@@ -1,9 +1,9 @@
 package node
 
 import (
-	"berth.dev/berth/internal/httpapi"
-	"berth.dev/berth/internal/limit"
-	"berth.dev/berth/internal/memory"
+	"berth.dev/berth/internal/base/memory"
+	"berth.dev/berth/internal/net/limit"
+	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

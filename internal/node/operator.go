@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/httpapi"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )

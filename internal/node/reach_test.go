@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/mesh"
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )

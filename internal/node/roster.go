@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/mesh"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/cluster/mesh"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -8,12 +8,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"berth.dev/berth/internal/arrival"
-	"berth.dev/berth/internal/balance"
+	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/gateway"
+	"berth.dev/berth/internal/net/arrival"
 	"berth.dev/berth/internal/store"
-	"berth.dev/berth/internal/tracing"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/internal/wire/tracing"
 )
 
 // scraper reads what the node knows anyway, so a request pays nothing for a metric. Every series is there from the start,

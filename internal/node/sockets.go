@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/httpapi"
-	"berth.dev/berth/internal/sockets"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/gateway/sockets"
+	"berth.dev/berth/internal/node/httpapi"
 	"berth.dev/berth/internal/wire"
 )
 

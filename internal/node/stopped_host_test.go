@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/auth"
-	"berth.dev/berth/internal/clock"
+	"berth.dev/berth/internal/base/clock"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/namespace"
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/provision"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/internal/tenant/auth"
+	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
 )
 

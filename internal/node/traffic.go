@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/gateway"
-	"berth.dev/berth/internal/limit"
-	"berth.dev/berth/internal/status"
-	"berth.dev/berth/internal/wakeup"
+	"berth.dev/berth/internal/net/limit"
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/wire"
 )
 

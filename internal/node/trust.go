@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/pki/pkitest"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/net/pki/pkitest"
 	"berth.dev/berth/internal/wire"
 )
 

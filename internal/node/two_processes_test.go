@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/provision"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/ops/provision"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"berth.dev/berth/internal/valve"
+	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/wire"
 )
 

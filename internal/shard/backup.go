@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"berth.dev/berth/internal/directory"
-	"berth.dev/berth/internal/home"
-	"berth.dev/berth/internal/timer"
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/wire"
 )
 

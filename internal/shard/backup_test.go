@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )

@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/lead"
 	"berth.dev/berth/internal/shard"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/store/state"
 	"berth.dev/berth/internal/wire"

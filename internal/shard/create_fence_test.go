@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/directory"
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // attemptLife is how long after a request began an attempt at it may make a claim: its frames to the gateway and to the leader

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/lead"
+	hosting "berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/knownbug"
+	hosting "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 const homeActors = 12

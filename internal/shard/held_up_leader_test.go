@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	hosting "berth.dev/berth/internal/host"
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
+	hosting "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

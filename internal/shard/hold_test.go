@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // read is a call that changes nothing, to an actor that has nothing. Its host saves only that the hook has run.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/knownbug"
-	"berth.dev/berth/internal/sockets"
+	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // movingSocket is one socket, in a real gateway of the third datacenter, whose actor moves between the other two.

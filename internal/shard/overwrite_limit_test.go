@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/backup"
+	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/backup"
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/home"
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/shard/home"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/home"
+	"berth.dev/berth/internal/shard/home"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	hosting "berth.dev/berth/internal/host"
+	hosting "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	sdk "berth.dev/berth/internal/host"
+	sdk "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
 

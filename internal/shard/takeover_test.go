@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/base/loop"
 	"berth.dev/berth/internal/cluster"
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/lead"
-	"berth.dev/berth/internal/loop"
 	"berth.dev/berth/internal/shard"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/store/state"
 	"berth.dev/berth/internal/wire"
 )

@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/gateway"
-	"berth.dev/berth/internal/mesh"
 	"berth.dev/berth/internal/wire"
 )
 

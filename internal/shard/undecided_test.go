@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/lead"
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"berth.dev/berth/internal/directory"
+	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 )
 

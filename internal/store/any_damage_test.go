@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 // Whatever happens to any one file, the store is either whole or corrupt, and a corrupt one has lost no table or blob file.

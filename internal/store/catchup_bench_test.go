@@ -23,9 +23,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/pki/pkitest"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/net/pki/pkitest"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 // pad proposes a value that is no part of the ledger, unless the shard has no leader or too many batches in flight.

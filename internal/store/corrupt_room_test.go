@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/store/disk"
+	"berth.dev/berth/test/knownbug"
 )
 
 // roomForOneStore is a disk that is nearly full while it holds a corrupt store.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 const storeDamageValues = 200

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
 )
 
 // foundAgain moves a replica to d, and switches d off with some commits. The founders' disks then go back to before their first start,

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 // TestHeavyWritesLoseNothing adds to the usual faults what it takes to queue appends, to make snapshots long, and to erase a stale copy.

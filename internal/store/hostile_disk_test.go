@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 func largeValues(from, step int) (b kv.Batch) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
 )
 

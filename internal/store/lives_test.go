@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 var testLives = Lives{Key: []byte("lives"), Read: func(value []byte) (first, last, epoch uint64) {

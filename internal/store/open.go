@@ -11,13 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/loop"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/base/loop"
+	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/store/disk"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/store/state"
-	"berth.dev/berth/internal/wakeup"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/wakeup"
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/base/wakeup"
 )
 
 // A delete frees space only once it has been flushed and compacted, and the log only once its entries have been flushed.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/test/knownbug"
 )
 
 // The datacenter is cut off. c has been down for 10 s, and then a's machine reboots, which takes 4 s. b runs throughout.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"berth.dev/berth/internal/knownbug"
+	"berth.dev/berth/test/knownbug"
 )
 
 // P7: "Disks never vouch for themselves." Here c vouches for commits that it has never heard of, on the word of two old disks.

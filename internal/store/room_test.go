@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 // fill commits batches of padding until a machine, whose flushes hang, has no room for more.

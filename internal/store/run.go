@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/store/disk"
-	"berth.dev/berth/internal/wakeup"
 )
 
 const (

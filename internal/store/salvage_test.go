@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 )
 
 // Each of three runs flushes a table and a blob file of its own, for its own keys and for some of the first run's.

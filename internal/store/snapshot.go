@@ -10,7 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"berth.dev/berth/internal/kv"
+	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/store/state"
 	"berth.dev/berth/internal/wire"

@@ -18,8 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"berth.dev/berth/internal/kv"
-	"berth.dev/berth/internal/loop"
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/base/loop"
 	"berth.dev/berth/internal/store/raftlog"
 	"berth.dev/berth/internal/wire"
 )

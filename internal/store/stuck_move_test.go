@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"berth.dev/berth/internal/balance"
+	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/wire"
 )
 

@@ -542,7 +542,7 @@ func (x *ActorState) GetPartBytes() uint64 {
 	return 0
 }
 
-// Revision orders one actor's states with no clock. Its fields are compared in turn. See internal/home/revision.go.
+// Revision orders one actor's states with no clock. Its fields are compared in turn. See internal/shard/home/revision.go.
 type Revision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The generation in the actor's binding, which each move and adoption raises.

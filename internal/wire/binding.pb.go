@@ -54,17 +54,17 @@ type Binding struct {
 	Holds bool `protobuf:"varint,110,opt,name=holds,proto3" json:"holds,omitempty"`
 	// Only under that key. By datacenter: an operator has released the losses that were found or declared up to this life.
 	ReleasedLives []uint32 `protobuf:"varint,112,rep,packed,name=released_lives,json=releasedLives,proto3" json:"released_lives,omitempty"`
-	// Only under that key. As released_lives, for the releases that start actors afresh. See internal/home/afresh.go.
+	// Only under that key. As released_lives, for the releases that start actors afresh. See internal/shard/home/afresh.go.
 	AfreshLives []uint32 `protobuf:"varint,114,rep,packed,name=afresh_lives,json=afreshLives,proto3" json:"afresh_lives,omitempty"`
 	// The datacenter that adopts the orphans of those losses.
 	AfreshIn uint32 `protobuf:"varint,115,opt,name=afresh_in,json=afreshIn,proto3" json:"afresh_in,omitempty"`
 	// By datacenter: the life at which the actor lost all of its state in that earlier home, or 0.
-	// Until those losses are released, it may not start afresh. See internal/directory/hold.go.
+	// Until those losses are released, it may not start afresh. See internal/shard/directory/hold.go.
 	LostLives []uint32 `protobuf:"varint,113,rep,packed,name=lost_lives,json=lostLives,proto3" json:"lost_lives,omitempty"`
 	// One of those losses may have left it a former replica's state, with which it may not go on either.
 	Leftover bool `protobuf:"varint,116,opt,name=leftover,proto3" json:"leftover,omitempty"`
 	// By datacenter: the life in which it found the actor's last loss there, of those that were known at the actor's last move.
-	// An adoption keeps it. It holds no actor, and only keeps backups until those losses are released. See internal/home/earlier.go.
+	// An adoption keeps it. It holds no actor, and only keeps backups until those losses are released. See internal/shard/home/earlier.go.
 	PastLosses []uint32 `protobuf:"varint,117,rep,packed,name=past_losses,json=pastLosses,proto3" json:"past_losses,omitempty"`
 	// Only under a namespace's key, which no actor can have.
 	Namespace *Namespace `protobuf:"bytes,70,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -276,7 +276,7 @@ type Destroy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The leader that proposed it, and when, in seconds on that leader's monotonic clock. See internal/home/destroys.go.
+	// The leader that proposed it, and when, in seconds on that leader's monotonic clock. See internal/shard/home/destroys.go.
 	Datacenter    uint32 `protobuf:"varint,3,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
 	Life          uint32 `protobuf:"varint,4,opt,name=life,proto3" json:"life,omitempty"`
 	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`

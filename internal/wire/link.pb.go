@@ -679,7 +679,7 @@ func (x *Status) GetHealth() *Health {
 	return nil
 }
 
-// Health is how well a node has been running in the last few seconds. See internal/health.
+// Health is how well a node has been running in the last few seconds. See internal/cluster/health.
 type Health struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is much worse than the other nodes of its datacenter, and should be avoided.

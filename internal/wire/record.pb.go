@@ -90,11 +90,11 @@ type Placement struct {
 	HandedTo uint64 `protobuf:"varint,101,opt,name=handed_to,json=handedTo,proto3" json:"handed_to,omitempty"`
 	// The number of the shard's last Loss when this was written. The actor's state has been marked for that one and all before.
 	LastLoss uint32 `protobuf:"varint,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	// What the actor is charged for. The second may be out by less than receiptStep, in internal/home/quota.go.
+	// What the actor is charged for. The second may be out by less than receiptStep, in internal/shard/home/quota.go.
 	StateBytes   int64 `protobuf:"varint,60,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	ReceiptBytes int64 `protobuf:"varint,61,opt,name=receipt_bytes,json=receiptBytes,proto3" json:"receipt_bytes,omitempty"`
 	// If it is not 0, the generation was placed in advance, in this term, and is not known to have started.
-	// See internal/home/reserve.go.
+	// See internal/shard/home/reserve.go.
 	ReservedIn uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
 	// A Save of the generation was refused, so it must end. Its host may have dropped it already, and be yet to say so.
 	Refused       bool `protobuf:"varint,76,opt,name=refused,proto3" json:"refused,omitempty"`
@@ -601,7 +601,7 @@ func (x *CopyOrigin) GetSecondCopies() []uint64 {
 type Losses struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Losses []*Loss                `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
-	// The late losses of this shard in every datacenter, in the order in which they were learned here. See internal/home/late.go.
+	// The late losses of this shard in every datacenter, in the order in which they were learned here. See internal/shard/home/late.go.
 	Late []*Loss `protobuf:"bytes,45,rep,name=late,proto3" json:"late,omitempty"`
 	// No actor is still running that should have been told of one of the first so many of those.
 	LateStopped uint32 `protobuf:"varint,46,opt,name=late_stopped,json=lateStopped,proto3" json:"late_stopped,omitempty"`
@@ -714,7 +714,7 @@ type Loss struct {
 	// It has no write from after this.
 	WrittenUntil uint64 `protobuf:"varint,5,opt,name=written_until,json=writtenUntil,proto3" json:"written_until,omitempty"`
 	// Only in a late loss, which then has no lives but found_in: the ID of an actor that had left that datacenter, and wrote there
-	// all the same, on an operator's word. "*" stands for all that left before found_at. See internal/home/secondcopy.go.
+	// all the same, on an operator's word. "*" stands for all that left before found_at. See internal/shard/home/secondcopy.go.
 	SecondCopyOf  string `protobuf:"bytes,160,opt,name=second_copy_of,json=secondCopyOf,proto3" json:"second_copy_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -936,7 +936,7 @@ type Progress struct {
 	// While rejoining: it serves its own actors on that operator's word.
 	ServesAsHome bool `protobuf:"varint,22,opt,name=serves_as_home,json=servesAsHome,proto3" json:"serves_as_home,omitempty"`
 	// What is added to the terms and the session numbers that hosts are given. Its high half is a life.
-	// Its low half is 0, unless the sessions began on an operator's word: see internal/directory/vouch.go.
+	// Its low half is 0, unless the sessions began on an operator's word: see internal/shard/directory/vouch.go.
 	HostBase uint64 `protobuf:"varint,45,opt,name=host_base,json=hostBase,proto3" json:"host_base,omitempty"`
 	// Its change log is on disk from log_tail up to log_head, and perhaps beyond.
 	LogTail uint64 `protobuf:"varint,23,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
@@ -957,13 +957,13 @@ type Progress struct {
 	MissingLatestLife   uint32 `protobuf:"varint,47,opt,name=missing_latest_life,json=missingLatestLife,proto3" json:"missing_latest_life,omitempty"`
 	// The first rejoin in each of the store's last epochs, oldest first.
 	Rejoins []*Rejoin `protobuf:"bytes,48,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
-	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/directory/founding.go.
+	// In its first life: enough datacenters have confirmed that they had never heard of it. See internal/shard/directory/founding.go.
 	Founded bool `protobuf:"varint,49,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The life in which it began again from empty disks, and reported the loss of all before. 0 if it never has.
 	EmptyUntilLife uint32 `protobuf:"varint,123,opt,name=empty_until_life,json=emptyUntilLife,proto3" json:"empty_until_life,omitempty"`
 	// The last life that began with a loss, from what may have been only a former replica's copy. 0 if none has.
 	LeftoverUntilLife uint32 `protobuf:"varint,124,opt,name=leftover_until_life,json=leftoverUntilLife,proto3" json:"leftover_until_life,omitempty"`
-	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/home/lease.go.
+	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/shard/home/lease.go.
 	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,6 +1,6 @@
 package wire
 
-import "berth.dev/berth/internal/kv"
+import "berth.dev/berth/internal/base/kv"
 
 // An actor's state is one ordered set of entries, so that all of it is saved, moved and lost together. The first byte
 // of a key says what the entry holds. These are part of the disk format: see docs/host-protocol.md.

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"berth.dev/berth/internal/clock"
-	"berth.dev/berth/internal/pki"
-	"berth.dev/berth/internal/transport"
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/pki"
+	"berth.dev/berth/internal/net/transport"
 	"berth.dev/berth/internal/wire"
 )
 

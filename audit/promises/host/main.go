@@ -30,7 +30,7 @@ import (
 
 	"berth.dev/berth/actor"
 	"berth.dev/berth/client"
-	"berth.dev/berth/internal/pki"
+	"berth.dev/berth/internal/net/pki"
 )
 
 type state struct {

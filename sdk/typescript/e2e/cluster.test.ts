@@ -1,4 +1,4 @@
-// The client and the host's connection, against a running `berth dev`. TestTypeScript in e2e/ runs this.
+// The client and the host's connection, against a running `berth dev`. TestTypeScript in test/e2e/ runs this.
 
 import { deepEqual, equal, match, notEqual, ok, rejects } from "node:assert/strict";
 import { execFile } from "node:child_process";

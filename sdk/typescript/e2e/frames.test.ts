@@ -1,4 +1,4 @@
-// The client's framed connections, against a running `berth dev` and its counter. TestTypeScriptFrames in e2e/ runs this.
+// The client's framed connections, against a running `berth dev` and its counter. TestTypeScriptFrames in test/e2e/ runs this.
 
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { execFile } from "node:child_process";

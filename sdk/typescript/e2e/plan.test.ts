@@ -1,4 +1,4 @@
-// Replays the courses that the Go client's plan took, from the file $BERTH_CASES. TestTypeScriptPlan in e2e/ runs this.
+// Replays the courses that the Go client's plan took, from the file $BERTH_CASES. TestTypeScriptPlan in test/e2e/ runs this.
 
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { readFileSync } from "node:fs";

@@ -1,4 +1,4 @@
-// The TypeScript host of the conformance suite. e2e/probe/main.go is the Go one, and says what the actor must do.
+// The TypeScript host of the conformance suite. test/e2e/probe/main.go is the Go one, and says what the actor must do.
 
 import { once } from "node:events";
 import { readSync } from "node:fs";

@@ -1,4 +1,4 @@
-// How a span crosses the wire, as in internal/tracing. It uses only OpenTelemetry's API: the program chooses an SDK, or none.
+// How a span crosses the wire, as in internal/wire/tracing. It uses only OpenTelemetry's API: the program chooses an SDK, or none.
 
 import {
   type Attributes,

@@ -3,7 +3,7 @@ import { type TestContext, test } from "node:test";
 /**
  * Defines a test that is expected to fail, because it shows a bug that is still open.
  * It is reported as skipped if it fails, and fails if it passes. With BERTH_KNOWN_BUGS=show it is an ordinary test.
- * That shows how it fails, for whoever fixes the bug, and is off by default because it would fail CI. It has no gain to measure: see journal/bug-NAME.md.
+ * That shows how it fails, for whoever fixes the bug, and is off by default because it would fail CI. It has no gain to measure: see journal/bugs/NAME.md.
  */
 export function knownBug(bug: string, name: string, body: (t: TestContext) => unknown): void {
   test(name, async (t) => {

@@ -1,4 +1,4 @@
-// internal/throttle's LargeLimit in TypeScript, which explains the rules. Times are in milliseconds.
+// internal/sdkcore/throttle's LargeLimit in TypeScript, which explains the rules. Times are in milliseconds.
 
 /** A call with a body of this size counts towards the limit. */
 export const MIN_LARGE_BODY = 64 << 10;

@@ -1,4 +1,4 @@
-// internal/throttle's Window in TypeScript, which explains the rules. Times are in milliseconds.
+// internal/sdkcore/throttle's Window in TypeScript, which explains the rules. Times are in milliseconds.
 
 import type { Reply } from "../wire/messages.js";
 

@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/bearer"
+	"berth.dev/berth/internal/wire"
+)
+
+// An attempt that began while a link was cut delays the one that will succeed,
+// so these allow little more than the slowest link needs: one round trip of
+// 300 ms to connect, and two to greet.
+const (
+	connectTimeout = time.Second
+	greetTimeout   = 1500 * time.Millisecond
+
+	minRedial = 20 * time.Millisecond
+	maxRedial = 500 * time.Millisecond
+)
+
+// ErrRefused means that a node was reached, and turned the dialler away.
+var ErrRefused = errors.New("refused")
+
+// Dial connects to a node and says hello, in this build's protocol. Once it has returned, ctx no longer matters.
+func Dial(ctx context.Context, address string, config *tls.Config, hello *wire.Hello) (*Conn, *wire.Welcome, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	hello = proto.CloneOf(hello) // one Hello may serve many dials at once
+	hello.Protocol, hello.OldestProtocol = wire.Protocol, wire.OldestProtocol
+
+	c := newConn(raw, tls.Client, config)
+	var welcome *wire.Welcome
+	if _, err := c.greet(ctx, true, func() (_ *wire.Hello, err error) {
+		welcome, err = c.sayHello(hello)
+		return hello, err
+	}); err != nil {
+		return nil, nil, fmt.Errorf("greeting %s: %w", address, err)
+	}
+	return c, welcome, nil
+}
+
+func (c *Conn) sayHello(hello *wire.Hello) (*wire.Welcome, error) {
+	hello.SentAt = int64(clock.Now())
+	if err := c.writeGreeting(hello); err != nil {
+		return nil, err
+	}
+	welcome, err := readGreeting[*wire.Welcome](c)
+	if err != nil {
+		return nil, err
+	}
+	if welcome.Error != "" {
+		return nil, &Refusal{welcome.Code, welcome.Error}
+	}
+	return welcome, nil
+}
+
+// Keep stays connected to a node until ctx ends. It calls serve with each
+// connection in turn, and closes that when serve returns or ctx ends.
+func Keep(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, serve func(*Conn, *wire.Welcome)) {
+	KeepAs(ctx, address, config, hello, nil, serve, func(*Refusal) {})
+}
+
+// KeepAs is Keep with a token. After each dial that fails or connection that ends, it calls ended
+// with the node's refusal, or with nil if there was none.
+func KeepAs(ctx context.Context, address string, config *tls.Config, hello *wire.Hello, tokens *bearer.Keeper,
+	serve func(*Conn, *wire.Welcome), ended func(*Refusal),
+) {
+	backoff, warned := minRedial, false
+	for ctx.Err() == nil {
+		began := clock.Now()
+		c, welcome, err := DialAs(ctx, address, config, hello, tokens)
+		if err == nil {
+			c.lend(ctx, func() { serve(c, welcome) })
+			if err = c.why(); clock.Now()-began > maxRedial {
+				backoff, warned = minRedial, false
+			}
+		}
+		refusal, _ := errors.AsType[*Refusal](err)
+		ended(refusal)
+		if misconfigured(err) && !warned {
+			slog.WarnContext(ctx, "cannot connect to a node; still trying", "address", address, "error", err)
+			warned = true
+		}
+		// The wait counts from the start of the attempt, so one that timed out is followed at once.
+		sleep(ctx, began+backoff/2+rand.N(backoff/2)-clock.Now())
+		backoff = min(2*backoff, maxRedial)
+	}
+}
+
+// misconfigured tells the errors that need an operator from those of a node that is merely down.
+func misconfigured(err error) bool {
+	var (
+		untrusted *tls.CertificateVerificationError
+		notTLS    tls.RecordHeaderError
+	)
+	return errors.Is(err, ErrRefused) || errors.Is(err, errProtocol) || errors.As(err, &untrusted) || errors.As(err, &notTLS)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

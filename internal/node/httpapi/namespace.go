@@ -1,0 +1,97 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+
+	"berth.dev/berth/internal/tenant/auth"
+	"berth.dev/berth/internal/wire"
+)
+
+// NamespacesPath lists the namespaces. Each is below it.
+const NamespacesPath = "/v1/admin/namespaces"
+
+// Namespace is a namespace's record. In a PUT, Version is the one that it replaces, or 0 for none.
+type Namespace struct {
+	Name    string       `json:"name,omitempty"`
+	Version uint64       `json:"version"`
+	Limits  *wire.Limits `json:"limits,omitempty"`
+	Origins []string     `json:"origins,omitempty"`
+	// An operator stops a whole namespace with Suspended, and some of its callers with RevokedSubjects.
+	Suspended       bool     `json:"suspended,omitempty"`
+	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
+	// Quotas and Usage are only in answers. The quotas are those in force, whether set or by default.
+	Quotas map[string]int64 `json:"quotas,omitempty"`
+	Usage  wire.Use         `json:"usage"`
+	// Unconfirmed lists, in the answer to a PUT, the datacenters that will learn of it only once they can be reached.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+}
+
+// Namespaces is the list of all.
+type Namespaces struct {
+	Namespaces []Namespace `json:"namespaces"`
+}
+
+func (h *handler) namespaceOf(record *wire.Namespace) Namespace {
+	n := Namespace{Name: record.Name, Version: record.Version, Limits: record.Limits, Origins: record.Origins}
+	n.Suspended, n.RevokedSubjects = record.Suspended, record.RevokedSubjects
+	n.Quotas, n.Usage = h.backend.Namespaces().QuotasOf(record).ByName(), h.backend.Usage(record.Name)
+	return n
+}
+
+func (h *handler) serveNamespaces(w http.ResponseWriter, _ *http.Request, _ target) {
+	var all Namespaces
+	for _, record := range h.backend.Namespaces().All() {
+		all.Namespaces = append(all.Namespaces, h.namespaceOf(record))
+	}
+	h.answerFromMemory(w, all)
+}
+
+func (h *handler) serveNamespace(w http.ResponseWriter, _ *http.Request, t target) {
+	if record := h.backend.Namespaces().Get(t.namespace); record != nil {
+		h.answerFromMemory(w, h.namespaceOf(record))
+	} else {
+		refuse(w, notHeardYet())
+	}
+}
+
+func (h *handler) answerFromMemory(w http.ResponseWriter, answer any) {
+	if !h.backend.Namespaces().Complete() {
+		refuse(w, notHeardYet())
+		return
+	}
+	write(w, http.StatusOK, "application/json", marshal(answer))
+}
+
+func notHeardYet() *wire.Error {
+	return wire.Errorf(wire.CodeUnavailable, "this node has yet to hear from shard 0 which namespaces there are")
+}
+
+func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t target) {
+	var want Namespace
+	if err := readObject(w, r, &want, 2*wire.MaxNamespaceBytes); err != nil {
+		refuse(w, err)
+		return
+	}
+	if err := auth.CheckOrigins(want.Origins); err != nil {
+		refuse(w, badRequest("%v", err))
+		return
+	}
+	if slices.Contains(want.RevokedSubjects, "") {
+		refuse(w, badRequest("a revoked subject cannot be empty: a token with no sub is ended by withdrawing its key"))
+		return
+	}
+	if want.Limits.SizeVT() == 0 {
+		want.Limits = nil // so that a repeat is the same record, however it says "none"
+	}
+	record := &wire.Namespace{Name: t.namespace, Version: want.Version + 1, Limits: want.Limits, Origins: want.Origins}
+	record.Suspended, record.RevokedSubjects = want.Suspended, slices.Compact(slices.Sorted(slices.Values(want.RevokedSubjects)))
+	unconfirmed, err := h.backend.Define(r.Context(), record)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	answer := h.namespaceOf(record)
+	answer.Unconfirmed = unconfirmed
+	write(w, http.StatusOK, "application/json", marshal(answer))
+}

@@ -1,0 +1,56 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"berth.dev/berth/internal/ops/bench/workload"
+)
+
+// forEach does something to each key that choose picks from a range, with Concurrency of them under way from each origin.
+func (g *generator) forEach(ctx context.Context, what string, from, to int,
+	choose func(index int) (workload.DC, workload.Key, bool), do func(context.Context, workload.DC, workload.Key) error,
+) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	var queues [workload.DCs]chan workload.Key
+	for _, origin := range g.Slice.Origins {
+		queues[origin] = make(chan workload.Key, g.Concurrency)
+		for range g.Concurrency {
+			workers.Go(func() error {
+				for key := range queues[origin] {
+					if err := do(ctx, origin, key); err != nil {
+						return fmt.Errorf("%s in %s: %w", g.keyName(key), origin, err)
+					}
+				}
+				return nil
+			})
+		}
+	}
+	began, progress, count := time.Now(), time.NewTicker(progressEvery), 0
+	defer progress.Stop()
+	for i := from; i < to && ctx.Err() == nil; i++ {
+		for origin, key, waiting := choose(i); waiting; {
+			select {
+			case queues[origin] <- key:
+				count, waiting = count+1, false
+			case <-ctx.Done():
+				waiting = false
+			case <-progress.C:
+				g.say("%s: %d%%, %.0f a second", what, 100*(i-from)/(to-from), float64(count)/time.Since(began).Seconds())
+			}
+		}
+	}
+	stopped := ctx.Err()
+	for _, origin := range g.Slice.Origins {
+		close(queues[origin])
+	}
+	if err := cmp.Or(workers.Wait(), stopped); err != nil || count == 0 {
+		return err
+	}
+	g.say("%s: %d in %.1f s", what, count, time.Since(began).Seconds())
+	return nil
+}

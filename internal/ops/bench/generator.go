@@ -1,0 +1,217 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"berth.dev/berth/internal/ops/bench/report"
+	"berth.dev/berth/internal/ops/bench/workload"
+	"berth.dev/berth/internal/ops/check"
+)
+
+// generator is one process's share of a run.
+type generator struct {
+	Options
+	Slice   Slice
+	name    string   // starts every key, so it must be new to the cluster
+	machine *machine // nil unless the run is on separate machines
+	w       *workload.Workload
+	plan    workload.Plan
+	uses    []use // by the plan's index
+	cluster *target
+	callers [workload.DCs]caller // of its own origins
+
+	zero    time.Time
+	offset  atomic.Int64 // added to this machine's clock, to get the coordinator's
+	sweptAt atomic.Int64 // when a read of the sweep was last answered
+	seen    *sightings
+	history *check.History
+	gauges  gauges
+
+	mu    sync.Mutex
+	facts report.Facts
+}
+
+// use is the set of things that a run does to a key.
+type use uint8
+
+const (
+	pinnedHere use = 1 << iota // this generator needs its ID
+	written
+	rebound // created, destroyed or moved
+)
+
+// rehearse walks the schedule without sending it, to learn what setup and the sweep must do.
+func (g *generator) rehearse() (err error) {
+	if g.Slice.empty() {
+		return nil
+	}
+	g.say("Drawing the schedule.")
+	var ofPopulation, ofNewKeys []use
+	g.plan, err = g.w.Plan(func(op workload.Op) {
+		var u use
+		if op.Verb.ByID() && g.Slice.has(op.Origin, op.Key) {
+			u |= pinnedHere
+		}
+		if op.Write {
+			u |= written
+		}
+		if op.Verb == workload.Destroy || op.Verb == workload.Move {
+			u |= rebound
+		}
+		if i := int(op.Key); i < g.w.Population {
+			ofPopulation = mark(ofPopulation, i, u)
+		} else {
+			ofNewKeys = mark(ofNewKeys, i-g.w.Population, u|rebound)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", g.File, err)
+	}
+	g.uses = make([]use, g.plan.Keys())
+	copy(g.uses, ofPopulation)
+	copy(g.uses[g.plan.Touched:], ofNewKeys)
+	return nil
+}
+
+func mark(uses []use, i int, u use) []use {
+	for len(uses) <= i {
+		uses = append(uses, 0)
+	}
+	uses[i] |= u
+	return uses
+}
+
+func (g *generator) run(ctx context.Context) error {
+	g.begin()
+	for _, origin := range g.Slice.Origins {
+		c, err := g.dial(ctx, origin)
+		if err != nil {
+			return fmt.Errorf("connecting to %s: %w", origin, err)
+		}
+		defer c.close()
+		g.callers[origin] = c
+	}
+	if err := g.setUp(ctx); err != nil {
+		return fmt.Errorf("setup: %w", err)
+	}
+	if err := g.fixZero(ctx); err != nil {
+		return err
+	}
+
+	m := newMeter(g.cluster, !g.Slice.empty())
+	var running, tuning sync.WaitGroup
+	loading, loaded := context.WithCancel(ctx)
+	running.Go(func() { g.measure(ctx, m) })
+	running.Go(func() { g.applyFaults(ctx, m) })
+	running.Go(func() { g.sampleProcesses(ctx) })
+	if !g.Slice.empty() {
+		tuning.Go(func() { g.tuneRuntime(loading) })
+		running.Go(func() { g.showProgress(ctx) })
+		g.sendLoad(ctx)
+	}
+	running.Wait()
+	g.gauges.underWay.Wait()
+	loaded()
+	tuning.Wait()
+	if ctx.Err() != nil {
+		return errors.New("interrupted: there is no report")
+	}
+	if err := g.sweep(ctx); err != nil {
+		return fmt.Errorf("sweep: %w", err)
+	}
+	return nil
+}
+
+func (g *generator) begin() {
+	run := check.Run{NodesPerDC: len(g.cluster.nodes[0])}
+	for dc := range workload.DC(workload.DCs) {
+		run.Datacenters = append(run.Datacenters, dc.String())
+	}
+	g.history, g.seen = check.NewHistory(run), newSightings(g.plan.Keys())
+	g.facts = report.Facts{
+		Run: g.name, File: filepath.Base(g.File), Scale: g.Scale, Protocol: "the Go client",
+		Nodes: len(slices.Concat(g.cluster.nodes[:]...)), Hosts: len(g.cluster.hosts),
+		RoundTrips: g.cluster.roundTrips, Workload: g.w, Plan: g.plan, TimeoutsByNode: map[string]int{},
+	}
+	if !g.Slice.empty() {
+		g.facts.Generators = 1
+	}
+	if g.machine != nil {
+		g.facts.Machines = []report.Machine{{Address: g.machine.Self}}
+	}
+	if g.HTTP {
+		g.facts.Protocol = "HTTP"
+	}
+}
+
+// leadIn is the time from the end of setup to time 0, for the last cold actors to fall asleep and the last bindings to spread.
+const leadIn = 2 * time.Second
+
+// fixZero sets time 0. From here on the run is timed on the monotonic clock.
+func (g *generator) fixZero(ctx context.Context) (err error) {
+	g.zero = time.Now().Add(leadIn)
+	g.facts.Started = g.zero.Round(0)
+	if g.machine != nil {
+		g.zero, g.facts.Started, err = g.machine.agreeOnZero(ctx)
+		if err != nil {
+			return err
+		}
+		g.machine.loaded.Store(true)
+	}
+	g.say("Time 0 is at %s. The run lasts %v.", g.facts.Started.Format("15:04:05.000 MST"), g.w.End())
+	return nil
+}
+
+func (g *generator) now() time.Duration { return g.runTime(time.Now()) }
+
+// runTime converts a reading of this machine's clock to the time of the run.
+func (g *generator) runTime(t time.Time) time.Duration {
+	return t.Sub(g.zero) + time.Duration(g.offset.Load())
+}
+
+// localTime undoes runTime.
+func (g *generator) localTime(t time.Duration) time.Time {
+	return g.zero.Add(t - time.Duration(g.offset.Load()))
+}
+
+// meet returns once every machine of the run has come as far.
+func (g *generator) meet(ctx context.Context, barrier string) error {
+	if g.machine == nil {
+		return nil
+	}
+	_, err := g.machine.link.meet(ctx, barrier, "")
+	return err
+}
+
+// await returns at time t of the run, or false if ctx ends first.
+func (g *generator) await(ctx context.Context, t time.Duration) bool { return pause(ctx, t-g.now()) }
+
+func pause(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func (g *generator) keyName(key workload.Key) string {
+	var name [80]byte
+	return string(key.AppendName(append(append(name[:0], g.name...), '.')))
+}
+
+// note tells of something that bears on the figures, both now and in the report.
+func (g *generator) note(format string, args ...any) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.say("Note: "+format, args...)
+	g.facts.Notes = append(g.facts.Notes, fmt.Sprintf(format, args...))
+}

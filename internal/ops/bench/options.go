@@ -1,0 +1,64 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"berth.dev/berth/internal/ops/bench/workload"
+	"berth.dev/berth/internal/ops/dev"
+)
+
+// Options describes a run.
+type Options struct {
+	File  string // the workload
+	Scale float64
+	HTTP  bool // send the load over HTTP, and not through the Go client
+	// Concurrency is how many requests a generator keeps under way from each origin in setup and in the sweep.
+	// If it is 0, it follows the population.
+	Concurrency int
+
+	// Cluster is the manifest of a running cluster. Without it, a fresh one is made as Fresh describes.
+	Cluster string
+	Fresh   dev.Options
+
+	Output
+}
+
+// Output says where a run tells of itself.
+type Output struct {
+	JSON     string // the file for the report, if any
+	Report   io.Writer
+	Progress io.Writer
+}
+
+// Slice is the part of a run that one generator takes: for each of its origins, a share of the keys.
+type Slice struct {
+	Origins []workload.DC
+	Share   Share
+}
+
+// Share is the Nth of so many equal shares, counting from 1.
+type Share struct{ Nth, Of int }
+
+// wholeRun is the slice of a run's only generator.
+var wholeRun = Slice{Origins: []workload.DC{0, 1, 2, 3, 4}, Share: Share{Nth: 1, Of: 1}}
+
+// has shares by key and not by operation, so that whatever an origin saw of a key, one generator saw.
+func (s Slice) has(origin workload.DC, key workload.Key) bool {
+	return int(key/workload.DCs)%s.Share.Of == s.Share.Nth-1 && slices.Contains(s.Origins, origin)
+}
+
+func (s Slice) empty() bool { return len(s.Origins) == 0 }
+
+func (o Options) validate() error {
+	switch {
+	case o.Concurrency < 0:
+		return fmt.Errorf("--concurrency is %d: want at least 1", o.Concurrency)
+	case o.Cluster != "" && !reflect.ValueOf(o.Fresh).IsZero():
+		return errors.New("--dir, --port, --nodes-per-dc, --shards and --hosts-per-dc describe a fresh cluster, so they cannot go with --cluster")
+	}
+	return o.checkFolder()
+}

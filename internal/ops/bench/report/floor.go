@@ -1,0 +1,75 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/ops/bench/workload"
+	"berth.dev/berth/internal/ops/check"
+)
+
+// floors says what light cost each operation, going by what really happened to it.
+// journal/bench.md gives the rules and their reasons.
+type floors struct {
+	trips  RoundTrips
+	create [workload.DCs]time.Duration
+	// born has every actor that was created after time 0, and when a caller was first told of it.
+	born map[check.ID]time.Duration
+}
+
+func newFloors(facts Facts, history *check.History) *floors {
+	f := &floors{trips: facts.RoundTrips, born: births(facts.Plan, history)}
+	for dc, trips := range facts.RoundTrips {
+		slices.Sort(trips[:])
+		f.create[dc] = trips[workload.DCs/2] // the first is to itself
+	}
+	return f
+}
+
+// births does not go by which answers claim to have created an actor: that would take the system's word for its own floor.
+// Every actor of a new key was born in the run. So was every actor of a key of the population but the one that was named first.
+func births(plan workload.Plan, history *check.History) map[check.ID]time.Duration {
+	type naming struct {
+		id check.ID
+		at time.Duration
+	}
+	original := map[check.Key]naming{} // of the keys of the population that may have had another actor since
+	for op := range history.Ops() {
+		if op.Kind != check.Destroy || int(op.Key) >= plan.Population {
+			continue
+		}
+		if first, ok := original[op.Key]; !ok || op.Sent < first.at {
+			original[op.Key] = naming{op.Pin, op.Sent}
+		}
+	}
+	born := map[check.ID]time.Duration{}
+	for op := range history.Ops() {
+		first, destroyed := original[op.Key]
+		if op.Code != check.OK || op.ID == first.id || !destroyed && int(op.Key) < plan.Population {
+			continue
+		}
+		if at, ok := born[op.ID]; !ok || op.Answered < at {
+			born[op.ID] = op.Answered
+		}
+	}
+	return born
+}
+
+// of is the floor of an operation that was answered.
+func (f *floors) of(due time.Duration, op *check.Op) time.Duration {
+	if op.Kind == check.LookupAuth {
+		return f.create[op.Origin]
+	}
+	if op.Code != check.OK {
+		return 0
+	}
+	var floor time.Duration
+	if op.Kind == check.Call {
+		floor = f.trips[op.Origin][op.Home]
+	}
+	mayCreate := op.Kind == check.GetOrCreate || op.Kind == check.Call && op.Pin == 0
+	if at, ok := f.born[op.ID]; mayCreate && ok && due < at {
+		floor = max(floor, f.create[op.Origin])
+	}
+	return floor
+}

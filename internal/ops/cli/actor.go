@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"berth.dev/berth/internal/node/httpapi"
+	"berth.dev/berth/internal/wire"
+)
+
+// Actor names a key.
+type Actor struct{ Namespace, Name, Key string }
+
+func (a Actor) String() string { return printable(a.Name + "/" + a.Key) }
+
+// path lacks its "/v1", which is also how the operator's routes start.
+func (a Actor) path() string {
+	return "/namespaces/" + url.PathEscape(a.Namespace) + "/actors/" + url.PathEscape(a.Name) + "/" + url.PathEscape(a.Key)
+}
+
+// Action is a request that may take effect. Its ID and IdempotencyKey are optional.
+type Action struct {
+	Actor
+	ID, IdempotencyKey string
+}
+
+// outcome is what an action found out.
+type outcome struct {
+	ID         string         `json:"id"`
+	Home       string         `json:"home,omitempty"`
+	Host       string         `json:"host,omitempty"`
+	Generation uint64         `json:"generation,omitempty"`
+	Reply      *httpapi.Value `json:"reply,omitempty"`
+}
+
+// act always sends an idempotency key, so that it can say how to repeat a request that is left in doubt.
+func (s *Session) act(ctx context.Context, a Action, method, suffix string, body []byte) (outcome, []byte, error) {
+	a.IdempotencyKey = cmp.Or(a.IdempotencyKey, rand.Text()[:16])
+	return s.send(ctx, a, method, suffix, body)
+}
+
+func (s *Session) send(ctx context.Context, a Action, method, suffix string, body []byte) (outcome, []byte, error) {
+	header := http.Header{}
+	if a.IdempotencyKey != "" {
+		// Under its usual spelling, net/http would send the request again by itself if a connection that it had used broke.
+		header["idempotency-key"] = []string{a.IdempotencyKey}
+	}
+	if a.ID != "" {
+		header.Set("Berth-Actor-Id", a.ID)
+	}
+	header, body, err := s.do(ctx, request{method, "/v1" + a.path() + suffix, header, body})
+	if p, ok := errors.AsType[*Problem](err); ok && p.inDoubt() {
+		p.ofActor, p.IdempotencyKey, p.ID = true, a.IdempotencyKey, cmp.Or(p.ID, a.ID)
+	}
+	generation, _ := strconv.ParseUint(header.Get("Berth-Generation"), 10, 64) // not every answer has one
+	return outcome{ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host"), Generation: generation}, body, err
+}
+
+// Call is a call's own part of an Action.
+type Call struct {
+	Method   string
+	Body     []byte
+	Home     string
+	NoCreate bool
+}
+
+// Call prints the actor's reply as it is, but for a last newline after JSON.
+func (s *Session) Call(ctx context.Context, a Action, c Call) error {
+	query := url.Values{}
+	if c.Home != "" {
+		query.Set("home", c.Home)
+	}
+	if c.NoCreate {
+		query.Set("create", "false")
+	}
+	o, reply, err := s.act(ctx, a, http.MethodPost, "/call/"+url.PathEscape(c.Method)+"?"+query.Encode(), c.Body)
+	if err != nil {
+		return err
+	}
+	if o.Reply = new(httpapi.ValueOf(reply)); s.JSON {
+		return s.printJSON(o)
+	}
+	if o.Reply.JSON != nil && !bytes.HasSuffix(reply, []byte("\n")) {
+		reply = append(reply, '\n')
+	}
+	_, err = s.Out.Write(reply)
+	return err
+}
+
+// Move rehomes an actor.
+func (s *Session) Move(ctx context.Context, a Action, home string) error {
+	body, _ := json.Marshal(map[string]string{"home": home}) // strings never fail
+	o, _, err := s.act(ctx, a, http.MethodPost, "/move", body)
+	return s.tell(o, err, "%v (%s) is now homed in %s.", a, o.ID, o.Home)
+}
+
+// Reschedule restarts an actor on another host.
+func (s *Session) Reschedule(ctx context.Context, a Action) error {
+	o, _, err := s.act(ctx, a, http.MethodPost, "/reschedule", nil)
+	return s.tell(o, err, "%v (%s) is now at generation %d.", a, o.ID, o.Generation)
+}
+
+// Destroy ends an actor.
+func (s *Session) Destroy(ctx context.Context, a Action) error {
+	o, _, err := s.act(ctx, a, http.MethodDelete, "", nil)
+	// A key remembers only so many idempotency keys. A tenant that has used them up must not keep an operator from ending its actor.
+	if p, ok := errors.AsType[*Problem](err); ok && p.Code == wire.CodeOverloaded && !p.inDoubt() && a.IdempotencyKey == "" {
+		o, _, err = s.send(ctx, a, http.MethodDelete, "", nil)
+	}
+	return s.tell(outcome{ID: o.ID}, err, "%v (%s) is destroyed.", a, o.ID)
+}
+
+// tell reports an outcome, unless there was an error instead.
+func (s *Session) tell(o outcome, err error, format string, args ...any) error {
+	if err != nil {
+		return err
+	}
+	return s.report(o, format, args...)
+}

@@ -1,0 +1,271 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor is a suspect if its last host died while it owed that actor an answer. Whatever may have caused that runs in a
+// trial: the home is told first, and no other suspect runs on this host meanwhile. If this host dies too, the home knows
+// whom to quarantine (shard/home/quarantine.go). Actors that are not suspects never wait for any of this.
+//
+// Most suspects are innocent, so their wait is bounded. One that has waited too long, or is slow while others wait,
+// runs on without a trial. If it then kills the host, nobody is blamed, and both bounds are longer on the next host.
+const (
+	// A trial is cut short after this if other suspects need one. It doubles with each further crash.
+	firstTrialLength = 50 * time.Millisecond
+	// A suspect waits this long for its trial. It is four times as long with each further crash.
+	firstTrialWait = 750 * time.Millisecond
+	maxDoublings   = 4
+	// No repeat of a call that was sent to the last host can arrive later than this.
+	suspectFor = wire.MaxTimeout + wire.MaxFrameAge
+)
+
+// TrialSlot lets the shards of one host hold one trial at a time.
+type TrialSlot struct {
+	// Mutex may be nil if all shards run on one thread.
+	Mutex interface {
+		Lock()
+		Unlock()
+	}
+	// Freed asks for ResumeTrials to be called soon on every shard. It must not block or call back into a Shard.
+	Freed func()
+
+	taken   bool
+	waiting int // suspects, in all shards
+	// A suspect that runs without a trial could kill the host during another's, which would then get the blame.
+	// So no trial starts just after one has been let go, and none is long for as long as its handler may run.
+	closedUntil, shortUntil time.Duration
+}
+
+func (t *TrialSlot) locked(do func()) {
+	if t.Mutex != nil {
+		t.Mutex.Lock()
+		defer t.Mutex.Unlock()
+	}
+	do()
+}
+
+// trials is one shard's part in them.
+type trials struct {
+	suspects map[*actor]*suspect
+	queue    []*suspect
+	current  *trial
+	number   uint64
+}
+
+func (t *trials) active() bool { return t.current != nil || len(t.queue) > 0 }
+
+type suspect struct {
+	actor     *actor
+	doublings uint32
+	until     time.Duration
+	wokeAt    uint64   // by the wall clock
+	tried     bool     // it has passed a trial
+	streamed  []string // the methods that have streamed in a trial
+
+	queued    bool
+	method    string // that it waits to run
+	waitUntil time.Duration
+}
+
+type trial struct {
+	*suspect
+	number   uint64
+	call     *Call // the last to have needed it
+	answered bool  // that call has been
+	begun    bool  // the home knows of it
+	ended    bool
+	passed   bool
+	deadline time.Duration // of the wait for the home, or once it has begun, of its guaranteed length
+	sendAt   time.Duration
+	calledAt time.Duration // when that call's turn came
+}
+
+// streamedEnough reports whether the trial's call is a stream that has outlasted any other handler. Nothing repeats it,
+// and it may go on for minutes, in which any death of the host would be blamed on it.
+func (t *trial) streamedEnough(now time.Duration) bool {
+	return t.call != nil && t.call.stream != nil && t.call.stream.started && now >= t.calledAt+wire.MaxTimeout
+}
+
+// suspect takes what the home says of a generation that has just loaded.
+func (s *Shard) suspect(a *actor, crashes uint32) {
+	if crashes == 0 || s.cfg.Trials == nil {
+		return
+	}
+	if s.trials.suspects == nil {
+		s.trials.suspects = map[*actor]*suspect{}
+	}
+	s.trials.suspects[a] = &suspect{
+		actor: a, doublings: min(crashes-1, maxDoublings), until: s.now + suspectFor, wokeAt: wire.Millis(s.cfg.Wall()),
+	}
+}
+
+// suspicious reports whether a call may be the one that killed the last host. A nil call is the hook for a destroy.
+func (p *suspect) suspicious(c *Call, now time.Duration) bool {
+	if c != nil && c.alarms != nil && c.alarms.alarm != nil && c.alarms.alarm.Due <= p.wokeAt {
+		return true // however late it comes, since a quarantine may have put it off
+	}
+	if c != nil && c.stream != nil && !slices.Contains(p.streamed, c.Request.Method) {
+		return true // a stream that is opened again is not marked as a repeat, and comes whenever its caller likes
+	}
+	return now < p.until && (c == nil || !p.tried || c.Request.Repeat)
+}
+
+// needsTrial reports whether a call, and any hook before it, must wait for a trial to begin.
+func (s *Shard) needsTrial(a *actor, c *Call) bool {
+	p := s.trials.suspects[a]
+	if p == nil {
+		return false
+	}
+	if t := s.trials.current; t != nil && t.suspect == p && !t.ended {
+		return !t.begun
+	}
+	return p.suspicious(c, s.now)
+}
+
+// awaitTrial queues a suspect. It never waits for more than half of the time that its call has left.
+func (s *Shard) awaitTrial(a *actor, method string, expires time.Duration) {
+	p := s.trials.suspects[a]
+	if t := s.trials.current; p.queued || t != nil && t.suspect == p && !t.ended {
+		return
+	}
+	p.queued, p.method, p.waitUntil = true, method, s.now+min(firstTrialWait<<(2*p.doublings), (expires-s.now)/2)
+	s.trials.queue = append(s.trials.queue, p)
+	s.cfg.Trials.locked(func() { s.cfg.Trials.waiting++ })
+}
+
+// coverByTrial keeps a trial going until a call that starts in it has been answered, if that call needs one.
+func (s *Shard) coverByTrial(c *Call) {
+	if t := s.trials.current; t != nil && t.actor == c.actor && !t.ended && !c.Hook && t.suspicious(c, s.now) {
+		t.call, t.calledAt, t.answered, t.tried = c, s.now, false, true
+		if c.stream != nil && !slices.Contains(t.streamed, c.Request.Method) {
+			t.streamed = append(t.streamed, c.Request.Method)
+		}
+	}
+}
+
+// ResumeTrials is the answer to TrialSlot.Freed.
+func (s *Shard) ResumeTrials(now time.Duration) {
+	s.setTime(now)
+	s.advanceTrials()
+}
+
+// onTrial takes the home's echo.
+func (s *Shard) onTrial(m *wire.Trial) {
+	switch t := s.trials.current; {
+	case t == nil || m.Number != t.number || m.Ended != t.ended:
+	case t.ended:
+		s.freeSlot()
+	case !t.begun:
+		t.begun, t.deadline = true, s.now+firstTrialLength<<t.doublings
+		s.resume(t.actor)
+	}
+}
+
+// advanceTrials comes last in every event, since it advances actors other than the one that the event was for.
+func (s *Shard) advanceTrials() {
+	if !s.trials.active() {
+		return
+	}
+	if s.trials.current != nil {
+		s.watchTrial(s.trials.current)
+	}
+	if s.trials.current == nil {
+		s.startTrial()
+	}
+	if t := s.trials.current; t != nil && s.now >= t.sendAt {
+		t.sendAt = s.now + TickEvery
+		s.send(s.leader, &wire.Trial{
+			Key: t.actor.key, Id: t.actor.id, Generation: t.actor.generation, Number: t.number, Method: t.method, Ended: t.ended, Passed: t.passed,
+		})
+	}
+}
+
+// watchTrial ends a trial that is over or out of time. The slot stays taken until the home has heard of the end,
+// or the next suspect could kill the host while this one still stood to get the blame.
+func (s *Shard) watchTrial(t *trial) {
+	a, slot := t.actor, s.cfg.Trials
+	switch {
+	case t.ended && s.now >= t.deadline:
+		s.freeSlot()
+	case t.ended:
+	case t.answered || t.streamedEnough(s.now) || a.work == nil || a.phase >= stopped:
+		t.ended, t.passed, t.deadline, t.sendAt = true, t.begun, s.now+firstTrialWait, 0
+	case s.now >= t.deadline:
+		cut := !t.begun
+		slot.locked(func() {
+			cut = cut || slot.waiting > 0 || s.now < slot.shortUntil
+			if c := a.work.running; cut && c != nil {
+				slot.shortUntil = max(slot.shortUntil, min(c.Deadline, s.now+wire.MaxTimeout))
+			}
+		})
+		if cut {
+			t.ended, t.deadline, t.sendAt = true, s.now+firstTrialWait, 0
+			s.letGo(t.suspect)
+		}
+	}
+}
+
+func (s *Shard) freeSlot() {
+	slot, wanted := s.cfg.Trials, false
+	s.trials.current = nil
+	slot.locked(func() { slot.taken, wanted = false, slot.waiting > len(s.trials.queue) })
+	if wanted {
+		slot.Freed()
+	}
+}
+
+// startTrial gives the slot to the first suspect that waits, if it is free. Those that have waited too long are let go instead.
+func (s *Shard) startTrial() {
+	k, slot := &s.trials, s.cfg.Trials
+	if len(k.queue) == 0 {
+		return
+	}
+	var (
+		overdue []*suspect
+		next    *suspect
+	)
+	slot.locked(func() {
+		if slot.taken {
+			return
+		}
+		before := len(k.queue)
+		k.queue = slices.DeleteFunc(k.queue, func(p *suspect) bool {
+			gone := k.suspects[p.actor] != p || p.actor.work == nil
+			if !gone && s.now >= p.waitUntil {
+				overdue = append(overdue, p)
+			}
+			p.queued = !gone && s.now < p.waitUntil
+			return !p.queued
+		})
+		if len(overdue) > 0 {
+			slot.closedUntil, slot.shortUntil = s.now+firstTrialLength, s.now+wire.MaxTimeout
+		}
+		if len(k.queue) > 0 && s.now >= slot.closedUntil {
+			next, k.queue, slot.taken = k.queue[0], k.queue[1:], true
+		}
+		slot.waiting -= before - len(k.queue)
+	})
+	if next != nil {
+		k.number++
+		next.queued, k.current = false, &trial{suspect: next, number: k.number, deadline: s.now + firstTrialWait}
+	}
+	for _, p := range overdue {
+		s.letGo(p)
+	}
+}
+
+// letGo has a suspect run like any other actor from now on.
+func (s *Shard) letGo(p *suspect) {
+	delete(s.trials.suspects, p.actor)
+	s.resume(p.actor)
+}
+
+func (s *Shard) resume(a *actor) {
+	if a.work != nil {
+		s.advance(a)
+	}
+}

@@ -1,0 +1,127 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+	"berth.dev/berth/test/knownbug"
+)
+
+// suspectStory has a suspect, "readme", and another of the same shard, "other".
+func suspectStory(t *testing.T) *story {
+	s := leasedStory(t)
+	s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
+	own, other := s.state(), s.state()
+	own.Crashes, other.Crashes, other.Key, other.Id = 1, 1, "default/doc/other", "other"
+	s.hear(s.leader, own)
+	s.hear(s.leader, other)
+	return s
+}
+
+func (s *story) callOther(name string) {
+	m := s.request(name)
+	m.Key, m.Id = "default/doc/other", "other"
+	s.hear(nodeA, m)
+}
+
+func TestSuspectsRunOneAtATimeOnceTheHomeKnows(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.callOther("b")
+	s.want("trial of id begins")
+	s.hear(s.leader, s.trial)
+	s.want("run a")
+	s.finish("A")
+	s.want("#1 A", "trial of id ends")
+	s.hear(s.leader, s.trial)
+	s.want("trial of other begins")
+
+	// From now on only a repeat needs a trial.
+	s.call("c")
+	s.finish("C")
+	s.want("run c", "#3 C")
+	repeat := s.request("d")
+	repeat.Repeat = true
+	s.hear(nodeA, repeat)
+	s.want()
+}
+
+func TestASlowSuspectHoldsUpNoOtherForLong(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.hear(s.leader, s.trial)
+	s.skip()
+	s.pass(time.Second)
+	s.want("trial of id begins") // it goes on while nobody waits
+	s.callOther("b")
+	s.want("trial of id ends")
+	if s.trial.Passed {
+		t.Fatal("a trial that was cut short has been passed")
+	}
+	s.hear(s.leader, s.trial)
+	s.want("trial of other begins")
+}
+
+func TestASuspectRunsWithoutATrialIfItsHomeIsSilent(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.skip()
+	s.pass(firstTrialWait)
+	s.want("run a", "trial of id ends")
+}
+
+func TestALongStreamDoesNotStayOnTrial(t *testing.T) {
+	s := suspectStory(t)
+	s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute
+	s.stream("a")
+	s.hear(s.leader, s.trial)
+	if s.read(9); s.trial.Ended {
+		t.Fatal("a stream that kills its host soon would not be blamed")
+	}
+	if s.read(1); !s.trial.Ended || !s.trial.Passed || !s.running.Running() {
+		t.Fatalf("after 10 s of a stream, its trial is {%v}", s.trial)
+	}
+}
+
+func TestAStreamThatKillsItsHostsLateIsBlamed(t *testing.T) {
+	knownbug.Expect(t, "stream-kills-hosts-late")
+	s := leasedStory(t)
+	s.shard.cfg.Trials = &TrialSlot{Freed: func() {}}
+	s.kind.StreamTimeout, s.kind.StreamIdle = 5*time.Minute, time.Minute
+	state := s.state()
+	state.Crashes = 5
+	s.hear(s.leader, state)
+	s.stream("a")
+	s.hear(s.leader, s.trial)
+	if s.read(15); s.trial.Ended {
+		t.Error("the actor has lost five hosts in a row, and would not be blamed for a sixth that died 15 s into its stream")
+	}
+}
+
+// A caller opens a broken stream again as a new call, and other callers may come first.
+func TestTheFirstStreamOfEachMethodOfASuspectIsTried(t *testing.T) {
+	s := suspectStory(t)
+	s.call("a")
+	s.hear(s.leader, s.trial)
+	s.finish("A")
+	s.hear(s.leader, s.trial)
+	s.pass(suspectFor)
+	s.skip()
+	s.stream("b")
+	s.want("trial of id begins")
+	s.hear(s.leader, s.trial)
+	s.answer(2)
+	s.finish("B")
+	s.hear(s.leader, s.trial)
+	s.skip()
+	s.stream("c")
+	s.want("#3 opened")
+}
+
+func describeTrial(m *wire.Trial) string {
+	if m.Ended {
+		return "trial of " + m.Id + " ends"
+	}
+	return "trial of " + m.Id + " begins"
+}

@@ -1,0 +1,120 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A repeated create that finds the disk full may have an earlier attempt on its way, which could arrive once there is room.
+// So before the shard says that none has created or will, it fences the key: no get-or-create makes its actor while any attempt
+// can live. No other datacenter knows of that, so a client that has tried another must stay in doubt.
+//
+// Each fence is a small record in the store's reserve, and stops only its own key. Its end is an age of the shard, so that a
+// change of leader does not start it again.
+//
+// Disks that go back lose those records, perhaps with no witness. So a shard that rejoins fences every key, but with a fence that
+// can be passed by naming its number. Only whoever still waits for a request's answer does that, and so has not been told "no".
+
+// maxCreateFences bounds the room that they take. Beyond it a repeat stays in doubt: a fence for many keys at once would let
+// one caller stop the creates of others.
+const maxCreateFences = 1 << 10
+
+// fencePrefix starts the keys of fences in lead.Progress.
+const fencePrefix = "fence/"
+
+// everyKey is the name of the fence that follows a rejoin. No fenceName is so short.
+const everyKey = "*"
+
+// createLife is how long after a request began an attempt at it may still make a claim. A deadline may not count the time
+// that its frame took, so the attempt may be held up on its way to a gateway, on its way here, and in a read.
+var createLife = clock.Outlast(wire.MaxTimeout + 3*wire.MaxFrameAge)
+
+// fenceName is short, and unlike wire.HashKey, nobody can make up a key that has another's.
+func fenceName(key string) string {
+	sum := sha256.Sum256([]byte(key))
+	return string(sum[:16])
+}
+
+func (d *Directory) loadCreateFences() {
+	d.fences = map[string]time.Duration{}
+	d.t.Scan(lead.Progress, fencePrefix, nil, func(name, until []byte) bool {
+		d.fences[string(name)] = time.Duration(lead.ParseNumber(until))
+		return true
+	})
+	d.dropEndedFences()
+}
+
+func (d *Directory) dropEndedFences() {
+	var ended []string
+	for name, until := range d.fences {
+		if until <= d.t.Age() {
+			ended = append(ended, name)
+		}
+	}
+	slices.Sort(ended)
+	for _, name := range ended {
+		delete(d.fences, name)
+		d.t.Delete(lead.Progress, fencePrefix+name)
+	}
+}
+
+// needNoFence lets a call's query through, since that is no attempt at a get-or-create.
+func (d *Directory) needNoFence(q *Query) *wire.Error {
+	if q.Need != Routable && len(d.fences) > 0 && d.t.Age() < d.fences[fenceName(q.Key)] {
+		return wire.Errorf(wire.CodeDiskFull, "a disk of the key's shard was full a moment ago, and creates of this key resume within about %.0f s", createLife.Seconds())
+	}
+	return nil
+}
+
+// fenceEveryKey is part of the end of a rejoin.
+func (d *Directory) fenceEveryKey() { d.saveFence(everyKey, d.t.Age()+createLife) }
+
+// needPassedFence refuses an attempt at a get-or-create that may be from before the last rejoin. The number is the nonce
+// of the present life. The life itself would not do, since disks that go back may take the same one again.
+func (d *Directory) needPassedFence(q *Query) *wire.Error {
+	if q.Need == Routable || q.Fence == d.own().Nonce || d.t.Age() >= d.fences[everyKey] {
+		return nil
+	}
+	return &wire.Error{Code: wire.CodeUnavailable, Detail: "the key's shard has just rejoined", Fence: d.own().Nonce}
+}
+
+// refuseCreate fails a query for a key that has no actor and no version in flight.
+//
+// Only a disk that is full now starts a fence, or repeats that met one could keep it up for ever. And if the key's last
+// actor has only just ended, an earlier attempt may have created it.
+func (d *Directory) refuseCreate(q *Query, record *wire.Record, err *wire.Error) {
+	full := err.Code == wire.CodeDiskFull && d.t.DiskSpace().RefusesGrowth()
+	if !q.Repeat || !full || time.Duration(d.Since(record.VacatedAt))*time.Millisecond < createLife || !d.fenceCreates(q.Key) {
+		q.fail(err)
+		return
+	}
+	d.t.Note("fenced a key against creates")
+	err.EndsDoubt = true
+	d.t.Confirm(func() { q.Done(Result{Err: err}) }) // a leader that has been deposed can fence nothing
+}
+
+// fenceCreates reports false if there are too many fences for one more.
+func (d *Directory) fenceCreates(key string) bool {
+	name, until := fenceName(key), d.t.Age()+createLife
+	if d.fences[name] >= until {
+		return true
+	}
+	if len(d.fences) >= maxCreateFences {
+		d.dropEndedFences()
+	}
+	if _, renewed := d.fences[name]; !renewed && len(d.fences) >= maxCreateFences {
+		return false
+	}
+	d.saveFence(name, until+time.Second) // so that a flood of refusals writes only once a second
+	return true
+}
+
+func (d *Directory) saveFence(name string, until time.Duration) {
+	d.fences[name] = until
+	d.t.PutValue(lead.Progress, fencePrefix+name, []byte(lead.Number(uint64(until))))
+}

@@ -1,0 +1,212 @@
+// Package directory answers "which actor is this key, and where is its home?" for one shard in one datacenter. It is pure,
+// and lives for one leader's term.
+//
+// Each key has a sequence of versions, each decided once by package consensus. The directory keeps the last decided one,
+// which is the key's binding. It guarantees that its copy of a binding only ever goes forward, that an answer is as fresh as
+// its query needs, and that a shard which may have forgotten its votes casts none until it has made up for that.
+//
+//   - binding.go reads and writes the local copy. cache.go and filter.go spare the store most of those reads.
+//   - query.go answers questions, from the local copy where that is fresh enough. read.go asks a majority where it is not.
+//   - version.go runs the consensus on the next version, and finishes one that hangs. undecided.go bounds how many are in flight.
+//   - peer.go is what is known of each other datacenter.
+//   - feed.go spreads decisions, and catches up on those that were missed.
+//   - lease.go and mark.go keep the local copy of other homes' bindings fresh enough for get-or-create.
+//   - catalog.go knows which actor names and methods each datacenter runs.
+//   - rejoin.go and survey.go bring back a shard that may have lost data. changelog.go keeps that survey short, and
+//     quorum.go lets it end without every datacenter.
+//   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
+//   - founding.go checks that a shard whose disks say that it is new has never run before.
+//   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
+//   - hold.go says which actors that have lost their state wait for a restore.
+//   - namespace.go keeps the namespaces' records.
+//   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
+//   - list.go scans the bindings, for listings and backups.
+//
+// A datacenter's place in the cluster is its seat. Whoever has the seat begins a new life whenever it may have lost data,
+// and the others ignore its earlier lives from then on. See wire.Seat.
+package directory
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/consensus"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Directory is one shard's bindings, as one datacenter knows them.
+type Directory struct {
+	// Changed is called in the same batch as every write of a binding. The old record's may be nil.
+	Changed func(old *wire.Record, next *wire.Binding)
+	// Rejoined is called in the batch in which a rejoining shard begins to serve as a home, with whether data was in fact lost.
+	Rejoined func(lostData bool)
+	// Newest says which versions of hosts there are here, for the other datacenters to know.
+	Newest func() []*wire.Newest
+	// LateLosses lists the losses that every datacenter must hear of, and HeardOfLosses is given another's list.
+	LateLosses    func() []*wire.Loss
+	HeardOfLosses func([]*wire.Loss)
+	// Declared is called in the batch that saves a declaration of loss, which makes orphans with no change to their bindings.
+	Declared func()
+
+	t              *lead.Term
+	consensus      consensus.Config
+	peers          []*peer       // the other datacenters
+	listeningSince time.Duration // when the term began, or its rejoin ended
+
+	cache     cache
+	filter    filter
+	open      map[string]*version // those in flight, by key
+	undecided undecided           // their bytes
+	deadVotes bool                // some have been deleted since the last sweep
+	reads     map[uint64]*read
+	readSeq   uint64
+	fences    map[string]time.Duration // the age at which each ends, by fenceName
+
+	marks      []*mark
+	remind     timer.Timer // sends them to the holders of leases again
+	remindedAt time.Duration
+	grantSeq   uint64
+
+	firstLife  []uint32      // Progress.FirstLives. By datacenter: the lives before it were declared lost
+	rejoining  timer.Timer   // repeats the surveys
+	finishing  timer.Timer   // ends the rejoin as soon as nothing is in its way
+	mustReopen bool          // see Outdated
+	reopenAt   time.Duration // if actors are still in doubt by then
+
+	methods     []string // the catalog: what hosts of this datacenter have announced, sorted
+	methodsSum  uint64
+	catalogSize catalogSize
+	namespaces  namespaces
+	hold        *wire.Binding // under holdKey, or nil; replaced and never changed
+}
+
+// Open takes up the work of the shard's last leader.
+func Open(t *lead.Term) *Directory {
+	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
+	d.undecided.byNamespace = map[string]int{}
+	d.cache = newCache(t.CacheBytes)
+	d.consensus.Self = t.DC()
+	for i, datacenter := range t.Cluster.Datacenters {
+		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)
+		if dc := wire.DC(i); dc != t.DC() {
+			d.peers = append(d.peers, newPeer(dc, t.Progress.Seats[dc]))
+		}
+	}
+	d.remind.Fire = d.remindOfMarks
+	d.loadCatalog()
+	d.loadFeed()
+	d.loadChangeLog()
+	d.loadLosses()
+	d.hold = d.Binding(holdKey)
+	d.loadNamespaces()
+	d.loadCreateFences()
+	if t.Suspect || t.Progress.Rejoining {
+		d.startRejoin()
+	} else {
+		d.serve(d.storedVotesAndIntents())
+	}
+	d.shareLives()
+	return d
+}
+
+// serve begins to vote and to answer, with the versions that were in flight.
+func (d *Directory) serve(inFlight []*wire.Vote) {
+	d.updateFastPath()
+	for _, vote := range inFlight {
+		d.resume(vote)
+		d.t.FlushIfFull()
+	}
+	d.t.Every(renewEvery, d.renewAll)
+	d.t.Every(rejoinEvery, d.surveyLatecomers)
+	d.t.Every(trimEvery, d.trimChangeLog)
+	d.t.Every(renewEvery, d.followLogs)
+	d.t.Every(renewEvery, d.surveyAfterLosses)
+	d.t.Every(trimEvery, d.trimFeed)
+	d.t.Every(trimEvery, d.sweepVotes)
+}
+
+// Serving reports whether the shard may vote. If not, it is rejoining.
+func (d *Directory) Serving() bool { return !d.t.Progress.Rejoining }
+
+// ServingAsHome reports whether the shard may run its own actors. One that is rejoining may, on an operator's word.
+func (d *Directory) ServingAsHome() bool { return d.Serving() || d.t.Progress.ServesAsHome }
+
+// Pending counts the versions in flight, the reads and the marks.
+func (d *Directory) Pending() int { return len(d.open) + len(d.reads) + len(d.marks) }
+
+// Admits reports whether a frame from another datacenter is between the present lives of two serving shards.
+// A peer that has yet to answer this shard's survey is not admitted: it may know of things that this shard has forgotten.
+func (d *Directory) Admits(f wire.Frame) bool {
+	p := d.peer(f.From.DC())
+	if !d.founded() && !exchangesBeats(f.Body) {
+		return false
+	}
+	return p != nil && d.Serving() && !d.lost(p) && !p.unsurveyed() && f.FromLife == p.seat.Life && f.ToLife == d.own().Life
+}
+
+func (d *Directory) own() *wire.Seat { return d.t.Progress.Seats[d.t.DC()] }
+
+// Receive handles a frame from another datacenter.
+func (d *Directory) Receive(f wire.Frame) {
+	p := d.peer(f.From.DC())
+	if p == nil {
+		return
+	}
+	if !d.fromLostLife(f) {
+		d.learnLosses(declarationsIn(f.Body))
+	}
+	if d.gone() {
+		return
+	}
+	if !d.fromLostLife(f) {
+		p.spokeAt = d.t.Now
+	}
+	switch m := f.Body.(type) {
+	case *wire.Survey:
+		d.onSurvey(p, f.FromLife, m)
+	case *wire.Surveyed:
+		d.onSurveyed(p, m)
+	case *wire.LossPoll:
+		d.onLossPoll(p, m)
+	case *wire.LossReport:
+		d.onLossReport(p, f.FromLife, m)
+	default:
+		switch {
+		case d.Admits(f):
+			d.receive(p, m)
+		case d.Serving() && !d.lost(p) && f.ToLife > d.own().Life:
+			d.Witness(uint64(f.ToLife) << lifeShift) // a life that has come back after a later one gets no Grant to say so
+		case d.Serving() && !d.founded() && f.FromLife > p.seat.Life && exchangesBeats(m):
+			d.WitnessLoss() // a peer sends those only once this shard has answered its survey, and so has met its life
+		case !d.Serving() && f.FromLife == p.seat.Life:
+			d.onPeerServing(p)
+		}
+	}
+}
+
+func (d *Directory) receive(p *peer, body wire.Message) {
+	p.heardAt = d.t.Now
+	if d.lacksSpaceFor(body) {
+		d.t.Note("dropped a new key for lack of disk space")
+		return
+	}
+	switch m := body.(type) {
+	case *wire.Consensus:
+		d.onConsensus(p, m)
+	case *wire.Decided:
+		d.Learn(m.Binding)
+	case *wire.Read:
+		d.onRead(p, m)
+	case *wire.ReadResult:
+		d.onReadResult(p, m)
+	case *wire.Feed:
+		d.onFeed(p, m)
+	case *wire.Pull:
+		d.onPull(p, m)
+	case *wire.Renew:
+		d.onRenew(p, m)
+	case *wire.Grant:
+		d.onGrant(p, m)
+	}
+}

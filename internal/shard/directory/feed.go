@@ -1,0 +1,120 @@
+package directory
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A datacenter's feed lists what it decided, and every change to the actors that it is home to.
+// Entries are pushed as they are made, pulled by whoever missed some, and dropped once all have them.
+const (
+	// A page holds up its shard for one read of the store for each binding in it.
+	pullBytes    = 32 << 10
+	pullPatience = time.Second
+	trimEvery    = 10 * time.Second
+)
+
+// peerFeed is how far this datacenter and a peer have come in each other's feeds.
+type peerFeed struct {
+	// Pushes that arrived beyond a gap and were applied, from one position up to another.
+	aheadFrom, aheadTo uint64
+	pullingUntil       time.Duration
+	// The first position of our feed that the peer may lack.
+	confirmed uint64
+	// We have all that its feed had at this time.
+	completeAt time.Duration
+	// A position that its change log had reached by logHeadAt. See followLogs.
+	logHead   uint64
+	logHeadAt time.Duration
+}
+
+func (d *Directory) loadFeed() {
+	d.t.Scan(lead.Feed, "", []byte(lead.Number(d.t.Progress.Head)), func(key, _ []byte) bool {
+		d.t.Progress.Head = lead.ParseNumber(key) + 1
+		return true
+	})
+}
+
+// publish adds a binding to this feed, and pushes it to the other datacenters once it is durable.
+func (d *Directory) publish(b *wire.Binding) {
+	position := d.t.Progress.Head
+	d.t.Progress.Head++
+	d.t.Write(kv.Put, lead.Feed, lead.Number(position), nil, wire.Marshal(b))
+	d.broadcast(&wire.Feed{Position: position, Bindings: []*wire.Binding{b}})
+}
+
+// onFeed learns every binding at once, in whatever order. Only the position up to which nothing is missing waits for a gap
+// to be filled.
+func (d *Directory) onFeed(from *peer, m *wire.Feed) {
+	for _, b := range m.Bindings {
+		d.Learn(b)
+		d.t.FlushIfFull()
+	}
+	f, applied := &from.feed, &from.seat.Applied
+	end := m.Position + uint64(len(m.Bindings))
+	switch {
+	case m.Position <= *applied:
+		progressed := end > *applied
+		*applied = max(*applied, end)
+		if f.aheadFrom <= *applied {
+			*applied = max(*applied, f.aheadTo)
+		}
+		if m.Pulled && progressed {
+			f.pullingUntil = 0
+			d.catchUp(from)
+		}
+	case m.Position == f.aheadTo:
+		f.aheadTo = end
+	case m.Position > f.aheadTo:
+		f.aheadFrom, f.aheadTo = m.Position, end
+	}
+}
+
+// catchUp pulls the next page of a peer's feed, if its newest Grant showed that some is missing.
+func (d *Directory) catchUp(p *peer) {
+	applied := p.seat.Applied
+	if applied >= p.held.position || d.t.Now < p.feed.pullingUntil {
+		return
+	}
+	p.feed.pullingUntil = d.t.Now + pullPatience
+	if applied < p.held.tail {
+		d.t.Note("surveyed in place of a lost feed")
+		d.askSurvey(p)
+	} else {
+		d.t.Note("pulled the feed")
+		d.t.SendNow(p.addr(), &wire.Pull{Position: applied})
+	}
+}
+
+func (d *Directory) onPull(from *peer, m *wire.Pull) {
+	page, size := &wire.Feed{Position: m.Position, Pulled: true}, 0
+	d.t.Scan(lead.Feed, "", []byte(lead.Number(m.Position)), func(key, value []byte) bool {
+		if lead.ParseNumber(key) != page.Position+uint64(len(page.Bindings)) {
+			return false // a late Pull, for entries that are trimmed
+		}
+		b := new(wire.Binding)
+		lead.Decode(value, b)
+		page.Bindings = append(page.Bindings, b)
+		size += len(value)
+		return size < pullBytes
+	})
+	d.t.SendNow(from.addr(), page)
+}
+
+// trimFeed drops the entries that every other datacenter has.
+func (d *Directory) trimFeed() {
+	tail := d.t.Progress.Head
+	for _, p := range d.peers {
+		if !d.lost(p) {
+			tail = min(tail, p.feed.confirmed)
+		}
+	}
+	if tail > d.t.Progress.Tail {
+		d.t.Erase(lead.Feed, lead.Number(d.t.Progress.Tail), lead.Number(tail))
+		d.t.Progress.Tail = tail
+		d.t.SaveProgress()
+	}
+}

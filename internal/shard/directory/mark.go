@@ -1,0 +1,112 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	remindEvery = 400 * time.Millisecond
+	// Every Grant lists every mark, so a burst of changes shares them.
+	gatherFor = 20 * time.Millisecond
+)
+
+// mark tells the holders of this home's leases that a binding is about to change.
+type mark struct {
+	key   string
+	seq   uint64 // of the first Grant that lists it
+	waits []markWait
+	done  func() // nil once called
+}
+
+// markWait is a lease that was granted without the mark. Later ones list it.
+type markWait struct {
+	holder *holder
+	until  time.Duration
+}
+
+// Mark calls done once no datacenter will take a binding homed here for current without asking,
+// and a majority has shown that it is listening. The mark stays until the key's next version, or Unmark.
+func (d *Directory) Mark(key string, done func()) {
+	m := &mark{key: key, seq: d.grantSeq + 1, done: done}
+	for _, p := range d.peers {
+		for _, h := range p.granted.holders {
+			m.waits = append(m.waits, markWait{h, h.until})
+		}
+	}
+	d.marks = append(d.marks, m)
+	d.t.Timers.Set(&d.remind, max(d.t.Now, d.remindedAt+gatherFor))
+}
+
+// remindOfMarks sends every datacenter a Grant that it has not asked for, for as long as some mark is not known to all who
+// must know it.
+func (d *Directory) remindOfMarks() {
+	d.checkMarks()
+	if slices.ContainsFunc(d.marks, func(m *mark) bool { return m.done != nil }) {
+		d.remindedAt = d.t.Now
+		d.t.Timers.Set(&d.remind, d.t.Now+remindEvery)
+		d.broadcast(d.newGrant())
+	}
+}
+
+// Unmark takes back a mark whose change was given up before it was proposed.
+func (d *Directory) Unmark(key string) {
+	if !d.InFlight(key) {
+		d.dropMark(key)
+	}
+}
+
+func (d *Directory) dropMark(key string) {
+	d.marks = slices.DeleteFunc(d.marks, func(m *mark) bool {
+		if m.key == key {
+			m.done = nil
+		}
+		return m.key == key
+	})
+}
+
+func (d *Directory) checkMarks() {
+	for _, m := range slices.Clone(d.marks) { // done may add or drop marks
+		if done := m.done; done != nil && d.known(m) {
+			m.done = nil
+			done()
+			d.t.FlushIfFull()
+		}
+	}
+}
+
+// known reports whether every lease that lacks a mark has lapsed or has had it acknowledged, and a majority has answered
+// since it was made.
+func (d *Directory) known(m *mark) bool {
+	if d.t.Now < d.t.Inherited(leaseLength) {
+		return false
+	}
+	for _, w := range m.waits {
+		if w.holder.acked < m.seq && d.t.Now < w.until {
+			return false
+		}
+	}
+	listening := 1
+	for _, p := range d.peers {
+		if p.granted.acked >= m.seq {
+			listening++
+		}
+	}
+	return listening >= d.t.Cluster.Majority()
+}
+
+// saveMarks keeps another home's marks on disk before they are acknowledged. A home proposes a change only after a majority
+// has acknowledged its mark, so if it forgets the proposal, any quorum that it surveys can tell it which actors are in doubt.
+func (d *Directory) saveMarks(from *peer, m *wire.Grant) {
+	var saved wire.Grant
+	d.t.Get(lead.PeerMarks, from.marksKey(), &saved)
+	newer := m.Term > saved.Term || m.Term == saved.Term && m.Seq > saved.Seq
+	if newer && (len(m.Marks) > 0 || len(saved.Marks) > 0) {
+		d.t.Put(lead.PeerMarks, from.marksKey(), &wire.Grant{Term: m.Term, Seq: m.Seq, Marks: m.Marks, LogHead: m.LogHead})
+	}
+}
+
+func (p *peer) marksKey() string { return lead.Number(uint64(p.dc)) }

@@ -1,0 +1,64 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A namespace's record is decided like anything else, as the next version of a key that no actor can have.
+// Nobody ever looks that key up, so every datacenter that learns of a version puts it in its own feed too.
+
+// namespaces is every record that this shard has, and a checksum of their names and versions.
+type namespaces struct {
+	records map[string]*wire.Namespace
+	sum     uint64
+}
+
+func (d *Directory) loadNamespaces() {
+	d.namespaces.records = map[string]*wire.Namespace{}
+	d.t.Scan(lead.Bindings, wire.NamespacePrefix, nil, func(_, value []byte) bool {
+		var stored wire.Record
+		lead.Decode(value, &stored)
+		d.namespaces.put(stored.Binding.Namespace)
+		return true
+	})
+}
+
+func (n *namespaces) put(record *wire.Namespace) {
+	hash := func(r *wire.Namespace) uint64 { return wire.HashKey(r.Name + lead.Number(r.Version)) }
+	if old := n.records[record.Name]; old != nil {
+		n.sum -= hash(old)
+	}
+	n.records[record.Name] = record
+	n.sum += hash(record)
+}
+
+// Census returns every namespace's record, or none if the asker's sum shows that it has them all. The answer may not leave
+// before all that has been written is durable.
+func (d *Directory) Census(m *wire.Census) *wire.Namespaces {
+	answer := &wire.Namespaces{Seq: m.Seq, Sum: d.namespaces.sum}
+	if m.Sum != answer.Sum {
+		for _, name := range slices.Sorted(maps.Keys(d.namespaces.records)) {
+			answer.Namespaces = append(answer.Namespaces, d.namespaces.records[name])
+		}
+	}
+	return answer
+}
+
+// Define proposes a version of a namespace's record, if it is the next. Once that version
+// is decided, for this claim or another, it calls done as a Query does, with the latest.
+func (d *Directory) Define(claim *wire.Binding, expires time.Duration, done func(Result)) {
+	q := &Query{Key: claim.Key, Need: Routine, Version: claim.Version, Done: done, Expires: expires}
+	if claim.Version == d.Binding(claim.Key).GetVersion()+1 && !d.InFlight(claim.Key) {
+		if err := d.NeedMajority(); err != nil {
+			q.fail(err)
+			return
+		}
+		d.Propose(claim)
+	}
+	d.Resolve(q)
+}

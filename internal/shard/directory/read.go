@@ -1,0 +1,78 @@
+package directory
+
+import (
+	"math/bits"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/wire"
+)
+
+// read asks a majority about a key. A version is chosen only once a majority has had a hand
+// in it, so one of those asked has either decided it or knows a claim on it. The query
+// then waits for that version, and whatever the local copy holds from there on is current.
+type read struct {
+	query    *Query
+	answered uint // a bit for each datacenter
+	expiry   timer.Timer
+}
+
+func (d *Directory) read(q *Query) {
+	if err := d.NeedMajority(); err != nil {
+		q.fail(err)
+		return
+	}
+	d.t.Note("read from a majority")
+	d.readSeq++
+	seq, r := d.readSeq, &read{query: q}
+	d.reads[seq] = r
+	r.expiry.Fire = func() { delete(d.reads, seq) }
+	d.t.Timers.Set(&r.expiry, q.Expires)
+
+	ask := &wire.Read{Term: d.t.NumberInLife(), Seq: seq, Key: q.Key}
+	for _, p := range d.peers {
+		d.t.SendNow(p.addr(), ask)
+	}
+	own := d.readResult(ask)
+	d.t.Confirm(func() { d.count(d.t.DC(), own) })
+}
+
+func (d *Directory) readResult(m *wire.Read) *wire.ReadResult {
+	result := &wire.ReadResult{Term: m.Term, Seq: m.Seq, Decided: d.Binding(m.Key)}
+	if v := d.open[m.Key]; v != nil {
+		result.Claim = v.instance.Claim()
+	}
+	return result
+}
+
+// onRead confirms its lead before it answers, since a deposed leader may lack a vote that its successor has cast.
+func (d *Directory) onRead(from *peer, m *wire.Read) {
+	f := d.t.Frame(from.addr(), d.readResult(m))
+	d.t.Confirm(func() { d.t.Transmit(f) })
+}
+
+func (d *Directory) onReadResult(from *peer, m *wire.ReadResult) {
+	if m.Term == d.t.NumberInLife() {
+		d.count(from.dc, m)
+	}
+}
+
+// count takes one datacenter's answer to a read. With a majority of them, the query goes on.
+func (d *Directory) count(from wire.DC, m *wire.ReadResult) {
+	r := d.reads[m.Seq]
+	if r == nil {
+		return
+	}
+	q := r.query
+	d.Learn(m.Decided)
+	if m.Claim != nil {
+		q.atLeast = max(q.atLeast, m.Claim.Version)
+		d.hearOf(m.Claim)
+	}
+	r.answered |= 1 << from
+	if bits.OnesCount(r.answered) >= d.t.Cluster.Majority() {
+		delete(d.reads, m.Seq)
+		d.t.Timers.Stop(&r.expiry)
+		q.verified = true
+		d.advance(q)
+	}
+}

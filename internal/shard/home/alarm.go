@@ -1,0 +1,72 @@
+package home
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Alarms are part of an actor's state, and one entry there says when the earliest is due. The home
+// lists that time in an index, in the same batch as the entry. Nothing of it is in memory until it is due.
+
+// listing is a key of the index: when an actor's earliest alarm is due, and then the actor's key.
+type listing string
+
+const dueLength = 8
+
+func (l listing) due() uint64 { return binary.BigEndian.Uint64([]byte(l[:dueLength])) }
+func (l listing) key() string { return string(l[dueLength:]) }
+
+func (l listing) namespace() string { return wire.NamespaceOf(l.key()) }
+
+func dueKey(b *wire.Binding) string { return statePrefix(b.Id, b.Generation) + wire.DueKey }
+
+// listingOf returns where an actor belongs in the index, or "" if it has no alarms.
+func (h *Home) listingOf(b *wire.Binding) listing {
+	if due, _ := h.t.Read(lead.States, dueKey(b)); len(due) == dueLength {
+		return listing(string(due) + b.Key)
+	}
+	return ""
+}
+
+// saveAlarm brings the index into line with a Save.
+func (h *Home) saveAlarm(b *wire.Binding, entries []*wire.Entry) {
+	i := slices.IndexFunc(entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey })
+	if i < 0 {
+		return
+	}
+	h.unlistAlarm(b)
+	// Unlike the other entries, this one is read before it is durable.
+	if e := entries[i]; e.Deleted || len(e.Value) != dueLength {
+		h.t.Delete(lead.States, dueKey(b))
+	} else {
+		h.t.PutValue(lead.States, dueKey(b), e.Value)
+		h.listAlarm(b)
+	}
+}
+
+// listAlarm puts an actor in the index if it has alarms, and reports whether it has.
+func (h *Home) listAlarm(b *wire.Binding) bool {
+	l := h.listingOf(b)
+	if l != "" {
+		h.t.Write(kv.Put, lead.Alarms, string(l), nil, nil)
+		h.t.Then(func() { h.onListed(l) })
+	}
+	return l != ""
+}
+
+func (h *Home) unlistAlarm(b *wire.Binding) {
+	if l := h.listingOf(b); l != "" {
+		h.unlist(l)
+	}
+}
+
+func (h *Home) unlist(l listing) {
+	h.t.Write(kv.Delete, lead.Alarms, string(l), nil, nil)
+	if r := h.ringer.rings[l]; r != nil {
+		h.endRing(r)
+	}
+}

@@ -1,0 +1,382 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	resendEvery = 500 * time.Millisecond
+	// A stage may have to outlast a lease, or a handler and then a lease.
+	stagePatience = 7 * time.Second
+	// A destroy's hook may have to wait this much longer: for a handler, and then the hooks for lost state and for waking.
+	hookPatience = 3 * wire.MaxTimeout
+	maxHeld      = 1 << 14
+	maxChanges   = 1 << 10
+)
+
+// A destroy is marked, stopped and proposed. A move is also copied. A reschedule is only stopped.
+// Until the proposal nothing has changed but that the actor may be asleep, so a
+// change that fails, or whose leader is deposed, is rolled back by forgetting it.
+type stage int
+
+const (
+	marking stage = iota
+	stopping
+	copying
+	committing // these two are a restore's
+	filling
+)
+
+// Change asks a home to destroy, move or reschedule one of its live actors.
+type Change struct {
+	Op      wire.Op
+	Binding *wire.Binding
+	Target  wire.DC // of a move
+	Token   uint64  // the same in every attempt
+	// KeepToken puts the token in the binding. For a move that takes a new version even if the actor is in Target already.
+	KeepToken bool
+	// Failed or Done ends the request, and what Done says may leave only once all writes are durable.
+	// Otherwise Retry is called, when it is worth
+	// resolving the key again: the change has been proposed, or the one in its way has ended.
+	Failed func(*wire.Error)
+	Done   func(generation uint64)
+	Retry  func()
+	// Expires is when Retry is no longer worth calling, if the request waits behind another change.
+	Expires time.Duration
+}
+
+type change struct {
+	Change
+	stage  stage
+	giveUp time.Duration
+	resend timer.Timer
+	held   []heldRequest
+	ranOn  *session // that ran the actor when it was told to stop
+	lifted bool     // it has ended the actor's quarantine
+	copy   outgoing
+	// restore is nil unless the change is one.
+	restore *incoming
+
+	hostVersion uint64 // that a moving actor takes along
+	askedOf     uint64 // the last generation that was asked, within the stage's time, to run its hook for a destroy
+	ready       bool   // the actor has had its chance to run its hook for a destroy
+}
+
+// heldRequest waits for the end of a change.
+type heldRequest struct {
+	retry   func()
+	expires time.Duration
+}
+
+// Hold reports whether an actor is being stopped for a change. If so, retry is called when that is over, unless it has expired.
+func (h *Home) Hold(key string, retry func(), expires time.Duration) bool {
+	c := h.changes[key]
+	if c == nil || c.stage == marking {
+		return false
+	}
+	c.hold(retry, expires)
+	return true
+}
+
+func (c *change) hold(retry func(), expires time.Duration) {
+	if len(c.held) < maxHeld { // else its gateway will ask again
+		c.held = append(c.held, heldRequest{retry, expires})
+	}
+}
+
+// fail answers a change that has begun. What a reschedule is for cannot be rolled back: its actor stops even if it has no host to wake on,
+// and an order to stop is obeyed even after the home has given up waiting.
+func (c *change) fail(err *wire.Error) {
+	err.Maybe = c.Op == wire.Op_RESCHEDULE && (c.ranOn != nil || c.lifted)
+	c.Failed(err)
+}
+
+// Change starts a change to an actor whose next version is not in flight.
+func (h *Home) Change(request Change) {
+	key := request.Binding.Key
+	if c := h.changes[key]; c != nil {
+		if c.Token == request.Token {
+			c.Change = request // answer the newest attempt
+		} else {
+			c.hold(request.Retry, request.Expires)
+		}
+		return
+	}
+	if h.reusesKey(request) {
+		request.Failed(wire.KeyReused())
+		return
+	}
+	if h.needless(request) {
+		return
+	}
+	if err := h.refuse(request); err != nil {
+		request.Failed(err)
+		return
+	}
+	c := &change{Change: request}
+	h.begin(c)
+	if c.Op == wire.Op_RESCHEDULE {
+		h.stop(c)
+		return
+	}
+	h.enter(c, marking)
+	h.dir.Mark(key, func() { h.stop(c) })
+}
+
+// begin counts a change until finish.
+func (h *Home) begin(c *change) {
+	c.resend.Fire = func() { h.nudge(c) }
+	h.changes[c.Binding.Key] = c
+	h.changing.Add(wire.NamespaceOf(c.Binding.Key), 1)
+}
+
+// refuse turns a change away, before anything is stopped, if it is known that it cannot finish.
+func (h *Home) refuse(c Change) *wire.Error {
+	if !h.changing.Admits(wire.NamespaceOf(c.Binding.Key), maxChanges) {
+		return wire.Errorf(wire.CodeOverloaded, "too many actors are being destroyed, moved or rescheduled")
+	}
+	if c.Op == wire.Op_RESCHEDULE {
+		return nil
+	}
+	if err := h.mayRememberDestroy(c); err != nil {
+		return err
+	}
+	if h.hookAwaitsResume(c) {
+		return wire.Suspended(wire.NamespaceOf(c.Binding.Key))
+	}
+	if h.hookAwaitsRestore(c) {
+		return h.errHeld(c.Binding)
+	}
+	if err := h.dir.NeedMajority(); err != nil {
+		return err
+	}
+	if err := h.dir.MayPropose(c.Binding.Key); err != nil {
+		return err
+	}
+	if c.Op == wire.Op_DESTROY {
+		return h.needHostForHook(c.Binding)
+	}
+	if c.Target == h.t.DC() {
+		return nil
+	}
+	if !h.dir.Hears(c.Target) {
+		return wire.Errorf(wire.CodeUnavailable, "%s cannot be reached", h.t.Cluster.Datacenters[c.Target].Name)
+	}
+	if h.halfReplaced(c.Binding) {
+		return h.errHeld(c.Binding)
+	}
+	if err := h.dir.NeedMethod(c.Target, c.Binding.Key, ""); err != nil {
+		return err
+	}
+	_, last := h.placement(c.Binding)
+	return h.dir.NeedHostVersion(c.Target, c.Binding.Key, last.hostVersion)
+}
+
+// hookAwaitsResume reports whether a change is a destroy whose hook cannot run, because its namespace is suspended.
+func (h *Home) hookAwaitsResume(c Change) bool {
+	if suspended, _ := h.suspension(c.Binding.Key); !suspended || c.Op != wire.Op_DESTROY {
+		return false
+	}
+	_, last := h.placement(c.Binding)
+	return h.owesHook(c.Binding, last)
+}
+
+// suspension reports whether a key's namespace is suspended, and until when its hosts may be on their way back from being kept out.
+func (h *Home) suspension(key string) (suspended bool, hostsBackBy time.Duration) {
+	if h.t.Suspension == nil {
+		return false, 0
+	}
+	suspended, resumedAt := h.t.Suspension(wire.NamespaceOf(key))
+	if resumedAt == 0 {
+		return suspended, 0
+	}
+	return suspended, resumedAt + sessionLength
+}
+
+// hookAwaitsRestore reports whether a change is a destroy whose hook cannot run, because its actor is held.
+// If that destroy waited, it would keep out the very restore that it waits for.
+func (h *Home) hookAwaitsRestore(c Change) bool {
+	if c.Op != wire.Op_DESTROY || !h.stateLost(c.Binding) {
+		return false
+	}
+	if a, last := h.placement(c.Binding); a != nil || !h.owesHook(c.Binding, last) {
+		return false
+	}
+	h.markIfOlder(c.Binding)
+	return h.heldForRestore(c.Binding)
+}
+
+func (h *Home) enter(c *change, s stage) {
+	c.stage, c.giveUp = s, h.t.Now+stagePatience
+	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)
+}
+
+func (h *Home) timeInStage(c *change) time.Duration { return h.t.Now - (c.giveUp - stagePatience) }
+
+// nudge repeats what a stage is waiting for, or rolls the change back if the stage has taken too long.
+func (h *Home) nudge(c *change) {
+	if h.t.Now >= c.giveUp && !h.awaitsHook(c) {
+		h.t.Note("rolled back a change")
+		h.dir.Unmark(c.Binding.Key)
+		h.finish(c, func() {
+			c.fail(wire.Errorf(wire.CodeUnavailable, "gave up waiting for the actor's host or for other datacenters"))
+		})
+		return
+	}
+	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)
+	// No gateway counts these any more, so callers with short timeouts could fill the node for as long as the change lasts.
+	c.held = slices.DeleteFunc(c.held, func(r heldRequest) bool { return h.t.Now > r.expires })
+	switch c.stage {
+	case marking, committing, filling:
+	case stopping:
+		h.stop(c)
+	case copying:
+		h.resendPages(c)
+	}
+}
+
+// awaitsHook reports whether a destroy is to outlast its stage, and its request, because a host is on its way to the actor's hook.
+// Otherwise an actor whose hook for waking hangs could never be destroyed: each attempt would wake it, and give up before that hook did.
+func (h *Home) awaitsHook(c *change) bool {
+	a := h.awake[c.Binding.Key]
+	return (c.ready || a != nil && a.generation == c.askedOf) && c.Op == wire.Op_DESTROY && h.t.Now < c.giveUp+hookPatience
+}
+
+// stop goes on with a change if no copy of the actor can be running, and otherwise asks its host again.
+func (h *Home) stop(c *change) {
+	if c.stage != stopping {
+		h.enter(c, stopping)
+	}
+	h.revokeIfSilent(c.Binding)
+	a, last := h.placement(c.Binding)
+	switch {
+	case c.Op == wire.Op_DESTROY && !c.ready && h.owesHook(c.Binding, last):
+		h.askForHook(c)
+	case a != nil:
+		c.ranOn = a.session
+		if a.refused { // it cannot finish stopping while its Save is unanswered
+			h.order(wire.Order_EVICT, a)
+		}
+		h.order(wire.Order_STOP, a)
+		h.NoteOverdue(c.Binding, a.generation, h.timeInStage(c))
+	case c.restore != nil:
+		h.startFilling(c)
+	case c.Op == wire.Op_MOVE && c.Target == h.t.DC():
+		h.t.Note("moved an actor to where it was")
+		h.propose(c, c.successor())
+	case c.Op == wire.Op_MOVE:
+		c.hostVersion = last.hostVersion
+		h.startCopy(c, last.generation+1)
+	case c.Op == wire.Op_DESTROY:
+		tombstone := directory.Successor(c.Binding)
+		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
+		tombstone.LostLives, tombstone.PastLosses, tombstone.SecondCopies, tombstone.Leftover = nil, nil, nil, false
+		if c.KeepToken {
+			tombstone.Destroys = h.destroysAfter(c.Change)
+		}
+		h.propose(c, tombstone)
+	default:
+		c.lifted = h.endQuarantine(c.Binding.Key)
+		route, err := h.wake(c.Binding, c.ranOn, 0)
+		h.finish(c, func() {
+			if err != nil {
+				c.fail(err)
+			} else {
+				h.remember(c.Change)
+				c.Done(route.Generation)
+			}
+		})
+	}
+}
+
+// owesHook reports whether a destroy must wait for its actor's hook. It need not if its kind has no host left, or if those that may run it have no hook.
+// Nor need it if the actor has no generation left in which to wake, since it could then never be destroyed.
+func (h *Home) owesHook(b *wire.Binding, last past) bool {
+	key := b.Key
+	if h.skipsDestroyHook(key) || h.Cold(key) && h.mayWake(b, last) != nil {
+		return false
+	}
+	kind := wire.KindOf(key)
+	able := h.byKind[kind].from(last.hostVersion)
+	// A host that is alive may have no session yet. A rejoin ends them all, and a new leader lacks any that was suspended.
+	// A leader that was paused declares every host dead before it has read their heartbeats, and a host that has left may only be restarting.
+	// An operator's suspension or revocation disconnects hosts that are alive, and a node that may have missed a revocation drops their heartbeats.
+	// No host can come back to a leader that is paused, so a pause begins the wait again.
+	suspended, hostsBackBy := h.suspension(key)
+	heardAllBy := h.t.ResumedAt() + clock.Outlast(sessionLength)
+	mayReturn := suspended || h.t.Now < max(h.freeSessionsUntil, heardAllBy, h.mayReturn[kind], hostsBackBy)
+	if len(able) == 0 && mayReturn || h.onlyOlderHosts(kind, last) {
+		return h.dir.NeedMethod(h.t.DC(), key, wire.MethodDestroy) == nil
+	}
+	return slices.ContainsFunc(able, func(s *session) bool { return slices.Contains(s.hooked, kind) })
+}
+
+// onlyOlderHosts reports whether a kind has hosts, and none of them may run an actor.
+func (h *Home) onlyOlderHosts(kind string, last past) bool {
+	return len(h.byKind[kind]) > 0 && len(h.byKind[kind].from(last.hostVersion)) == 0
+}
+
+// needHostForHook refuses a destroy as a call would be refused, if only the hosts' version keeps its hook from running.
+func (h *Home) needHostForHook(b *wire.Binding) *wire.Error {
+	kind := wire.KindOf(b.Key)
+	if _, last := h.placement(b); h.onlyOlderHosts(kind, last) && h.owesHook(b, last) {
+		return wire.NoNewerHost(h.t.Cluster.Datacenters[h.t.DC()].Name, kind, last.hostVersion)
+	}
+	return nil
+}
+
+// askForHook wakes the actor if it must. If no host is fit for that now, the next nudge tries again.
+func (h *Home) askForHook(c *change) {
+	if route, err := h.wake(c.Binding, nil, 0); err == nil {
+		h.t.Note("asked for the hook of a destroy")
+		if h.t.Now < c.giveUp {
+			c.askedOf = route.Generation
+		}
+		h.NoteUnanswered(c.Binding, route.Generation)
+		h.NoteOverdue(c.Binding, route.Generation, h.timeInStage(c))
+		h.t.Send(route.Host, &wire.Order{
+			Term: h.t.Number(), Kind: wire.Order_STOP, Destroying: true,
+			Key: c.Binding.Key, Id: c.Binding.Id, Generation: route.Generation,
+		})
+	}
+}
+
+// propose hands the last step to the directory. The asker then resolves the key again, and so waits for the decision.
+func (h *Home) propose(c *change, successor *wire.Binding) {
+	if h.dir.InFlight(successor.Key) {
+		h.finish(c, nil)
+		return
+	}
+	successor.Token = c.Token
+	if successor.Home != c.Binding.Home {
+		h.dir.ProposeMove(successor)
+	} else {
+		h.dir.Propose(successor)
+	}
+	h.finish(c, nil)
+}
+
+// finish ends a change. It calls answer, or if that is nil has the asker retry, and then lets the requests that were held go
+// on. That may end the batch, so the caller must have written all that belongs together.
+func (h *Home) finish(c *change, answer func()) {
+	if h.changes[c.Binding.Key] != nil {
+		h.changing.Add(wire.NamespaceOf(c.Binding.Key), -1)
+	}
+	delete(h.changes, c.Binding.Key)
+	h.t.Timers.Stop(&c.resend)
+	h.endCopy(c)
+	if answer == nil {
+		answer = c.Retry
+	}
+	answer()
+	for _, r := range c.held {
+		h.t.FlushIfFull() // each is a request of its own, and may write
+		r.retry()
+	}
+}

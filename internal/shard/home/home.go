@@ -1,0 +1,465 @@
+// Package home answers "which host runs this actor, at which generation, with what
+// state?" for the actors of one shard that are homed in one datacenter. It is pure,
+// and lives for one leader's term. Only a destroy or a move makes it look abroad.
+//
+// It guarantees that an actor gets a new generation only after the last one's host
+// has said that it stopped, or its lease has run out, and never on a host of a lower version;
+// and that only the current generation's writes are kept. It holds nothing in memory for a sleeping actor,
+// unless that has an alarm that is due.
+//
+//   - session.go keeps hosts' sessions, and lease.go their leases. revoke.go takes actors from a host that has fallen silent.
+//   - choose.go picks a host for an actor that wakes. generation.go bounds its generations.
+//   - reserve.go places an actor's next generation while it sleeps, so that waking it waits for no commit.
+//   - budget.go bounds the work that a namespace's hosts can cause with small frames.
+//   - load.go sends an actor its state, and state.go takes its Saves, each only after the last (sequence.go).
+//     witness.go shows no write before its host has heard of the commit.
+//   - change.go takes a destroy, move or reschedule through its stages. move.go and arrival.go are the two ends of a move's
+//     copy, and history.go knows a repeat.
+//   - remains.go keeps a destroyed actor's receipts for a while.
+//   - alarm.go lists alarms by time, and ring.go rings those that are due.
+//   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
+//     late.go does that for an actor that had moved away when the loss showed. afresh.go wakes such actors on an operator's word.
+//   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
+//   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
+//   - inspect.go, backup.go and restore.go are for operators.
+package home
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/outbox"
+	"berth.dev/berth/internal/wire"
+)
+
+// Home places one shard's actors on this datacenter's hosts, and keeps their state.
+type Home struct {
+	t   *lead.Term
+	dir *directory.Directory
+
+	sessions   map[uint64]*session
+	byHost     map[wire.Addr]*session
+	byKind     map[string]hosts
+	mayReturn  map[string]time.Duration // by kind: until when a host whose session has ended may yet be back, or be replaced
+	slowLimits slowLimits
+	budgets    map[string]*budgets // by namespace
+
+	awake    map[string]*actor // filled from the store as actors are asked for
+	changes  map[string]*change
+	changing valve.Shares // counts those
+	saving   valve.Shares // see maxSaving
+	showing  valve.Shares // see maxShowing
+	arrivals map[string]*wire.Arrival
+	remains  map[string]*remains
+	copier   copier
+	loader   loader
+	ringer   ringer
+	suspects suspects
+	outboxes *outbox.Outboxes
+	auditor  auditor
+	overrun  map[string]int64 // by namespace: how much it has grown here since it reached a quota
+
+	freeSessionsUntil time.Duration
+	repeatsDue        time.Duration // see mayWrite
+	horizon           horizon
+	heartbeatWait     time.Duration // of the last, in the leader's inbox
+	silentHosts       int
+
+	savedBeat            uint64               // a durable beat that is at least that of every Save which has committed
+	datedAt              uint64               // the last proof of leadership that OnceDated has made durable, in milliseconds since 1970
+	skips                []*wire.SkippedBeats // see Directory.UnreportedSkips
+	commitWait, commitAt time.Duration        // see CommitWait
+
+	// withdrawals has the key of each earlier leader's reservation that its host has been asked to give up, and the host
+	// that should get the actor instead, or nil. To forget one costs only time.
+	withdrawals map[string]*session
+
+	losses  *wire.Losses // replaced and never changed, since other threads read it
+	stopper stopper
+	waker   waker
+	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
+
+	backedUp bool // in this term
+	readings []*reading
+}
+
+// actor is a generation that has been given to a live host.
+type actor struct {
+	binding    *wire.Binding
+	generation uint64
+	session    *session
+	saved      uint64 // the last Save taken in this term
+	refused    bool   // one could not be taken, so the generation is being ended
+	dropped    bool   // its latest found no room, and will be repeated
+	loaded     bool   // the last page of its state has been sent, so any further page is a repeat
+
+	changed bool // its note says that it has written since it lost its state, so noteSave has no more to do
+	afresh  bool // it was woken with no state, and an operator has accepted that
+
+	inherited   bool // it is an earlier leader's reservation, which may or may not be running, and is not in Home.awake
+	placedEarly bool // its generation was durable before it was started
+	unplaced    bool // its generation is so far only in this leader's memory
+
+	place      int32      // in session.actors
+	committing int32      // Saves that wait for a commit before they are acknowledged
+	gateways   gatewaySet // that may have its route
+	load       *load
+	size       wire.Size // as in its placement
+	tenant     *audited  // nil until its first Save
+	overrun    int64     // how much this generation has grown past the quota for one actor
+
+	unansweredAt time.Duration // when its host was last known to owe an overdue answer, or 0
+	creditFullAt time.Duration // when it will have all of fenceBurst again
+}
+
+// gatewaySet is some of this datacenter's nodes. Nodes share bits if there are many, so it may include others too.
+type gatewaySet uint32
+
+const allGateways = ^gatewaySet(0)
+
+func gatewayOf(node wire.Addr) gatewaySet { return 1 << (uint(node.Index()) % 32) }
+
+// Route is where calls to an actor go.
+type Route struct {
+	Host       wire.Addr
+	Generation uint64
+	Woke       bool // it had no host until now
+}
+
+// Open takes up the work of the shard's last leader. The caller makes OnBinding, OnRejoined and Newest the directory's hooks.
+func Open(t *lead.Term, dir *directory.Directory) *Home {
+	h := &Home{
+		t: t, dir: dir, savedBeat: t.StoredBeat(),
+		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
+		mayReturn: map[string]time.Duration{},
+		awake:     map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
+		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
+		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
+	}
+	h.outboxes = outbox.Open(t, dir, h.awaitsMark, h.onceWitnessed)
+	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
+	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
+	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
+	if dir.ServingAsHome() {
+		h.loadSessions()
+	}
+	h.loadLosses()
+	h.skips = dir.UnreportedSkips(h.losses.Losses)
+	h.loadArrivals()
+	h.loadRemains()
+	h.loadAlarms()
+	h.loadSuspects()
+	return h
+}
+
+// Receive handles a message from a host, a gateway that has sockets, or the other end of a move.
+func (h *Home) Receive(from wire.Addr, body wire.Message) {
+	switch m := body.(type) {
+	case *wire.Heartbeat:
+		h.onHeartbeat(from, m)
+	case *wire.Load:
+		h.onLoad(from, m)
+	case *wire.Save:
+		h.onSave(from, m)
+	case *wire.Recall:
+		h.onRecall(from, m)
+	case *wire.Witness:
+		h.onWitness(from, m)
+	case *wire.Stopped:
+		h.onStopped(from, m)
+	case *wire.Trial:
+		h.onTrial(from, m)
+	case *wire.Follow:
+		h.outboxes.Receive(from, m)
+	case *wire.Copy:
+		h.onCopy(from.DC(), m)
+	case *wire.Copied:
+		h.onCopied(from.DC(), m)
+	}
+}
+
+// Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
+func (h *Home) Pending() int {
+	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings) + h.outboxes.Pending()
+	for _, s := range h.sessions {
+		n += len(s.witness.waiting)
+	}
+	for _, c := range h.changes {
+		n += len(c.held)
+	}
+	return n
+}
+
+// Wake returns the route to a live actor of this home, and gives it a host if it has none.
+// The route is for a gateway, and must leave through OncePlaced.
+func (h *Home) Wake(b *wire.Binding, gateway wire.Addr) (Route, *wire.Error) {
+	route, err := h.wake(b, nil, gateway)
+	if err == nil {
+		h.awake[b.Key].gateways |= gatewayOf(gateway)
+	}
+	return route, err
+}
+
+// wake is Wake, but chooses the host to avoid only if there is no other. The gateway is 0 if none has asked.
+func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, *wire.Error) {
+	h.revokeIfSilent(b)
+	a, last := h.placement(b)
+	asleep := a == nil || a.inherited
+	if asleep && h.dir.Outdated() { // the loss has only just shown, and the actor would not be told of it
+		return Route{}, wire.Errorf(wire.CodeUnavailable, "the actor's home has lost data, and must rejoin")
+	}
+	if a != nil && a.refused {
+		h.refuseSaves(a)
+		h.NoteOverdue(b, a.generation, 0)
+		return Route{}, errBetweenHosts()
+	}
+	if a != nil && a.inherited {
+		if err := h.wakeInherited(a, gateway); err != nil {
+			return Route{}, err
+		}
+	}
+	if a == nil {
+		delete(h.withdrawals, b.Key) // its host died before it answered
+		h.markIfOlder(b)
+		if h.heldForRestore(b) {
+			h.t.Note("held an actor for a restore")
+			return Route{}, h.errHeld(b)
+		}
+		if err := h.mayWake(b, last); err != nil {
+			return Route{}, err
+		}
+		if err := h.checkQuarantine(b.Key, &last); err != nil {
+			return Route{}, err
+		}
+		if err := h.needMemory(); err != nil {
+			return Route{}, err
+		}
+		s, err := h.place(b, last, avoid)
+		if err != nil {
+			return Route{}, err
+		}
+		h.t.Note("woke an actor")
+		erased := h.erasePartial(b)
+		if erased {
+			last.size = wire.Size{}
+		}
+		h.acceptIfReleased(b)
+		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
+		a.afresh = h.startsAfresh(b) && h.blank(b)
+		h.start(a, s == last.reserved && h.wakesPlainly(b))
+		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
+		h.sendFirstPage(a, gateway, blank)
+	}
+	return Route{Host: a.session.host, Generation: a.generation, Woke: asleep}, nil
+}
+
+// needMemory returns an error if this node has no memory for another awake actor.
+func (h *Home) needMemory() *wire.Error {
+	if h.t.OutOfMemory != nil && h.t.OutOfMemory() {
+		return wire.Errorf(wire.CodeOverloaded, "the node that leads the actor's shard is short of memory, and wakes no actors for now")
+	}
+	return nil
+}
+
+// Cold reports whether Wake would have to read the store.
+func (h *Home) Cold(key string) bool { return h.awake[key] == nil }
+
+// past is what an actor's next placement must go on from. See wire.Placement.
+type past struct {
+	generation, hostVersion, handedTo uint64
+	size                              wire.Size
+	reserved                          *session // the host that this term has reserved for the next generation, or nil
+}
+
+// placement returns a live actor of this home if it is or may be awake, and its past either way.
+func (h *Home) placement(b *wire.Binding) (*actor, past) {
+	a := h.awake[b.Key]
+	if a == nil {
+		p, reserved := h.readPlacement(b.Key)
+		s := h.sessions[p.Session]
+		if s == nil {
+			floor, _ := h.dir.Generations(b)
+			generation := max(p.Generation, floor)
+			if generation != p.Generation { // the next generation is not the one that was reserved
+				reserved = nil
+			}
+			return nil, past{generation, max(p.HostVersion, b.HostVersion), p.HandedTo, p.Size(), reserved}
+		}
+		a = &actor{
+			binding: b, generation: p.Generation, session: s, size: p.Size(), gateways: allGateways,
+			inherited: p.ReservedIn != 0, refused: p.Refused,
+		}
+		if !a.inherited { // its host may not know of it, and would then never say that it has stopped
+			h.addAwake(a)
+		}
+	}
+	return a, past{generation: a.generation, hostVersion: a.session.version, size: a.size}
+}
+
+func (h *Home) addAwake(a *actor) {
+	s := a.session
+	h.awake[a.binding.Key] = a
+	a.place, s.actors, s.used = int32(len(s.actors)), append(s.actors, a), true
+}
+
+func (h *Home) removeAwake(a *actor) {
+	s, last := a.session, len(a.session.actors)-1
+	delete(h.awake, a.binding.Key)
+	s.actors[a.place], s.actors[last].place = s.actors[last], a.place
+	s.actors[last], s.actors = nil, s.actors[:last]
+}
+
+// putPlacement must follow markIfOlder, since the placement records that the actor's state needs no mark.
+// The size is the one that the actor is already charged for.
+func (h *Home) putPlacement(key string, p *wire.Placement, size wire.Size) {
+	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
+	p.LastLoss = lastLoss(h.losses)
+	h.t.Put(lead.Placements, key, p)
+}
+
+// current returns the actor that a host speaks of, if that generation is durably the host's to run.
+// If it is not the host's, the host is told so, once that is durable.
+func (h *Home) current(host wire.Addr, key, id string, generation uint64) *actor {
+	a := h.awake[key]
+	if a == nil {
+		if h.overdrawn(&h.budgetsOf(key).stale) {
+			return nil
+		}
+		if b := h.dir.Binding(key); h.dir.Owns(b) {
+			a, _ = h.placement(b)
+		}
+	}
+	if a != nil && a.binding.Id == id && a.generation == generation && a.session.host == host {
+		if a.inherited {
+			h.t.Note("found an earlier leader's reservation on its host")
+			h.start(a, true)
+		}
+		// Its host has not heard of it from this leader. A successor may have given out the same number, after writes
+		// that this store lacks. The host asks again, and is sent its state anyway if the placement does commit.
+		if a.unplaced {
+			return nil
+		}
+		return a
+	}
+	h.t.Note("evicted a stale generation")
+	if a == nil || a.inherited { // the store was read in vain
+		h.budgetsOf(key).stale.charge(h.t.Now, 1)
+	}
+	h.t.Send(host, &wire.Order{Term: h.t.Number(), Kind: wire.Order_EVICT, Key: key, Id: id, Generation: generation})
+	return nil
+}
+
+func (h *Home) order(kind wire.Order_Kind, a *actor) {
+	h.t.Send(a.session.host, &wire.Order{
+		Term: h.t.Number(), Kind: kind, Key: a.binding.Key, Id: a.binding.Id, Generation: a.generation,
+	})
+}
+
+func (h *Home) onStopped(host wire.Addr, m *wire.Stopped) {
+	revoked := h.confirmRevoked(host, m)
+	if revoked {
+		return
+	}
+	a := h.heardFrom(host, m.Key, m.Id, m.Generation, m.LastSave)
+	if a == nil || a.session.number != m.Session {
+		return
+	}
+	h.removeAwake(a)
+	asleep := &wire.Placement{Generation: a.generation, HostVersion: a.session.version}
+	if a.session.draining {
+		asleep.HandedTo = h.newest(wire.KindOf(m.Key))
+	}
+	last := past{generation: a.generation, hostVersion: asleep.HostVersion, handedTo: asleep.HandedTo, size: a.size}
+	reserved := h.reserve(a.binding, last, h.withdrawals[m.Key])
+	delete(h.withdrawals, m.Key)
+	if !reserved {
+		h.putPlacement(m.Key, asleep, a.size)
+	}
+	evict := h.t.Frame(host, &wire.Order{Term: h.t.Number(), Kind: wire.Order_EVICT, Key: m.Key, Id: m.Id, Generation: m.Generation})
+	evict.Lazy = !a.session.draining && !a.session.full // only those hosts are waiting for it
+	h.t.Then(func() {
+		h.t.Transmit(evict)
+		h.retireRoute(a)
+	})
+	if c := h.changes[m.Key]; c != nil && c.stage == stopping {
+		c.ready = m.ReadyToDestroy
+		if !a.refused { // else the change waits for its timer, since a hook's Save might be refused again at once
+			h.stop(c)
+		}
+	}
+}
+
+// retireRoute tells the gateways that have an actor's route that it has left its host. That is only a hint, but a call that
+// went there would take two round trips and a commit to find out, before its wake could begin.
+func (h *Home) retireRoute(a *actor) {
+	for _, node := range h.t.Roster.NodesOf(h.t.DC()) {
+		if a.gateways&gatewayOf(node) == 0 {
+			continue
+		}
+		f := h.t.Frame(node, &wire.Answer{Binding: a.binding})
+		f.Lazy = true
+		h.t.Transmit(f)
+	}
+}
+
+// OnBinding clears away what a key's new version leaves behind.
+func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
+	old := was.Binding
+	stays := h.dir.Owns(next) && next.Id == old.GetId() && next.Generation == old.Generation
+	if h.dir.Owns(old) && !stays {
+		a, last := h.placement(old)
+		if a != nil { // only if this home was wrongly declared lost, or an earlier leader ignored its own reservation
+			h.order(wire.Order_EVICT, a)
+		}
+		if a != nil && !a.inherited {
+			h.removeAwake(a)
+		}
+		h.reportSecondCopy(old, next)
+		h.t.Delete(lead.Placements, old.Key)
+		h.t.Delete(lead.LastSaves, old.Id)
+		h.charge(old.Key, last.size, wire.Size{})
+		h.unlistAlarm(old)
+		h.forgetSuspect(old.Key)
+		h.forgetLateMarks(old)
+		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
+			h.keepRemains(old, last.generation, was.VacatedAt)
+		} else {
+			h.eraseState(old.Id, old.Generation)
+		}
+	}
+	if !stays {
+		h.outboxes.Depart(next)
+	}
+	if !stays && h.lacksCopy(next) {
+		h.dir.NoteLostCopy(next)
+	}
+	if next.ReleasedLives != nil {
+		h.startStopping()
+		h.startWaking()
+	}
+	if !stays && h.awaitsWaking(h.dir.Holds(), next) {
+		h.wakeAgain()
+	}
+	h.settleArrival(next)
+	if c := h.changes[next.Key]; c != nil {
+		h.finish(c, nil)
+	}
+}
+
+// OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.
+func (h *Home) OnRejoined(lostData bool) {
+	h.t.Clear(lead.Sessions)
+	h.freeSessionsUntil = h.t.Now + freeSessionsFor
+	if lostData {
+		h.recordLoss()
+	} else {
+		h.recordGap()
+		if h.t.Incomplete {
+			h.changeLosses(func(all *wire.Losses) { all.DoubtedAt = wire.Millis(h.t.Wall()) })
+		}
+	}
+	h.skips = h.dir.UnreportedSkips(h.losses.Losses)
+	h.t.SaveProgress()
+}

@@ -1,0 +1,82 @@
+package home
+
+import (
+	"bytes"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// maxShowing bounds the memory of the inspections that have been read and may not leave yet. Namespaces share it.
+// Their callers repeat them, so a host that does not answer could otherwise have the leader keep gigabytes.
+const maxShowing = 8 << 20
+
+// MayInspect reports whether a key's namespace has room for another inspection.
+func (h *Home) MayInspect(key string) bool {
+	return h.showing.Admits(wire.NamespaceOf(key), maxShowing)
+}
+
+// Show sends an inspection once the lead has been proved, and the actor's host is a witness of all that it shows.
+func (h *Home) Show(to wire.Addr, key string, m *wire.Inspected) {
+	const answerBytes, entryBytes = 512, 128
+	namespace, weight := wire.NamespaceOf(key), m.SizeVT()+answerBytes+len(m.Entries)*entryBytes
+	h.showing.Add(namespace, weight)
+	send := func() {
+		h.showing.Add(namespace, -weight)
+		h.t.SendNow(to, m)
+	}
+	h.t.Confirm(func() { h.onceWitnessed(key, send) })
+}
+
+// Inspect describes a live actor of this home, with a page of its durable state. It writes nothing, and wakes nothing.
+// The answer must leave through Show.
+func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspected {
+	p, _ := h.readPlacement(b.Key)
+	if h.sessions[p.Session] == nil { // after a loss of data, callers may have seen generations that these disks have forgotten
+		floor, _ := h.dir.Generations(b)
+		p.Generation = max(p.Generation, floor)
+	}
+	// An earlier leader's reservation has almost never started. But callers may have seen its generation, so that is shown.
+	if p.ReservedIn != 0 {
+		p.Session = 0
+	}
+	m := &wire.Inspected{
+		Id: b.Id, Home: h.t.Cluster.Datacenters[b.Home].Name, Generation: p.Generation,
+		StateLost: h.stateLost(b) && h.blank(b),
+	}
+	if s := h.sessions[p.Session]; s != nil {
+		m.Awake, m.Host = true, s.name
+	}
+	if m.StateLost {
+		return m
+	}
+	m.StateAsOf = h.olderTime(b)
+	if loss := unmarkedLoss(h.losses, b, h.t.Get); loss != nil {
+		m.StateAsOf = markFor(loss, m.StateAsOf)
+	}
+	room := wire.PageBytes
+	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation)+string(wire.UserPrefix), from, func(key, value []byte) bool {
+		if len(key) > 0 { // the typed state is not one of the entries that were asked for
+			if room <= 0 || limit == 0 {
+				m.Next = bytes.Clone(key)
+				return false
+			}
+			limit--
+		}
+		entry := &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)}
+		m.Entries = append(m.Entries, entry)
+		room -= entry.SizeVT()
+		return true
+	})
+	return m
+}
+
+// blank reports whether an actor has no durable state, from a host or from a whole restore.
+func (h *Home) blank(b *wire.Binding) bool {
+	blank := true
+	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), []byte{0}, func(key, value []byte) bool {
+		blank = isPartial(key, value)
+		return false
+	})
+	return blank || h.erasing[statePrefix(b.Id, b.Generation)]
+}

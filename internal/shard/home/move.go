@@ -1,0 +1,178 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor is stopped while it is copied, so pages do not wait for each other's round trips. They
+// are paced instead, since in a burst they would hold up every small write in the next home's log.
+const (
+	copyBytesPerSecond = 64 << 20 // of all a shard's moves together
+	// A move may always have one page unanswered, and more while all moves together have fewer than this.
+	copyWindow = 48
+)
+
+// outgoing is a stopped actor's state on its way to the next home.
+type outgoing struct {
+	generation   uint64
+	life         uint32       // of the next home when the copy began
+	pages        uint64       // how many have been read
+	unanswered   []*wire.Copy // oldest first
+	next         []byte       // where the next page starts, if there is one
+	overdue      []*wire.Copy // unanswered for so long that they are to be sent again
+	beat         uint64       // the highest in any answer
+	stays        []*wire.Stay // as of the mark in the state that is copied
+	secondCopies []uint64     // likewise
+	beganAt      uint64       // on the wall clock
+}
+
+// copier shares the way abroad among a shard's moves.
+type copier struct {
+	queue      []*change // that want to send a page, in turn
+	unanswered int       // pages
+	freeAt     time.Duration
+	timer      timer.Timer
+}
+
+// startCopy uses up a generation to name the copy, so that no two attempts at a move share one.
+func (h *Home) startCopy(c *change, generation uint64) {
+	if err := h.needGenerations(c.Binding, generation-1, 1); err != nil {
+		h.dir.Unmark(c.Binding.Key)
+		h.finish(c, func() { c.Failed(err) })
+		return
+	}
+	h.enter(c, copying)
+	h.endCopy(c)
+	h.markIfOlder(c.Binding)
+	h.erasePartial(c.Binding)
+	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
+	c.copy.secondCopies, c.copy.beganAt = secondCopiesAfterLeaving(c.Binding, h.losses), wire.Millis(h.t.Wall())
+	h.forgetVouchedSave(c.Binding.Id)
+	_, last := h.placement(c.Binding)
+	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
+	h.t.Then(func() {
+		if h.changes[c.Binding.Key] == c {
+			h.sendPage(c) // out of turn: most actors have only the one
+			h.pump()
+		}
+	})
+}
+
+// endCopy gives up a change's share of the copier.
+func (h *Home) endCopy(c *change) {
+	h.copier.unanswered -= len(c.copy.unanswered)
+	h.copier.queue = slices.DeleteFunc(h.copier.queue, func(queued *change) bool { return queued == c })
+	c.copy.unanswered = nil
+	h.pump()
+}
+
+// pump sends pages as fast as the pace and the window allow.
+func (h *Home) pump() {
+	for k := &h.copier; len(k.queue) > 0; {
+		if h.t.Now < k.freeAt {
+			h.t.Timers.Set(&k.timer, k.freeAt)
+			return
+		}
+		i := slices.IndexFunc(k.queue, func(c *change) bool { return k.unanswered < copyWindow || len(c.copy.unanswered) == 0 })
+		if i < 0 {
+			return
+		}
+		c := k.queue[i]
+		k.queue = slices.Delete(k.queue, i, i+1)
+		h.sendPage(c)
+	}
+}
+
+func (h *Home) sendPage(c *change) {
+	out, k := &c.copy, &h.copier
+	out.pages++
+	page := &wire.Copy{Binding: c.Binding, Generation: out.generation, Page: out.pages}
+	if page.Page == 1 {
+		page.Origin = &wire.CopyOrigin{BeganAt: out.beganAt, HostVersion: c.hostVersion, Stays: out.stays, SecondCopies: out.secondCopies}
+	}
+	if page.Entries, out.next = h.readPage(c.Binding, wire.PostsPrefix, out.next); out.next != nil {
+		k.queue = append(k.queue, c)
+	} else { // in one page only, so that a late duplicate of another cannot undo it
+		page.Entries = append(page.Entries, &wire.Entry{Value: wire.Marshal(h.historyAfter(c.Change))})
+	}
+	if len(out.unanswered) == 0 {
+		h.enter(c, copying)
+	}
+	out.unanswered, k.unanswered = append(out.unanswered, page), k.unanswered+1
+	k.freeAt = max(k.freeAt, h.t.Now) + time.Duration(page.SizeVT())*time.Second/copyBytesPerSecond
+	h.t.SendNow(wire.LeaderAddr(c.Target), page)
+}
+
+// resendPages follows a silence. The pages may only be slow, so just the oldest goes now, and two more with each answer.
+func (h *Home) resendPages(c *change) {
+	c.copy.overdue = slices.Clone(c.copy.unanswered)
+	h.resend(c, 1)
+}
+
+func (h *Home) resend(c *change, pages int) {
+	for out := &c.copy; pages > 0 && len(out.overdue) > 0; pages-- {
+		h.t.SendNow(wire.LeaderAddr(c.Target), out.overdue[0])
+		out.overdue = out.overdue[1:]
+	}
+}
+
+// onCopied hears that a page is durable at the next home. Once all are, it proposes the move.
+func (h *Home) onCopied(from wire.DC, m *wire.Copied) {
+	c := h.changes[m.Key]
+	if c == nil || from != c.Target || m.Id != c.Binding.Id || m.Generation != c.copy.generation {
+		return
+	}
+	out := &c.copy
+	answered := func(page *wire.Copy) bool { return page.Page == m.Page }
+	i := slices.IndexFunc(out.unanswered, answered)
+	if i < 0 {
+		return
+	}
+	if m.Refusal != nil { // a page is unanswered, so the move has not been proposed, and can still be given up
+		h.dir.Unmark(c.Binding.Key)
+		h.finish(c, func() { c.Failed(m.Refusal) })
+		return
+	}
+	if out.life != h.t.Life(c.Target) {
+		h.t.Note("copied again to a new life")
+		h.startCopy(c, out.generation+1) // it may have lost the earlier pages
+		return
+	}
+	out.unanswered, out.beat = slices.Delete(out.unanswered, i, i+1), max(out.beat, m.Beat)
+	h.copier.unanswered--
+	if len(out.unanswered) > 0 || out.next != nil {
+		h.enter(c, copying)
+		if slices.ContainsFunc(out.overdue, answered) {
+			out.overdue = nil // one that was sent only once has arrived, so they were slow and not lost
+		}
+		h.resend(c, 2)
+		h.pump()
+		return
+	}
+	// Keep the next home's beat, so that it is found out if it goes back to a disk from before the copy.
+	target := h.t.Progress.Seats[c.Target]
+	target.Beat = max(target.Beat, out.beat)
+	h.t.SaveProgress()
+	moved := c.successor()
+	moved.Home, moved.HomeLife, moved.Generation = c.Target, c.copy.life, c.copy.generation
+	moved.StateLost, moved.HostVersion = h.stateLost(c.Binding), c.hostVersion
+	moved.Stays, moved.LostLives = out.stays, h.dir.Holds().Losses(c.Binding)
+	moved.SecondCopies, moved.Leftover = out.secondCopies, h.dir.Holds().Leftover(c.Binding)
+	moved.PastLosses = wire.MergeLives(moved.PastLosses, livesOfLosses(h.losses, c.Binding))
+	moved.NoteDeparture(h.t.DC(), h.t.Wall())
+	h.propose(c, moved)
+}
+
+// successor begins the claim on the version that a move makes.
+func (c *Change) successor() *wire.Binding {
+	next := directory.Successor(c.Binding)
+	if c.KeepToken {
+		next.Moves = withToken(next.Moves, c.Token)
+	}
+	return next
+}

@@ -1,0 +1,38 @@
+package home
+
+import (
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A replica that was set aside may have an acknowledged write of an actor that seems intact, or that has written since.
+// Only an operator can choose between the two states, so a restore overwrites one only if it is told to, for a named actor.
+// From then on that actor counts as one that has lost state, which keeps it from running on a restore that was interrupted.
+
+// mayOverwrite is false once that very restore has finished, or a late repeat would undo what the actor has written since.
+func (h *Home) mayOverwrite(r *Restore) bool {
+	if r == nil || !r.Overwrite {
+		return false
+	}
+	note := h.restoration(r.Binding)
+	return note.Token != r.Token || note.Partial
+}
+
+// beginOverwrite belongs in the batch that erases the actor's state.
+func (h *Home) beginOverwrite(b *wire.Binding, in *incoming) {
+	h.t.Note("overwrote an actor's state on an operator's word")
+	in.partial.Replacing, in.partial.WrittenUntil, in.partial.Revision = true, in.offered.time, in.offered.revision
+	if !h.stateLost(b) && !h.losses.AnyOverwritten {
+		h.changeLosses(func(all *wire.Losses) { all.AnyOverwritten = true })
+	}
+}
+
+// overwritten goes by the restore's note, which an actor that has lost nothing has for no other reason.
+// A shard in which no such actor was ever overwritten is spared the read.
+func (h *Home) overwritten(b *wire.Binding) bool {
+	if !h.losses.AnyOverwritten {
+		return false
+	}
+	_, noted := h.t.Read(lead.States, restorationKey(b))
+	return noted
+}

@@ -1,0 +1,159 @@
+package home
+
+import (
+	"slices"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Only a host knows the sizes of what it overwrites without reading the store, so each Save says how large its actor now is.
+// The home keeps that in the actor's placement, and the sum in the namespace's usage. It is a total and not a difference,
+// so a Save that is repeated to the next leader counts once.
+//
+// Hosts enforce the quotas, since only they can fail one call and keep the rest. The home tells them how much room is left,
+// and has two defenses against a host that does not play along: it audits sizes, and it refuses Saves that grow.
+
+const (
+	// receiptStep is how far an actor's receipts may be from what it is charged for. They change with nearly every Save,
+	// and keeping their size exact would add a write to each.
+	receiptStep = 8 << 10
+	// receiptAllowance is how much more than state_bytes a namespace's receipts may take.
+	receiptAllowance = 256 << 20
+	// maxOverrun is how much a namespace may grow in one shard after it has reached a quota. That is for Saves that were
+	// made before their host heard, and for hooks, which hosts refuse only once this is used up.
+	maxOverrun = 128 << 20
+)
+
+// quota returns what hosts must know to enforce a namespace's quotas.
+func (h *Home) quota(namespace string) *wire.Quota {
+	if h.t.Elsewhere == nil {
+		return nil
+	}
+	s := h.t.Standing(namespace)
+	use := &h.audited(namespace).space
+	q := &wire.Quota{
+		Namespace: namespace, ActorBytes: s.Quotas.ActorBytes, StateBytes: s.Quotas.StateBytes,
+		Room: s.Quotas.StateBytes - s.Used.StateBytes, ReceiptsFull: receiptsFull(s),
+		Disk: h.diskLimit(use),
+	}
+	// A hook whose Save is refused costs a generation, and a hook for waking would cost one after another.
+	if pastQuota(s) {
+		limitHooks(q, roomWithin(maxOverrun, h.overrun[namespace]))
+	}
+	space := h.t.DiskSpace()
+	if space == nil {
+		return q
+	}
+	if space.RefusesGrowth() {
+		limitHooks(q, roomWithin(h.tolerance(space), use.grown))
+	}
+	if excess := int64(use.excess(h.t.Now, writeRate(space, h.t.Cluster.Shards))); excess > h.tolerance(space) {
+		limitHooks(q, roomWithin(h.tolerance(space), excess))
+	}
+	return q
+}
+
+func limitHooks(q *wire.Quota, room int64) {
+	if !q.LimitsHooks || room < q.HookRoom {
+		q.LimitsHooks, q.HookRoom = true, room
+	}
+}
+
+func pastQuota(s wire.Standing) bool {
+	return s.Used.StateBytes >= s.Quotas.StateBytes || receiptsFull(s)
+}
+
+func receiptsFull(s wire.Standing) bool {
+	return s.Used.ReceiptBytes >= s.Quotas.StateBytes+receiptAllowance
+}
+
+// quotas returns the quota of each namespace that a host runs.
+func (h *Home) quotas(s *session) (all []*wire.Quota) {
+	if h.t.Elsewhere == nil {
+		return nil
+	}
+	for _, kind := range s.kinds {
+		namespace := wire.NamespaceOf(kind)
+		if !slices.ContainsFunc(all, func(q *wire.Quota) bool { return q.Namespace == namespace }) {
+			all = append(all, h.quota(namespace))
+		}
+	}
+	return all
+}
+
+// sizeAfter returns what to charge an actor for once a Save is written, and whether it may be.
+func (h *Home) sizeAfter(a *actor, m *wire.Save) (size wire.Size, fits bool) {
+	size = wire.Size{State: m.StateBytes, Receipts: m.ReceiptBytes}
+	if h.t.Elsewhere != nil {
+		size = h.checkSize(a, m, size)
+	}
+	if size.State == a.size.State && max(size.Receipts-a.size.Receipts, a.size.Receipts-size.Receipts) < receiptStep {
+		size = a.size
+	}
+	if h.t.Elsewhere == nil {
+		return size, true
+	}
+	fits = h.hasSpace(a, m, size) && (size == a.size || h.mayGrow(a, size))
+	if fits {
+		h.chargeSpace(a, m, size)
+	}
+	return size, fits
+}
+
+// resize charges an actor that is awake for a new size.
+func (h *Home) resize(a *actor, size wire.Size) {
+	if size == a.size {
+		return
+	}
+	h.charge(a.binding.Key, a.size, size)
+	a.size = size
+	h.putPlacement(a.binding.Key, &wire.Placement{Generation: a.generation, Session: a.session.number, HostVersion: a.session.version}, size)
+}
+
+// mayGrow reports whether an actor may take on a new size, and counts any growth that is past a quota.
+func (h *Home) mayGrow(a *actor, size wire.Size) bool {
+	namespace := wire.NamespaceOf(a.binding.Key)
+	s := h.t.Standing(namespace)
+	var past int64
+	if pastQuota(s) { // state counts past either quota, so that a delete pays for its receipt with what it frees
+		past = size.State - a.size.State
+	} else {
+		delete(h.overrun, namespace)
+	}
+	if receiptsFull(s) {
+		past += size.Receipts - a.size.Receipts
+	}
+	// One actor is counted by itself, so that it cannot stall the namespace's others.
+	own := max(0, a.overrun+max(size.State, s.Quotas.ActorBytes)-max(a.size.State, s.Quotas.ActorBytes))
+	if own > maxOverrun || past > roomToGrow(maxOverrun, h.overrun[namespace], a.size, size) {
+		return false
+	}
+	a.overrun = own
+	if past != 0 {
+		h.overrun[namespace] = max(0, h.overrun[namespace]+past)
+	}
+	return true
+}
+
+// resizeAsleep charges an actor that has no host for what the home itself has written or erased. No quota refuses that,
+// since a move or a restore only keeps what the namespace already had.
+func (h *Home) resizeAsleep(key string, size wire.Size) {
+	var p wire.Placement
+	h.t.Get(lead.Placements, key, &p)
+	if p.Size() == size {
+		return
+	}
+	h.charge(key, p.Size(), size)
+	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
+	h.t.Put(lead.Placements, key, &p) // putPlacement would also say that the state needs no mark for a loss
+}
+
+// charge changes the usage of an actor's namespace. The caller changes the actor's placement to match.
+func (h *Home) charge(key string, before, after wire.Size) {
+	if before != after {
+		usage := h.t.ChangeUsage(wire.NamespaceOf(key))
+		usage.StateBytes += after.State - before.State
+		usage.ReceiptBytes += after.Receipts - before.Receipts
+	}
+}

@@ -1,0 +1,318 @@
+package home
+
+import (
+	"slices"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// A restore gives state only to an actor that has lost its own, and has written nothing since. Either it has none, or what
+// a loss of data or another restore has left it is older than the backup. A note among its state says how old that is, and whether
+// the actor has changed it. A restore is a change: the actor is stopped and its callers are held, and only once all that it saved
+// is durable is it found to be restorable.
+//
+// Pages are written in place, under a note that calls them partial until the last. Partial state counts as none,
+// and whoever next needs the actor erases it. So a restore that fails, too, is rolled back by forgetting it.
+// The exception is one that has erased older state. That actor is held until a restore has finished.
+
+// Restore offers a home one page of the state of one of its live actors.
+type Restore struct {
+	*wire.Piece
+	Binding *wire.Binding
+	Token   uint64 // the same in every attempt
+	Taken   uint64 // the backup's time
+	// Overwrite is an operator's word that the state may replace any other: see overwrite.go.
+	Overwrite bool
+	// Done is called at most once. Its verdict may leave only once the lead is confirmed.
+	Done func(wire.Verdict_Kind)
+}
+
+// asOf returns the time up to which the offered state is complete. That is before the backup's time if the
+// state was already marked as older. Only the first page can say so.
+func (r *Restore) asOf() uint64 {
+	for _, e := range r.Entries {
+		if string(e.Key) == wire.OlderKey && len(e.Value) == timeLength {
+			return min(r.Taken, lead.ParseNumber(e.Value))
+		}
+	}
+	return r.Taken
+}
+
+// offered orders the offered state among the actor's others.
+func (r *Restore) offered() dated {
+	if r.WrittenUntil != 0 {
+		return dated{r.Revision, min(r.Taken, r.WrittenUntil)}
+	}
+	return dated{r.Revision, r.asOf()}
+}
+
+// incoming is a restore's part of a change.
+type incoming struct {
+	waiting *Restore  // the page that has yet to be answered
+	pages   uint32    // how many have been written
+	size    wire.Size // of those
+	due     []*wire.Entry
+
+	asOf    uint64            // of the backup's state: see wire.Restoration
+	offered dated             // likewise
+	partial *wire.Restoration // the note until the last page
+}
+
+const startAgain = wire.Verdict_KIND_UNSPECIFIED
+
+// Restore takes a page for an actor whose next version is not in flight.
+func (h *Home) Restore(r Restore) {
+	h.markIfOlder(r.Binding)
+	c := h.changes[r.Key]
+	switch {
+	case c != nil && (c.restore == nil || c.Token != r.Token):
+		h.t.Note("put off a restore for another change")
+		r.Done(startAgain)
+	case c != nil:
+		if c.restore.waiting = &r; c.stage == filling {
+			h.fill(c)
+		}
+	case !h.stateLost(r.Binding) && !h.mayOverwrite(&r):
+		h.t.Note("did not restore over intact state")
+		r.Done(wire.Verdict_INTACT)
+	case !h.restorable(r.Binding, r.offered()) && !h.mayOverwrite(&r):
+		r.Done(h.whyNotRestorable(r.Binding, r.Token, r.offered()))
+	case r.Page > 0 || !h.changing.Admits(wire.NamespaceOf(r.Key), maxChanges/2): // the other half is for callers
+		r.Done(startAgain)
+	default:
+		h.startRestore(r)
+	}
+}
+
+func (h *Home) startRestore(r Restore) {
+	in := &incoming{waiting: &r, asOf: max(1, r.asOf()), offered: r.offered()}
+	// A loss that showed only after the backup has left a gap in its state, of which the file knows nothing.
+	asBackedUp := &wire.Binding{Id: r.Binding.Id, LeftAt: r.Binding.LeftAt, Stays: r.Stays, SecondCopies: r.SecondCopies}
+	if loss := lateLoss(h.losses.Late, asBackedUp); loss != nil {
+		in.asOf = markFor(loss, in.asOf)
+	}
+	c := &change{restore: in, Change: Change{
+		Binding: r.Binding, Token: r.Token,
+		Failed: func(*wire.Error) { in.answer(startAgain) }, Retry: func() { in.answer(startAgain) },
+	}}
+	h.begin(c)
+	h.stop(c)
+}
+
+func (in *incoming) answer(verdict wire.Verdict_Kind) {
+	if r := in.waiting; r != nil {
+		in.waiting = nil
+		r.Done(verdict)
+	}
+}
+
+// restorable reports whether the offered state may replace all that an actor has.
+func (h *Home) restorable(b *wire.Binding, offered dated) bool {
+	note := h.restoration(b)
+	order := compare(offered, dated{note.Revision, note.WrittenUntil})
+	if note.Replacing {
+		return order == after || order == same // the state that was erased may come back
+	}
+	newer := Supersedes(offered.revision, offered.time, note.Revision, note.WrittenUntil)
+	return h.blank(b) || unchanged(note) && newer
+}
+
+func (h *Home) whyNotRestorable(b *wire.Binding, token uint64, offered dated) wire.Verdict_Kind {
+	note := h.restoration(b)
+	order := compare(offered, dated{note.Revision, note.WrittenUntil})
+	toChange := compare(offered, dated{note.ChangedIn, note.ChangedAt})
+	switch {
+	case note.Token == token && !note.Partial: // a repeat of a later page does not say how old the state is
+		return wire.Verdict_RESTORED
+	case order == unordered || order == after && toChange == unordered:
+		return wire.Verdict_UNORDERED
+	case order == after && toChange == before:
+		h.t.Note("did not restore over newer state")
+		return wire.Verdict_WRITTEN_SINCE
+	case note.Token == 0 || note.Partial:
+		h.t.Note("did not restore over newer state")
+		return wire.Verdict_NEWER
+	}
+	h.t.Note("did not restore twice")
+	return wire.Verdict_RESTORED_BEFORE
+}
+
+// unchanged reports whether a note says that its actor has written nothing since a loss or a restore.
+func unchanged(note *wire.Restoration) bool { return note.AsOf != 0 }
+
+// noteSave comes before a Save is written, and records the first write of an actor that has lost its state.
+// A read, or a hook that changes nothing, also leads to a Save, which must not shut a backup out.
+func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
+	b := a.binding
+	if a.changed || !h.stateLost(b) {
+		return
+	}
+	note, blank := h.restoration(b), h.blank(b)
+	if blank {
+		note = &wire.Restoration{AsOf: 1, Afresh: true}
+	}
+	changes := unchanged(note) && slices.ContainsFunc(entries, isWrite)
+	if changes {
+		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), revisionOf(b, h.lastSave(a))
+	}
+	if blank || changes {
+		h.t.Put(lead.States, restorationKey(b), note)
+	}
+	a.changed = !unchanged(note)
+}
+
+// isWrite reports whether an entry of a Save is a handler's doing, and not only its host's bookkeeping.
+func isWrite(e *wire.Entry) bool {
+	switch e.Key[0] {
+	case wire.AgeKey, wire.OlderKey[0], wire.ConnectionPrefix, wire.ChangedKey[0], wire.ReceiptPrefix:
+		return false
+	}
+	return true
+}
+
+// afterWrites calls fn once all that is written is durable, unless the change has ended by then.
+func (h *Home) afterWrites(c *change, fn func()) {
+	h.enter(c, committing)
+	h.t.Then(func() {
+		if h.changes[c.Binding.Key] == c {
+			fn()
+		}
+	})
+}
+
+// startFilling follows the stop, before which the actor may yet have started afresh.
+func (h *Home) startFilling(c *change) {
+	h.afterWrites(c, func() {
+		h.markIfOlder(c.Binding) // an actor that was running could not be marked
+		if !h.restorable(c.Binding, c.restore.offered) && !h.mayOverwrite(c.restore.waiting) {
+			h.finish(c, func() { c.restore.answer(h.whyNotRestorable(c.Binding, c.Token, c.restore.offered)) })
+			return
+		}
+		h.enter(c, filling)
+		h.fill(c)
+	})
+}
+
+func (h *Home) fill(c *change) {
+	b, in, r := c.Binding, c.restore, c.restore.waiting
+	switch {
+	case r.Page < in.pages:
+		in.answer(wire.Verdict_MORE)
+		return
+	case r.Page > in.pages:
+		in.answer(startAgain)
+		return
+	case r.Page == 0:
+		in.partial = &wire.Restoration{Token: r.Token, Partial: true}
+		if was := h.restoration(b); was.Replacing || !h.blank(b) && !was.Afresh {
+			h.t.Note("let a restore replace older state")
+			in.partial.Replacing = true
+			in.partial.WrittenUntil, in.partial.Revision = was.WrittenUntil, was.Revision // or an older backup could finish the job
+		}
+		if r.Overwrite {
+			h.beginOverwrite(b, in)
+		}
+		if !h.blank(b) {
+			h.outboxes.Erase(b) // it may have been serving, and have sockets
+		}
+		h.eraseForRestore(b)
+	}
+	in.pages++
+	note := in.partial
+	if r.Last {
+		h.countSave() // or a host that loads this state would be no witness of its loss
+		note = &wire.Restoration{Token: r.Token, WrittenUntil: in.offered.time, Revision: in.offered.revision, AsOf: in.asOf, Accepted: true}
+		if r.Overwrite { // it is a write, or a backup of the state that it discarded would pass for newer
+			h.stampWrite()
+			note.WrittenUntil, note.Revision = max(note.WrittenUntil, h.t.Progress.WrittenUntil), h.overwriteRevision(b)
+		} else { // another file may be newer, and the actor's next home would know of no loss for which to keep that
+			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
+		}
+	}
+	h.t.Put(lead.States, restorationKey(b), note)
+	h.writeEntries(b.Id, b.Generation, r.Entries)
+	if r.Page == 0 { // after the entries, which may have a later mark
+		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(in.asOf)))
+	}
+	h.auditor.allow(b.Key, weigh(r.Entries))
+	in.size = in.size.Plus(wire.SizeOf(r.Entries))
+	h.resizeAsleep(b.Key, in.size)
+	if i := slices.IndexFunc(r.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }); i >= 0 {
+		in.due = r.Entries[i : i+1]
+	}
+	if !r.Last {
+		h.enter(c, filling)
+		in.answer(wire.Verdict_MORE)
+		return
+	}
+	h.t.Note("restored an actor")
+	h.saveAlarm(b, in.due)
+	if _, last := h.placement(b); last.hostVersion < r.HostVersion {
+		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)
+	}
+	h.afterWrites(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
+}
+
+func restorationKey(b *wire.Binding) string {
+	return statePrefix(b.Id, b.Generation) + wire.RestorationKey
+}
+
+// restoration returns an actor's note, which is empty if it has none.
+func (h *Home) restoration(b *wire.Binding) *wire.Restoration {
+	note := new(wire.Restoration)
+	h.t.Get(lead.States, restorationKey(b), note)
+	return note
+}
+
+// isPartial reports whether an entry of an actor's state says that the rest count for nothing.
+func isPartial(key, value []byte) bool {
+	var note wire.Restoration
+	if string(key) == wire.RestorationKey {
+		lead.Decode(value, &note)
+	}
+	return note.Partial
+}
+
+// erasePartial must come before anything reads an actor's state to run it or to move it. It reports whether it erased any.
+func (h *Home) erasePartial(b *wire.Binding) bool {
+	partial := h.stateLost(b) && h.restoration(b).Partial
+	if partial {
+		h.t.Note("erased a partial restore")
+		h.eraseForRestore(b)
+	}
+	return partial
+}
+
+// eraseForRestore erases all that a restore can write.
+func (h *Home) eraseForRestore(b *wire.Binding) {
+	h.unlistAlarm(b)
+	h.t.Erase(lead.States, restorationKey(b), statePrefix(b.Id, b.Generation+1))
+	h.t.Delete(lead.States, restorationKey(b))
+	h.resizeAsleep(b.Key, wire.Size{})
+}
+
+// halfReplaced reports whether a restore has erased an actor's older state, and has not finished.
+func (h *Home) halfReplaced(b *wire.Binding) bool {
+	return h.stateLost(b) && h.restoration(b).Replacing
+}
+
+// heldForRestore reports whether an actor must not go on before a restore has reached it.
+func (h *Home) heldForRestore(b *wire.Binding) bool {
+	if h.halfReplaced(b) {
+		return true
+	}
+	if !h.stateLost(b) {
+		return false
+	}
+	holds := h.dir.Holds()
+	return holds.Cover(b) && h.blank(b) || holds.CoverOlder(b) && h.leftByLoss(b)
+}
+
+func (h *Home) errHeld(b *wire.Binding) *wire.Error {
+	if h.halfReplaced(b) { // no release ends this
+		return wire.Errorf(wire.CodeHeld, "a restore of the actor was interrupted, and it waits for an operator to run that `berth restore` again")
+	}
+	return wire.Errorf(wire.CodeHeld, "%s", wire.AwaitsRestore)
+}

@@ -1,0 +1,74 @@
+package home
+
+import (
+	"cmp"
+
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/wire"
+)
+
+// A restore must know which of two states of an actor is the later, and wall clocks may be wrong. So it goes by their revisions.
+// A state's revision is the number of the Save that made it. Generations rise through moves, adoptions and losses of data, so
+// those numbers do too. State that a loss has left or a restore has given keeps its revision, in its note, until the actor changes it.
+//
+// Times still order the files and notes of older builds, which have no revision.
+
+// overwriteSeq is above the number of any Save within a generation.
+const overwriteSeq = 1 << 62
+
+// dated is what is known of the age of a state. The revision may be nil.
+type dated struct {
+	revision *wire.Revision
+	time     uint64
+}
+
+// ordering is how one state stands to another.
+type ordering int
+
+const (
+	before ordering = iota - 1
+	same
+	after
+	unordered
+)
+
+// revisionOf returns the revision of state that an actor has saved here, or has come with.
+func revisionOf(b *wire.Binding, last saveNumber) *wire.Revision {
+	return &wire.Revision{Arrival: b.Generation, Generation: max(b.Generation, last.generation), Seq: last.seq}
+}
+
+// overwriteRevision is above that of every state that a stopped actor has had, and below that of its next Save.
+// It follows countSave, so the beat tells apart two overwrites between which the actor has not run.
+func (h *Home) overwriteRevision(b *wire.Binding) *wire.Revision {
+	_, last := h.placement(b)
+	return revisionOf(b, saveNumber{last.generation, overwriteSeq + h.t.Progress.Seats[h.t.DC()].Beat})
+}
+
+// Supersedes reports whether a state, given by its revision and its time, may replace another that the actor has not changed.
+// A later backup of the same state has no other writes, but shows that it is complete up to a later time.
+func Supersedes(revision *wire.Revision, time uint64, oldRevision *wire.Revision, oldTime uint64) bool {
+	order := compare(dated{revision, time}, dated{oldRevision, oldTime})
+	return order == after || order == same && time > oldTime
+}
+
+// compare orders two states of one actor.
+func compare(a, b dated) ordering {
+	byTime := ordering(cmp.Compare(a.time, b.time))
+	x, y := a.revision, b.revision
+	if x == nil || y == nil {
+		return byTime
+	}
+	// The arrival comes first. An old home that runs a second copy may give it higher generations than the true copy has.
+	if x.Arrival != y.Arrival {
+		return ordering(cmp.Compare(x.Arrival, y.Arrival))
+	}
+	if x.Generation == y.Generation {
+		return ordering(cmp.Compare(x.Seq, y.Seq))
+	}
+	// If an operator has vouched for old disks, those may have forgotten higher generations than they then gave out.
+	byGeneration := ordering(cmp.Compare(x.Generation, y.Generation))
+	if byGeneration != byTime && directory.GivenOnAVouch(min(x.Generation, y.Generation), x.Arrival) {
+		return unordered
+	}
+	return byGeneration
+}

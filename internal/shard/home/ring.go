@@ -1,0 +1,323 @@
+package home
+
+import (
+	"math"
+	"time"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// To ring an actor is to wake it and tell its host that an alarm is due. The ringer reads the index with two cursors. The
+// front follows the wall clock and never waits, so alarms that cannot run hold up no others. Those stay in the index, and
+// the rear goes over them again and again. Each namespace has a rear of its own, which waits when the namespace has no room.
+//
+// It writes nothing that it has read off the wall clock, so a wrong clock does no harm that outlasts it.
+const (
+	// A backlog starts at most ringWindow rings in each step, less those that are recent and unanswered.
+	// So it slows down when hosts or disks do, and a call waits behind few of them.
+	ringStep   = 10 * time.Millisecond
+	ringWindow = 32
+	// The rears read at least this many in a step.
+	rearShare = ringWindow / 4
+	// maxRings bounds those that are in line or unanswered. Namespaces share it.
+	maxRings = 8 << 10
+	// In a step the front passes over at most this many alarms of namespaces that have their share, and leaves them to their rears.
+	// The rears together pass over as many of other namespaces, and each that has a turn counts for rearTurn of those.
+	maxPassed = 1 << 10
+	rearTurn  = 32
+
+	// A ring is repeated after firstRepeat, since the host's clock may be a little behind, and then after twice as long each time.
+	firstRepeat = 25 * time.Millisecond
+	recentTries = 2 // 75 ms: after that it is taken for a slow hook, and leaves the window
+	maxTries    = 9 // 13 s: longer than a hook may run, or a dead host go unnoticed
+	rearPause   = 2 * time.Second
+
+	// glanceEvery is how soon a step of the wall clock is noticed.
+	glanceEvery = time.Second
+
+	noAlarm = math.MaxUint64
+)
+
+// ringer is a shard's alarms that are due.
+type ringer struct {
+	rings  map[listing]*ring
+	line   ringLine
+	shares valve.Shares // of the rings that are in either of those
+	recent int
+
+	front listing // all before it have been rung, or left to the rear
+	next  uint64  // none from there on is due before this
+
+	rears   map[string]*rear // by namespace
+	turns   []*rear
+	passing int // those of them that are in a pass
+
+	timer   timer.Timer
+	stepped time.Duration
+}
+
+// rear goes back over the alarms of one namespace that have not run.
+type rear struct {
+	namespace string
+	pass      span          // what is left of it, or empty between passes
+	missed    span          // the next pass
+	startAt   time.Duration // and when that may start
+}
+
+// span is the listings in [from, to). It is empty if from is "".
+type span struct{ from, to listing }
+
+// ring is the effort to have one actor run its earliest alarm. It ends when a Save lists the actor anew.
+type ring struct {
+	listing listing
+	tries   int
+	repeat  timer.Timer
+	inLine  bool
+
+	generation uint64 // that was last rung, or 0
+}
+
+func (r *ring) recent() bool { return 0 < r.tries && r.tries <= recentTries }
+
+// ringLine has the rings that are yet to be sent, of which some may have ended. Namespaces take turns, each with its oldest.
+type ringLine struct {
+	byNamespace map[string][]*ring
+	turns       []string
+	length      int
+}
+
+func (q *ringLine) push(r *ring) {
+	namespace := r.listing.namespace()
+	if len(q.byNamespace[namespace]) == 0 {
+		q.turns = append(q.turns, namespace)
+	}
+	q.byNamespace[namespace] = append(q.byNamespace[namespace], r)
+	r.inLine, q.length = true, q.length+1
+}
+
+func (q *ringLine) pop() *ring {
+	namespace := q.turns[0]
+	own := q.byNamespace[namespace]
+	r := own[0]
+	if own[0], q.turns = nil, q.turns[1:]; len(own) == 1 {
+		delete(q.byNamespace, namespace)
+	} else {
+		q.byNamespace[namespace], q.turns = own[1:], append(q.turns, namespace)
+	}
+	r.inLine, q.length = false, q.length-1
+	return r
+}
+
+func (h *Home) loadAlarms() {
+	k := &h.ringer
+	k.rings, k.front, k.next, k.timer.Fire = map[listing]*ring{}, listing(lead.Number(0)), noAlarm, h.stepRinger
+	k.line.byNamespace, k.rears = map[string][]*ring{}, map[string]*rear{}
+	h.t.Scan(lead.Alarms, "", nil, func(first, _ []byte) bool {
+		h.onListed(listing(first))
+		return false
+	})
+}
+
+// onListed takes note of a listing that has become durable.
+func (h *Home) onListed(l listing) {
+	switch k := &h.ringer; {
+	case l >= k.front && l.due() >= k.next:
+		return
+	case l >= k.front:
+		k.next = l.due()
+	case k.shares.Admits(l.namespace(), maxRings/2): // the other half is the cursors', or actors that ring without end could take it all
+		h.t.Note("rang an alarm that was set for the past")
+		h.lineUp(l)
+	default:
+		k.miss(l)
+	}
+	h.armRinger()
+}
+
+func (k *ringer) miss(l listing) {
+	r := k.rears[l.namespace()]
+	if r == nil {
+		r = &rear{namespace: l.namespace()}
+		k.rears[r.namespace], k.turns = r, append(k.turns, r)
+	}
+	if r.missed.from == "" || l < r.missed.from {
+		r.missed.from = l
+	}
+	if l >= r.missed.to {
+		r.missed.to = l + "\x00"
+	}
+}
+
+// armRinger sets the timer for the next step, unless the shard has no alarms.
+func (h *Home) armRinger() {
+	k, wait := &h.ringer, glanceEvery
+	switch {
+	case k.line.length > 0 || k.passing > 0:
+		wait = 0
+	case k.next != noAlarm:
+		now := wire.Millis(h.t.Wall())
+		wait = time.Duration(min(max(k.next, now)-now, uint64(wait.Milliseconds()))) * time.Millisecond
+	case len(k.rears) == 0 && len(k.rings) == 0:
+		return
+	}
+	h.t.Timers.Set(&k.timer, max(h.t.Now+wait, k.stepped+ringStep))
+}
+
+// stepRinger moves both cursors on, and sends as many rings as the window has room for.
+func (h *Home) stepRinger() {
+	k, now := &h.ringer, wire.Millis(h.t.Wall())
+	k.stepped = h.t.Now
+	if k.front.due() > now {
+		h.t.Note("went back for alarms with the wall clock")
+		k.front, k.next = listing(lead.Number(now)), now
+	}
+	// The rears' share comes first, since the front takes all the room that there is.
+	h.stepRears()
+	if k.next <= now {
+		k.front, k.next = h.readIndex(span{k.front, listing(lead.Number(now + 1))}, nil, &allowance{2 * ringWindow, maxPassed})
+	}
+	for room := ringWindow - k.recent; room > 0 && k.line.length > 0 && !h.t.Congested(); room-- {
+		if r := k.line.pop(); k.rings[r.listing] == r {
+			h.ring(r)
+		} else {
+			k.shares.Add(r.listing.namespace(), -1)
+		}
+	}
+	h.armRinger()
+}
+
+// allowance is how many more listings a step may line up, and pass over.
+type allowance struct{ lineUp, pass int }
+
+// stepRears lets the rears take turns, and forgets those that have nothing to do.
+func (h *Home) stepRears() {
+	k := &h.ringer
+	left := allowance{max(rearShare, ringWindow-k.line.length), maxPassed}
+	for n := len(k.turns); n > 0 && left.lineUp > 0 && left.pass > 0; n-- {
+		r := k.turns[0]
+		k.turns[0], k.turns = nil, k.turns[1:]
+		if r.pass.from == "" && h.t.Now >= r.startAt {
+			if r.missed.from == "" {
+				delete(k.rears, r.namespace)
+				continue
+			}
+			r.pass, r.missed, k.passing = r.missed, span{}, k.passing+1
+		}
+		k.turns = append(k.turns, r)
+		if r.pass.from == "" || !k.shares.Admits(r.namespace, maxRings) {
+			continue
+		}
+		var next uint64
+		r.pass.from, next = h.readIndex(span{r.pass.from, min(r.pass.to, k.front)}, r, &left)
+		if left.pass -= rearTurn; next != 0 {
+			h.t.Note("went back over alarms that had not run")
+			r.pass, r.startAt, k.passing = span{}, h.t.Now+rearPause, k.passing-1
+		}
+	}
+}
+
+// readIndex lines up some of a span's listings, for a rear or else for the front. A rear passes over those of other namespaces,
+// and the front those that have no room. It returns where to go on, and when the first after the span is due, or 0 if it did not get that far.
+func (h *Home) readIndex(s span, r *rear, left *allowance) (from listing, next uint64) {
+	from, next = s.from, noAlarm
+	h.t.Scan(lead.Alarms, "", []byte(from), func(key, _ []byte) bool {
+		l := listing(key)
+		switch own := r == nil || l.namespace() == r.namespace; {
+		case l >= s.to:
+			next = max(1, l.due())
+		case left.lineUp <= 0:
+			next = 0
+		case own && h.ringer.shares.Admits(l.namespace(), maxRings):
+			h.lineUp(l)
+			from, left.lineUp = l+"\x00", left.lineUp-1
+		case left.pass <= 0 || own && r != nil:
+			next = 0
+		default:
+			if own {
+				h.ringer.miss(l)
+			}
+			from, left.pass = l+"\x00", left.pass-1
+		}
+		return next == noAlarm
+	})
+	return from, next
+}
+
+func (h *Home) lineUp(l listing) {
+	if k := &h.ringer; k.rings[l] == nil {
+		r := &ring{listing: l}
+		r.repeat.Fire = func() { h.ring(r) }
+		k.rings[l] = r
+		k.line.push(r)
+		k.shares.Add(l.namespace(), 1)
+	}
+}
+
+// ring makes one try. It wakes the actor only where a call would.
+func (h *Home) ring(r *ring) {
+	key, now := r.listing.key(), wire.Millis(h.t.Wall())
+	b, c := h.dir.Binding(key), h.changes[key]
+	switch {
+	case r.tries == maxTries || r.listing.due() > now || h.dir.Waiting() != nil:
+		h.giveUp(r)
+	case !h.dir.Owns(b) || h.listingOf(b) != r.listing:
+		h.unlist(r.listing) // its deletion has yet to commit, or this home was declared lost
+	case h.alarmsWait(key):
+		h.giveUp(r)
+	case h.dir.InFlight(key) || c != nil && c.stage != marking:
+		h.t.Note("held an alarm for a change")
+		h.tryAgain(r)
+	default:
+		if r.generation != 0 {
+			h.NoteUnanswered(b, r.generation)
+			h.NoteOverdue(b, r.generation, firstRepeat<<r.tries-firstRepeat) // the sum of its waits
+		}
+		route, err := h.wake(b, nil, 0)
+		_, withdrawing := h.withdrawals[key]
+		if err != nil && withdrawing { // the rear would not come back to it for a second or more
+			h.tryAgain(r)
+			return
+		}
+		if err != nil {
+			h.giveUp(r)
+			return
+		}
+		h.t.Note("rang an alarm")
+		r.generation = route.Generation
+		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now}
+		h.OncePlaced(key, func() { h.t.SendNow(route.Host, m) })
+		h.tryAgain(r)
+	}
+}
+
+func (h *Home) tryAgain(r *ring) {
+	h.t.Timers.Set(&r.repeat, h.t.Now+firstRepeat<<r.tries)
+	h.setTries(r, r.tries+1)
+}
+
+func (h *Home) setTries(r *ring, tries int) {
+	if r.recent() {
+		h.ringer.recent--
+	}
+	if r.tries = tries; r.recent() {
+		h.ringer.recent++
+	}
+}
+
+// giveUp leaves an alarm to the rear.
+func (h *Home) giveUp(r *ring) {
+	h.endRing(r)
+	h.ringer.miss(r.listing)
+}
+
+func (h *Home) endRing(r *ring) {
+	h.setTries(r, 0)
+	h.t.Timers.Stop(&r.repeat)
+	if h.ringer.rings[r.listing] == r && !r.inLine {
+		h.ringer.shares.Add(r.listing.namespace(), -1)
+	}
+	delete(h.ringer.rings, r.listing)
+}

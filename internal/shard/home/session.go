@@ -1,0 +1,231 @@
+package home
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/cluster/health"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// A host that has sent no heartbeat for this long is declared dead. No lease is longer.
+	sessionLength = lead.LongestLease
+	// A host that has missed two heartbeats keeps its actors, but gets no more.
+	doubtAfter = 1200 * time.Millisecond
+	// A host whose methods did not all fit the catalog has them tried again this often.
+	relistEvery = 5 * time.Second
+)
+
+// session is one host's standing with this shard. Placements name a session, so
+// ending it puts all of the host's actors to sleep with a single write.
+type session struct {
+	number    uint64
+	host      wire.Addr
+	name      string
+	version   uint64
+	kinds     []string
+	hooked    []string // the kinds that have a hook for being destroyed
+	heardAt   time.Duration
+	draining  bool
+	load      uint64 // its awake actors, as it last reported
+	placed    uint64 // by this shard, since then
+	full      bool   // it is near its memory budget
+	roundTrip health.Level
+	expiry    timer.Timer
+	actors    []*actor // those of Home.awake that are placed on it, in no order
+	used      bool     // an actor may have been placed on it, in this term or an earlier one
+	trial     trial
+	unasked   loadLine
+	witness   witness
+
+	listed   []string      // those of its methods that the catalog has
+	relistAt time.Duration // when the others are tried again, or 0 if there are none
+
+	dismissedAt time.Duration // when a node last disconnected it on an operator's word, or 0
+
+	// See lease.go.
+	usualLease time.Duration // the length that its host asked for
+	lease      time.Duration // the length for its last heartbeat
+	lateUntil  time.Duration // until when it gets the longest lease
+	askedAt    int64         // of its last heartbeat
+	leaseEnd   time.Duration // by when all its leases will have run out, including those from earlier leaders
+	confirming bool          // a lease waits for a commit
+
+	// See revoke.go.
+	silent   bool
+	silence  timer.Timer
+	silentAt time.Duration         // when that fires, or 0
+	revoked  map[revocation]string // with their keys
+	record   *wire.Session         // while it is suspended
+}
+
+func (h *Home) loadSessions() {
+	h.t.Scan(lead.Sessions, "", nil, func(key, value []byte) bool {
+		var stored wire.Session
+		lead.Decode(value, &stored)
+		s := h.addSession(lead.ParseNumber(key), &stored)
+		s.used = true
+		s.leaseEnd = max(s.leaseEnd, h.t.Inherited(h.horizonOf(s)))
+		h.t.SendNow(s.host, &wire.Lease{Term: h.t.Number(), Session: s.number})
+		return true
+	})
+}
+
+// addSession assumes that the host has just been given a full lease.
+func (h *Home) addSession(number uint64, stored *wire.Session) *session {
+	s := &session{number: number, host: wire.Addr(stored.Host), name: stored.Name, version: stored.HostVersion, draining: stored.Draining}
+	s.usualLease = leaseLength(stored.Lease)
+	s.lease = s.usualLease
+	h.list(s, stored.Methods)
+	for _, method := range stored.Methods {
+		if kind, ok := strings.CutSuffix(method, "/"+wire.MethodDestroy); ok {
+			s.hooked = append(s.hooked, kind)
+		}
+	}
+	s.expiry.Fire = func() { h.declareDead(s) }
+	s.silence.Fire = func() { h.onSilence(s) }
+	h.sessions[number], h.byHost[s.host] = s, s
+	h.heard(s)
+	return s
+}
+
+// list has a session keep its methods in the catalog, and run their kinds.
+// It leaves out the kinds that the catalog had no room for, since each kind's version goes with every Renew.
+func (h *Home) list(s *session, methods []string) {
+	h.dir.Release(s.listed)
+	if s.listed, s.relistAt = h.dir.Use(methods), 0; len(s.listed) < len(methods) {
+		s.relistAt = h.t.Now + relistEvery
+	}
+	seen := map[string]bool{}
+	for _, kind := range s.kinds {
+		seen[kind] = true
+	}
+	for _, method := range s.listed {
+		if kind := wire.KindOf(method); !seen[kind] {
+			s.kinds, seen[kind] = append(s.kinds, kind), true
+			h.byKind[kind] = h.byKind[kind].with(s)
+		}
+	}
+}
+
+// relist tries again to add a host's methods to the catalog, since the hosts that had filled it may have gone.
+// That is not charged to the budget for sessions, or a host with too many methods would keep others from starting.
+func (h *Home) relist(s *session, m *wire.Heartbeat) {
+	s.relistAt = h.t.Now + relistEvery
+	if b := &h.budgetsOfHost(m).announcements; !h.overdrawn(b) {
+		var stored wire.Session
+		h.t.Get(lead.Sessions, lead.Number(s.number), &stored)
+		if h.announce(b, &wire.Heartbeat{Methods: stored.Methods}) {
+			h.list(s, stored.Methods)
+		}
+	}
+}
+
+func (h *Home) heard(s *session) {
+	s.heardAt = h.t.Now
+	h.t.Timers.Set(&s.expiry, h.t.Now+clock.Outlast(sessionLength))
+	h.extendLease(s)
+	h.endSilence(s)
+}
+
+// declareDead ends the session of a host that can hold no lease.
+func (h *Home) declareDead(s *session) {
+	h.t.Note("declared a host dead")
+	h.findSuspects(s)
+	h.endSession(s)
+	if s.used { // or else no call can be waiting for it, and each gateway would search all of its own
+		h.recallCalls(s)
+	}
+}
+
+// recallCalls has the gateways repeat the calls that wait for a host. A frozen host keeps its connections, so they cannot
+// tell that those wait in vain.
+func (h *Home) recallCalls(s *session) {
+	for _, node := range h.t.Roster.NodesOf(h.t.DC()) {
+		h.t.Send(node, &wire.Answer{Host: uint64(s.host)})
+	}
+}
+
+// onHeartbeat renews a host's lease. A host that is new, or was declared dead, gets a new session first.
+func (h *Home) onHeartbeat(host wire.Addr, m *wire.Heartbeat) {
+	s := h.byHost[host]
+	if s == nil {
+		h.noteReturn(host)
+	}
+	if m.Gone {
+		if s != nil {
+			h.endSession(s)
+		}
+		return
+	}
+	if s != nil && h.remindWitness(s) {
+		return // so its session ends
+	}
+	if s == nil {
+		announced := h.announce(&h.budgetsOfHost(m).sessions, m)
+		if !announced {
+			return
+		}
+		h.t.Progress.Sessions++
+		h.t.SaveProgress()
+		stored := &wire.Session{Host: uint64(host), Name: m.Name, Methods: m.Methods, HostVersion: m.HostVersion, Lease: m.Lease}
+		s = h.addSession(h.t.Progress.HostBase+uint64(h.t.Progress.Sessions), stored)
+		h.t.Put(lead.Sessions, lead.Number(s.number), stored)
+	}
+	h.askWitness(s)
+	if s.relistAt != 0 && h.t.Now >= s.relistAt && !s.suspended() {
+		h.relist(s, m)
+	}
+	s.load, s.placed = m.Load, 0
+	s.full = m.Full
+	s.roundTrip = health.Level{Sustained: time.Duration(m.SustainedRoundTrip), Peak: time.Duration(m.PeakRoundTrip)}
+	s.askedAt = m.AskedAt
+	h.chooseLease(s)
+	h.heard(s)
+	if s.suspended() {
+		h.recallRevoked(s)
+		return
+	}
+	if m.Draining && !s.draining {
+		h.noteDraining(s)
+	}
+	h.renew(s, m.Patient)
+}
+
+// noteDraining saves that a host is draining. The next leader may hear that its actors have stopped before it hears a
+// heartbeat, and must know then that they are being handed over.
+func (h *Home) noteDraining(s *session) {
+	var stored wire.Session
+	h.t.Get(lead.Sessions, lead.Number(s.number), &stored)
+	s.draining, stored.Draining = true, true
+	h.t.Put(lead.Sessions, lead.Number(s.number), &stored)
+}
+
+func (h *Home) endSession(s *session) {
+	h.t.Delete(lead.Sessions, lead.Number(s.number))
+	h.t.Timers.Stop(&s.expiry)
+	h.endSilence(s)
+	delete(h.sessions, s.number)
+	delete(h.byHost, s.host)
+	h.dir.Release(s.listed)
+	s.listed = nil
+	maps.DeleteFunc(h.mayReturn, func(_ string, until time.Duration) bool { return until <= h.t.Now })
+	for _, kind := range s.kinds {
+		h.mayReturn[kind] = h.t.Now + sessionLength
+		h.byKind[kind] = slices.DeleteFunc(h.byKind[kind], func(other *session) bool { return other == s })
+		if len(h.byKind[kind]) == 0 {
+			delete(h.byKind, kind)
+		}
+	}
+	for _, a := range s.actors {
+		delete(h.awake, a.binding.Key)
+	}
+	s.actors = nil
+	s.witness.showUpTo(s.witness.sent)
+}

@@ -1,0 +1,33 @@
+# The hold for a restore came too late
+
+**How it showed.** A datacenter that was cut off learned of a declaration at once, and of the hold only at the end of its feeds, so it started every orphan afresh.
+And once a survivor had restarted, the hold could not be decided before the declaration at all. The restores recovered 0 of 24 and 0 of 12 actors, and exited with 0.
+
+**The cause.** The hold was a decision that had to arrive before a declaration, which is no decision and travels by another way.
+
+**The fix.** What is decided is now the release. A loss is named by a datacenter and a life: the first life that is not lost, or the one in which a shard began with nothing.
+An actor with no state is held unless the decision under `/hold` has released its loss (`shard/directory/hold.go`). An orphan takes the name of its loss along in its binding, through adoptions and moves.
+So whoever knows of a loss knows of its hold, and a shard that is behind holds too much. A release names the lives that were known when it was asked for, so it covers no later loss, however late it is repeated.
+`berth restore hold` remains, for older state, which a loss does not hold by itself.
+
+Carrying the hold in every message that carries a declaration was the other option. It leaves the operator to set it in time, and does nothing for disks that come back empty.
+
+**Tests.** `TestEachLossHoldsItsActorsUntilItIsReleased`, `TestADeclarationHoldsItsOrphans` and `TestALateReleaseCoversNoLaterLoss` in `internal/shard`.
+On a cluster: `TestTheHoldCanComeBeforeADeclaration`, `TestTheRunbookForALostDatacenter`, and in the soak `TestTheHoldCoversADatacenterThatWasCutOff`. None of these sets a hold by hand.
+
+Tests that expected an actor to start afresh by itself now release it first, and are otherwise as they were:
+
+- In `internal/shard`: `TestAnActorThatDoesNotStopDelaysNoOtherRestore`, `TestAnInterruptedRestoreCountsForNothing`, `TestARestoreLeavesAloneWhatItMust`, three in `generation_test.go`, two in `loss_test.go` and two in `vouch_test.go`.
+- In `e2e`: `TestAHomeThatLosesEveryCopySaysSo` and `TestTwoDatacentersAreLostAndOneIsReplaced`, which also require the hold; both tests in `lost_test.go`; `TestAnOldNodeCostsTheReplacementNothing`; and the loss of state in `TestConformance`.
+- The simulator and the benchmark release after a loss. In the simulator a held call counts as answered only between the first total loss and the last release, and a release must end every hold.
+
+A second reader checked these replacements, and found them as strict as before.
+
+**Found in review.** A shard takes its new life when its rejoin begins, and may then wait for a datacenter that is cut off. A release that was meant for another loss covered that life, so the shard's actors were never held, or went on with older state untold.
+A release now [covers only lives that have served](release-covers-unseen-loss.md).
+
+**Cost.** Availability: an actor that has lost everything answers `held_for_restore` until an operator acts, even if it never had state, or its hook could rebuild it. A release needs a majority that serves.
+Bindings, `Progress` and `Hold` have new fields.
+
+**Limits.** A release with no name covers every datacenter's losses so far.
+An actor that has no state because its home's disks went back to before it was made is not held.

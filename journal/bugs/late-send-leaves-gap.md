@@ -1,0 +1,25 @@
+# A late send on one host cannot stop what another sends
+
+This bug is open. It is what remains of [socket-drops-silently](socket-drops-silently.md).
+
+**How it shows.** A program keeps a connection past its handler, and sends on it from a timer. The send is lost and logged, and the socket must close.
+If the actor now runs on another host, the socket may first get what that host sends. If the sender's host is killed before the close is saved, or its grace ends, the socket may never close.
+
+**Cause.** Only the sender's host knows of the send, until its report arrives.
+
+**What was tried.** Two cases could be fixed, and were: an actor that wakes on the sender's own host closes the socket first, and a draining host waits for its reports.
+
+**Why the rest stays.** Take two runs. In one, a host is killed just before its timer fires. In the other it is killed just after, before any packet has left. No other process can tell them apart.
+The socket must stay open in the first, since it outlives its actor's host, so it stays open in the second. The same holds for a host that is only slow. These ways round that were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Close every socket when its actor leaves a host, or a host dies | A socket would no longer outlast a sleep, a move or a deploy, in any program. |
+| Do that only if the program still holds a connection | Only a garbage collection can tell, and a host that is killed cannot say. |
+| A new host asks every earlier one before each send | Any host that has ever run the actor may hold a connection, and a dead one never answers. |
+| A late send returns only once its close is saved | TypeScript's `send` cannot wait. In Go, a library that sends under its own lock would block the handlers that the report is queued behind. |
+| A late send throws, so that it was never accepted | In a loop over connections, all but the first would lose their message and stay open. In Go it would end the host. |
+
+**Test.** `TestALostSendIsClosedAheadOfWhatAnotherHostSends` in `internal/sdkcore/host`, which is expected to fail.
+
+**What to do.** Send only from a handler. To send later, set an alarm. The host logs each late send with its stack.

@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/ops/bench/report"
+)
+
+const tinyWorkload = `{"population": 500, "awake": 100, "sleep_after_s": 20, "state_bytes": [500, 2000],
+	"phases": [{"name": "warm-up", "duration_s": 1, "rates": {"call": 100, "call_id": 10}, "weights": [1, 1, 1, 1, 1],
+		"locality": 0.5, "write_share": 0.7, "payload_bytes": [100, 1000]}, {"name": "steady", "duration_s": 3}],
+	"faults": [{"at_s": 1, "for_s": 1, "do": "slow", "on": "server", "in": ["eu-west"], "amount": 0.02}]}`
+
+// Five loopback addresses stand for five machines, each with a node, a host and a generator.
+func TestSeparateMachinesMakeOneCheckedReport(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux answers on every loopback address")
+	}
+	port := runInParallel(t)
+	w, dir := &world{T: t}, t.TempDir()
+	// If one machine fails before they have met, the others would wait a quarter of an hour for it.
+	ctx, stopAll := context.WithCancel(t.Context())
+	defer stopAll()
+	berth := func(args ...string) {
+		command := exec.CommandContext(ctx, binary, append([]string{"bench"}, args...)...)
+		command.Dir, command.WaitDelay = dir, 10*time.Second
+		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // so that it stops its node and host
+		if text, err := command.CombinedOutput(); err != nil {
+			t.Errorf("%v: %v\n%s", args, err, text)
+			stopAll()
+		}
+	}
+	const machines = "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5"
+	w.must(os.WriteFile(filepath.Join(dir, "tiny.json"), []byte(tinyWorkload), 0o600))
+	berth("prepare", "--out", "prepared", "--nodes", machines, "--hosts", machines, "--port", strconv.Itoa(port))
+	var running sync.WaitGroup
+	for self := range strings.SplitSeq(machines, ",") {
+		running.Go(func() {
+			berth("machine", "tiny.json", "--cluster", "prepared/cluster.json", "--self", self, "--data", "disks", "--logs", "logs", "--json", "report.json")
+		})
+	}
+	running.Wait()
+
+	text, err := os.ReadFile(filepath.Join(dir, "report.json"))
+	w.must(err)
+	var r report.Report
+	w.must(json.Unmarshal(text, &r))
+	if r.Generators != 5 || r.Usage[report.RoleNode].Processes != 5 || len(r.Timeline[3].Nodes) != 5 {
+		t.Errorf("the report lacks some machine's part: %d generators, %+v, %+v", r.Generators, r.Usage, r.Timeline[3])
+	}
+	if len(r.Faults) != 2 || r.ClockSkewMS == 0 || r.SpaceAmplification < 1 || r.Sweep.Calls == 0 {
+		t.Errorf("faults %v, skew %v ms, space %+v, sweep %+v", r.Faults, r.ClockSkewMS, r.Space, r.Sweep)
+	}
+}

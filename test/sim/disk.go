@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// disk is one shard's committed data, in order. Values never change, so copies may share them.
+type disk struct{ entries []entry }
+
+type entry struct {
+	key   string
+	value []byte
+}
+
+func (d *disk) clone() *disk { return &disk{slices.Clone(d.entries)} }
+
+func (d *disk) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(d.entries, key, func(e entry, key string) int { return strings.Compare(e.key, key) })
+}
+
+func (d *disk) span(from, to string) (start, end int) {
+	start, _ = d.find(from)
+	end, _ = d.find(to)
+	return start, max(start, end)
+}
+
+// Get implements kv.Reader.
+func (d *disk) Get(key []byte) ([]byte, bool) {
+	i, ok := d.find(string(key))
+	if !ok {
+		return nil, false
+	}
+	return bytes.Clone(d.entries[i].value), true
+}
+
+// Scan implements kv.Reader.
+func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	start, end := d.span(string(from), string(to))
+	for _, e := range d.entries[start:end] {
+		if !visit([]byte(e.key), e.value) {
+			return
+		}
+	}
+}
+
+func (d *disk) write(op kv.Op, key, value []byte) {
+	switch i, found := d.find(string(key)); {
+	case op == kv.DeleteRange:
+		start, end := d.span(string(key), string(value))
+		d.entries = slices.Delete(d.entries, start, end)
+	case op == kv.Put && found:
+		d.entries[i].value = value
+	case op == kv.Put:
+		d.entries = slices.Insert(d.entries, i, entry{string(key), value})
+	case found:
+		d.entries = slices.Delete(d.entries, i, i+1)
+	}
+}
+
+// The rest reads a disk as only an observer can.
+
+func (d *disk) table(t lead.Table) []entry {
+	start, end := d.span(string(t), string(t+1))
+	return d.entries[start:end]
+}
+
+func (d *disk) record(t lead.Table, key string, m wire.Message) bool {
+	i, ok := d.find(string(t) + key)
+	if ok {
+		lead.Decode(d.entries[i].value, m)
+	}
+	return ok
+}
+
+func (d *disk) binding(key string) *wire.Binding {
+	var r wire.Record
+	d.record(lead.Bindings, key, &r)
+	return r.Binding
+}
+
+func (d *disk) inFlight(key string) bool { return d.record(lead.Votes, key, new(wire.Vote)) }
+
+func (d *disk) progress() *wire.Progress {
+	p := new(wire.Progress)
+	d.record(lead.Progress, "", p)
+	return p
+}
+
+// seat returns what this disk knows of a datacenter, or nil.
+func (d *disk) seat(dc wire.DC) *wire.Seat {
+	if seats := d.progress().Seats; len(seats) > 0 {
+		return seats[dc]
+	}
+	return nil
+}
+
+// firstLife returns the first life of a datacenter that this disk does not know to be declared lost.
+func (d *disk) firstLife(dc wire.DC) uint32 {
+	if firstLives := d.progress().FirstLives; len(firstLives) > 0 {
+		return firstLives[dc]
+	}
+	return 0
+}
+
+func (d *disk) unsure() bool {
+	return slices.ContainsFunc(d.table(lead.Votes), func(e entry) bool {
+		var v wire.Vote
+		lead.Decode(e.value, &v)
+		return v.Unsure
+	})
+}

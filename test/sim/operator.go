@@ -1,0 +1,352 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/ops/backup"
+	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// restoreSeeds is the bit of a seed that adds an operator with backups to its run. Other seeds keep their course.
+const restoreSeeds = 1 << 44
+
+// aRound is longer than any run, and than any error of a wall clock.
+const aRound = 100 * 365 * 24 * time.Hour
+
+// operator is a reckless one: it restores any backup anywhere at any time, many at once, and walks away from some.
+// It holds and releases at random. backups.go has the checks.
+type operator struct {
+	files [][]byte
+	taken map[uint64]bool
+
+	counts   map[backedUp]uint32
+	restored map[string]bool // by ID
+	// lossTimes has those that shards have dated their losses at, in Unix milliseconds.
+	lossTimes map[int64]bool
+
+	// These are true times, which no wall clock can put out of order.
+	ended    []time.Duration          // when each of the files was finished
+	restores map[uint64]time.Duration // by token: the same, for the restore's file
+	written  map[string]time.Duration // by ID and count's value: when a handler first wrote that
+	erased   map[string]time.Duration // by prefix: the same, for the state that a restore has just erased
+}
+
+// admin is what every run needs of an operator, since a loss holds actors until somebody releases them.
+type admin struct {
+	lastSeq  uint64
+	awaiting map[uint64]func(wire.Message)
+	busy     int
+	holding  bool          // a datacenter has lost everything
+	heldFrom time.Duration // no shard held before this
+	released bool          // for good
+	asked    bool          // for a release
+	accepted map[acceptance]bool
+	wentOnIn map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
+
+	askedAfresh bool              // for a release that starts actors afresh
+	allAfresh   bool              // every actor of every loss has been told
+	emptiedIn   map[string]uint64 // by ID: the first generation that went on with nothing, and with no hook
+}
+
+// acceptance is a generation that was given older state, which an operator had accepted.
+type acceptance struct {
+	id         string
+	generation uint64
+}
+
+func (w *world) noteAccepted(m *wire.State) {
+	if !w.admin.asked && !w.operator.hasRestored(m.Id) {
+		w.failf("not told: the state of %s is said to be accepted, and no operator has done that", m.Id)
+	}
+	if w.admin.accepted == nil {
+		w.admin.accepted, w.admin.wentOnIn = map[acceptance]bool{}, map[string]uint64{}
+		w.admin.emptiedIn = map[string]uint64{}
+	}
+	w.inspectAccepted(m)
+	w.admin.accepted[acceptance{m.Id, m.Generation}] = true
+	if !w.plan.restores && slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.OlderKey }) {
+		w.admin.wentOnIn[m.Id] = max(w.admin.wentOnIn[m.Id], m.Generation)
+	}
+}
+
+func (o *operator) hasRestored(id string) bool { return o != nil && o.restored[id] }
+
+func (w *world) hireOperator() {
+	w.operator = &operator{counts: map[backedUp]uint32{}, restored: map[string]bool{}, taken: map[uint64]bool{}}
+	w.operator.lossTimes, w.operator.restores = map[int64]bool{}, map[uint64]time.Duration{}
+	w.operator.written, w.operator.erased = map[string]time.Duration{}, map[string]time.Duration{}
+	p := &w.plan
+	p.faults = append(p.faults[:min(2, len(p.faults))], named(pick(w, "wipe", "lose"), pick(w, "wipe", "lose", "roll back", "depose"))...)
+	p.length, p.keys, p.bigState, p.hostsWitness = p.length+8*time.Second, p.keys+2, w.oneIn(3), false
+	p.ops = append(p.ops, slices.Repeat([]wire.Op{wire.Op_CALL}, pick(w, 0, 8, 24))...) // or few actors would outlive a backup
+}
+
+func (w *world) operate() {
+	if w.operator == nil || !w.turmoil {
+		return
+	}
+	switch dc, files := pick(w, w.datacenters...), w.operator.files; {
+	case w.admin.busy >= 6:
+	case w.oneIn(8):
+		w.hold(dc, w.drawHold(!w.oneIn(4)), func(bool) {})
+	case len(files) == 0 || w.oneIn(2):
+		w.backUp(dc)
+	default:
+		w.restoreFile(dc, pick(w, files...), pick(w, 1, 2, 30, 30), func(bool) {})
+	}
+	w.after(w.upTo(400*time.Millisecond), w.operate)
+}
+
+// askLeader is what a node's admin does, once. done gets nil if there is no answer.
+func askLeader[A wire.Message](w *world, from *datacenter, home string, shard uint32, question wire.Message, seq *uint64, done func(A)) {
+	o, n := &w.admin, pick(w, from.nodes...)
+	to, named := w.cluster.DC(home)
+	if !named {
+		to = from.index
+	}
+	o.lastSeq++
+	*seq = o.lastSeq
+	number := *seq
+	o.busy++
+	if o.awaiting == nil {
+		o.awaiting = map[uint64]func(wire.Message){}
+	}
+	o.awaiting[number] = func(m wire.Message) {
+		delete(o.awaiting, number)
+		answer, _ := m.(A)
+		w.after(w.spread(100*time.Millisecond), func() {
+			o.busy--
+			done(answer)
+		})
+	}
+	n.do(func() {
+		n.transmit(wire.Frame{From: n.addr, To: wire.LeaderAddr(to), Shard: wire.Shard(shard), Body: question})
+	})
+	w.after(time.Second, func() { o.receive(number, nil) })
+}
+
+func (o *admin) receive(seq uint64, m wire.Message) {
+	if done := o.awaiting[seq]; done != nil {
+		done(m)
+	}
+}
+
+func (w *world) mayHold() bool { return (w.operator != nil || w.admin.holding) && !w.admin.released }
+
+// takes reports whether a message was for the operator.
+func (o *admin) takes(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.BackedUp, *wire.Restored, *wire.Held:
+		o.receive(m.(interface{ GetSeq() uint64 }).GetSeq(), m)
+		return true
+	}
+	return false
+}
+
+func (w *world) backUp(dc *datacenter) {
+	taken := wire.Millis(dc.nodes[0].wall())
+	if w.operator.taken[taken] { // the checks tell backups apart by their times
+		return
+	}
+	w.operator.taken[taken] = true
+	var file bytes.Buffer
+	taker, inspect := backup.NewTaker(&file, taken, backup.Options{Round: aRound}), w.expectBackup(dc)
+	var step func(m *wire.Backup, tries int)
+	step = func(m *wire.Backup, tries int) {
+		switch {
+		case m == nil && taker.Actors > 0:
+			w.operator.files, w.operator.ended = append(w.operator.files, file.Bytes()), append(w.operator.ended, w.now)
+			fallthrough
+		case m == nil:
+			inspect(w.readFile(file.Bytes()))
+		case tries > 0 && w.turmoil:
+			askLeader(w, dc, m.Datacenter, m.Shard, m, &m.Seq, func(answer *wire.BackedUp) {
+				if answer == nil || answer.Error != nil {
+					step(m.CloneVT(), tries-1)
+					return
+				}
+				if err := taker.Take(m, answer); err != nil {
+					w.failf("a backup fails: %v", err)
+				}
+				step(taker.Next(), tries)
+			})
+		}
+	}
+	step(taker.Next(), 3)
+}
+
+func (w *world) readFile(file []byte) (_ *wire.BackupHeader, bundles []*wire.Bundle) {
+	r, err := backup.NewReader(bytes.NewReader(file))
+	for err == nil {
+		var bundle *wire.Bundle
+		if bundle, err = r.Next(); err == nil {
+			bundles = append(bundles, bundle)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		w.failf("a backup cannot be read: %v", err)
+	}
+	return r.Header, bundles
+}
+
+// restoreFile gives up after so many questions, and tells whether it finished.
+func (w *world) restoreFile(dc *datacenter, file []byte, questions int, done func(ok bool)) {
+	header, bundles := w.readFile(file)
+	token := w.Uint64() | 1
+	w.operator.restores[token] = w.operator.ended[slices.IndexFunc(w.operator.files, func(f []byte) bool { return bytes.Equal(f, file) })]
+	w.logf("the operator restores the backup of %v in %s", time.UnixMilli(int64(header.Taken)).Sub(genesis), dc.name)
+	var step func(*backup.Offer)
+	next := func() {
+		if len(bundles) == 0 {
+			done(true)
+			return
+		}
+		bundle := bundles[0]
+		bundles = bundles[1:]
+		step(backup.NewOffer(header, token, bundle, func(key string, v *wire.Verdict) { w.inspectVerdict(bundle, key, v) }))
+	}
+	step = func(offer *backup.Offer) {
+		switch m := offer.Next(); {
+		case m == nil:
+			next()
+		case questions == 0:
+			done(false)
+		default:
+			questions--
+			askLeader(w, dc, m.Datacenter, m.Shard, m, &m.Seq, func(answer *wire.Restored) {
+				offer.Take(answer.GetVerdicts())
+				step(offer)
+			})
+		}
+	}
+	next()
+}
+
+// hold takes one shard after another, and stops at the first that fails.
+func (w *world) hold(dc *datacenter, want *wire.Hold, done func(ok bool)) {
+	w.admin.asked, w.admin.askedAfresh = w.admin.asked || !want.On, w.admin.askedAfresh || want.Afresh
+	var step func(shard uint32, m *wire.Hold)
+	step = func(shard uint32, m *wire.Hold) {
+		if int(shard) == w.plan.shards {
+			done(true)
+			return
+		}
+		askLeader(w, dc, "", shard, m, &m.Seq, func(answer *wire.Held) {
+			if answer == nil || answer.Error != nil {
+				done(false)
+			} else if next := m.Follow(answer); next != nil {
+				step(shard, next)
+			} else {
+				step(shard+1, want.CloneVT())
+			}
+		})
+	}
+	step(0, want.CloneVT())
+}
+
+// holding reports whether any shard's disks have a hold that is yet to be released.
+func (w *world) holding() bool {
+	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+		return dc.loss == nil && slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.holding(dc.index) })
+	})
+}
+
+// watchHolds is an operator who has no backups, and so releases each hold soon after it shows.
+func (w *world) watchHolds() {
+	again := func(bool) { w.after(pollEvery, w.watchHolds) }
+	switch {
+	case w.operator != nil || w.admin.released:
+	case w.holding():
+		w.expectHold()
+		w.after(w.spread(time.Second), func() { w.hold(pick(w, w.datacenters...), w.drawHold(false), again) })
+	default:
+		again(true)
+	}
+}
+
+// expectHold follows the first sign that a datacenter has lost everything.
+func (w *world) expectHold() {
+	if !w.admin.holding && w.operator == nil {
+		w.admin.holding, w.admin.heldFrom = true, max(0, w.now-pollEvery)
+	}
+}
+
+// releaseForGood requires that a release ends every hold, in every datacenter. No call may be held after that.
+func (w *world) releaseForGood(alive []*datacenter) {
+	if w.plan.afresh {
+		w.awaitRejoins(alive)
+	} else if w.operator == nil && !w.admin.holding && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) {
+		return
+	}
+	w.require(func(e errands) {
+		e.run("release", func(report func(bool)) {
+			w.hold(pick(w, alive...), &wire.Hold{Afresh: w.plan.afresh}, func(ok bool) {
+				report(ok && !w.holding() && !slices.ContainsFunc(alive, (*datacenter).empty) && !w.owesAfresh(alive))
+			})
+		})
+	})
+	w.admin.released = true
+	w.history.AddFault(check.Fault{Kind: check.Hold, Start: w.admin.heldFrom, End: w.now})
+	if w.plan.afresh {
+		w.awaitAfresh()
+	}
+	w.awaitAlarms(alive)
+}
+
+// empty reports whether a shard has yet to rejoin with nothing, after which it will hold its actors.
+func (dc *datacenter) empty() bool {
+	return slices.ContainsFunc(dc.groups, func(g *group) bool { return g.data.seat(dc.index).GetBeat() == 0 })
+}
+
+// hasHalfReplacedActor reports whether a restore has erased the older state of one of a file's actors, and was then interrupted.
+// No release ends that actor's hold: the restore must be run again.
+func (w *world) hasHalfReplacedActor(file []byte) bool {
+	_, bundles := w.readFile(file)
+	for _, bundle := range bundles {
+		for _, a := range bundle.Actors {
+			var note wire.Restoration
+			b := w.latest[a.Key]
+			w.datacenters[b.Home].groups[bundle.Shard].data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
+			if b.Live() && b.Id == a.Id && note.Replacing {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// dismissOperator requires that a restore can finish, and that the hold can be ended.
+func (w *world) dismissOperator(alive []*datacenter) {
+	if w.operator == nil {
+		w.releaseForGood(alive)
+		return
+	}
+	w.await(2*recoveryTime, "no progress", func() string {
+		if w.admin.busy > 0 {
+			return "the operator is still at work"
+		}
+		return ""
+	})
+	w.runFor(wire.MaxFrameAge)
+	for i, file := range slices.Backward(w.operator.files) {
+		if w.hasHalfReplacedActor(file) {
+			w.require(func(e errands) {
+				e.run(fmt.Sprint("restore ", i, " again"), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
+			})
+		}
+	}
+	for i, file := range slices.Backward(w.operator.files[max(0, len(w.operator.files)-3):]) {
+		w.require(func(e errands) {
+			e.run(fmt.Sprint("restore ", i), func(report func(bool)) { w.restoreFile(pick(w, alive...), file, 30, report) })
+		})
+		w.inspectRestored(file)
+	}
+	w.releaseForGood(alive)
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// receiptStep is how far a home lets an actor's receipts exceed what it is charged for.
+const receiptStep = 8 << 10
+
+// noQuotas has leaders check what hosts say of sizes, and refuse nothing.
+func noQuotas(string) wire.Standing {
+	return wire.Standing{Quotas: wire.Quotas{Actors: wire.Unlimited, Keys: wire.Unlimited, StateBytes: wire.Unlimited, ActorBytes: wire.Unlimited}}
+}
+
+// inspectUsage requires that the counts on a disk match the data on it after every commit. Any commit may be the last
+// before a crash, or the one that a disk is rolled back to.
+func (g *group) inspectUsage(b kv.Batch) {
+	if !changesUsage(b) {
+		return
+	}
+	var (
+		stored wire.Usage
+		want   wire.Use
+	)
+	g.data.record(lead.Usages, namespace, &stored)
+	start, end := g.data.span(string(lead.Bindings)+namespace+"/", string(lead.Bindings)+namespace+"0")
+	for _, e := range g.data.entries[start:end] {
+		var r wire.Record
+		lead.Decode(e.value, &r)
+		want.Keys++
+		if !r.Binding.Live() {
+			continue
+		}
+		want.Actors++
+		if r.Binding.Home == g.dc.index {
+			size := g.inspectSize(e.key[1:], r.Binding)
+			want.StateBytes, want.ReceiptBytes = want.StateBytes+size.State, want.ReceiptBytes+size.Receipts
+		}
+	}
+	if stored.Use() != want || stored.UnderstatedIn != 0 {
+		g.w.failf("wrong usage: shard %d of %s counts {%v}, and stores %+v", g.shard, g.dc.name, &stored, want)
+	}
+}
+
+// inspectSize requires that an actor is charged for the state that it has, and returns that charge.
+func (g *group) inspectSize(key string, b *wire.Binding) wire.Size {
+	var (
+		p    wire.Placement
+		size wire.Size
+	)
+	g.data.record(lead.Placements, key, &p)
+	prefix := string(lead.States) + b.Id + lead.Number(b.Generation)
+	start, end := g.data.span(prefix, string(kv.PrefixEnd([]byte(prefix))))
+	for _, e := range g.data.entries[start:end] {
+		size.Add([]byte(e.key[len(prefix):]), e.value)
+	}
+	if size.State != p.StateBytes || size.Receipts >= p.ReceiptBytes+receiptStep {
+		g.w.failf("wrong size: %s charges %s for %+v, and stores %+v", g.dc.name, key, p.Size(), size)
+	}
+	return p.Size()
+}
+
+func changesUsage(b kv.Batch) (changes bool) {
+	_ = b.Each(func(_ kv.Op, key, _ []byte) { // it has been applied, so it is well formed
+		switch lead.Table(key[0]) {
+		case lead.States, lead.Bindings, lead.Placements, lead.Usages:
+			changes = true
+		default:
+		}
+	})
+	return changes
+}
