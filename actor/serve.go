@@ -94,9 +94,9 @@ func Serve(ctx context.Context, cfg Config, kinds ...Kind) error {
 
 	s.announce(draining)
 	s.eachShard(func(core *host.Shard, now time.Duration) { core.Drain(now, s.grace) })
-	patience, cancel := context.WithTimeout(s.values, s.grace)
+	timeout, cancel := context.WithTimeout(s.values, s.grace)
 	defer cancel()
-	s.run(patience, s.drained)
+	s.run(timeout, s.drained)
 	if left := s.awake(); left > 0 {
 		s.log.Warn("the grace ended before every actor had stopped", "actors", left, "grace", s.grace)
 	} else if !s.drained() {

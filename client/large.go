@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -14,13 +14,13 @@ import (
 // ends. So one that is refused here has done nothing, and one that fails over does not wait again.
 type largeCalls struct {
 	mu      sync.Mutex // a stripe's lock may be held when this is taken
-	limit   valve.LargeLimit
+	limit   limiter.LargeLimit
 	waiting []*request // oldest first
 }
 
 // enter reports whether a new request may be sent at once. If not, it has been queued.
 func (l *largeCalls) enter(r *request, now time.Duration) bool {
-	if !valve.IsLarge(r.plan.BodySize()) {
+	if !limiter.IsLarge(r.plan.BodySize()) {
 		return true
 	}
 	l.mu.Lock()
@@ -41,7 +41,7 @@ func (l *largeCalls) takeRoom(r *request, now time.Duration) bool {
 
 // leave gives up the room or the place of a request that has ended. No lock may be held.
 func (l *largeCalls) leave(r *request) {
-	if !valve.IsLarge(r.plan.BodySize()) {
+	if !limiter.IsLarge(r.plan.BodySize()) {
 		return
 	}
 	l.mu.Lock()

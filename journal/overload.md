@@ -3,7 +3,7 @@
 [Admission control](admission-control.md) has since replaced the client's valve and brake, and the gateway's valves for transit and Saves.
 
 **Every real run here was on a 32-core machine that was very busy with other work** (load averages of 80 to 360 on the 18 cores used), and most are single runs.
-They show collapse or its absence, and little finer. The control law was tuned in simulated time: `go test ./internal/base/valve -v`.
+They show collapse or its absence, and little finer. The control law was tuned in simulated time: `go test ./internal/base/limiter -v`.
 
 ## Too much load
 

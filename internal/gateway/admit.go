@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -20,7 +20,7 @@ import (
 const (
 	shardTarget  = 80 * time.Millisecond
 	hostTarget   = 50 * time.Millisecond
-	abroadTarget = 300 * time.Millisecond // a round trip may double
+	remoteTarget = 300 * time.Millisecond // a round trip may double
 	createTarget = 400 * time.Millisecond // and the nearest datacenters may be down
 )
 
@@ -43,14 +43,14 @@ const (
 	transitLife = 100 * time.Millisecond
 )
 
-// valves limit new work for whatever is the bottleneck. None of them counts the time
+// limiters limit new work for whatever is the bottleneck. None of them counts the time
 // that a call waits for its actor or runs in its handler, which its reply tells.
-type valves struct {
-	limit   valve.Valve // of all requests
-	creates valve.Valve // the shard's leaders everywhere
+type limiters struct {
+	limit   limiter.Limiter // of all requests
+	creates limiter.Limiter // the shard's leaders everywhere
 	ways    map[ends]*way
 
-	readWait           valve.Gauge   // from when requests were sent until this node read them
+	readWait           limiter.Gauge // from when requests were sent until this node read them
 	backlog, backlogAt time.Duration // the leader's last report
 	transitAt          time.Duration // when a host last replied
 }
@@ -60,18 +60,18 @@ type ends struct{ to, via wire.Addr }
 
 // way guards one host, or one home abroad, so that the others need not be refused for it.
 type way struct {
-	valve.Valve
+	limiter.Limiter
 	load  int
 	large largeAnswers
 }
 
-func newValves() valves {
-	v := valves{limit: valve.New(shardTarget), creates: valve.New(createTarget), ways: map[ends]*way{}}
+func newLimiters() limiters {
+	v := limiters{limit: limiter.New(shardTarget), creates: limiter.New(createTarget), ways: map[ends]*way{}}
 	v.limit.Queued = true
 	return v
 }
 
-func costOf(m *wire.Request) int { return valve.Cost(len(m.Body)) }
+func costOf(m *wire.Request) int { return limiter.Cost(len(m.Body)) }
 
 // overloaded says why a new request is refused, if it is.
 func (g *Gateway) overloaded(m *wire.Request, own *tenant) *wire.Error {
@@ -143,7 +143,7 @@ func (g *Gateway) routed(m *wire.Request) bool {
 }
 
 func (g *Gateway) refusal(c cause, why string) *wire.Error {
-	g.vitals.Refusals[c]++
+	g.stats.Refusals[c]++
 	g.Note("refused for overload")
 	return &wire.Error{Code: wire.CodeOverloaded, Detail: why}
 }
@@ -172,11 +172,11 @@ func (g *Gateway) wayTo(to wire.Addr) *way {
 	_, via := g.path(to)
 	w := g.ways[ends{to, via}]
 	if w == nil {
-		target := abroadTarget
+		target := remoteTarget
 		if to.IsHost() {
 			target = hostTarget
 		}
-		w = &way{Valve: valve.New(target)}
+		w = &way{Limiter: limiter.New(target)}
 		g.ways[ends{to, via}] = w
 	}
 	return w
@@ -199,13 +199,13 @@ func (g *Gateway) onTimer(r *request) {
 	}
 	if r.to != 0 && g.now < r.deadline && g.queued(r) {
 		g.Note("kept waiting behind a queue")
-		g.timers.Set(&r.timer, min(r.deadline, g.now+patience))
+		g.timers.Set(&r.timer, min(r.deadline, g.now+timeout))
 		return
 	}
 	if at := g.repeatAt(r); g.now < min(at, r.deadline) {
 		asked := g.checkRoute(r)
 		if asked {
-			g.timers.Set(&r.timer, min(at, r.deadline, g.now+wire.HostPatience))
+			g.timers.Set(&r.timer, min(at, r.deadline, g.now+wire.HostTimeout))
 			return
 		}
 	}
@@ -232,7 +232,7 @@ func (g *Gateway) queued(r *request) bool {
 }
 
 // waitFor takes a request out of the load while it waits for another datacenter. It is in no queue here,
-// and in the first seconds of a cut there are so many that they would fill any valve against local calls.
+// and in the first seconds of a cut there are so many that they would fill any limiter against local calls.
 func (g *Gateway) waitFor(r *request, to wire.Addr) {
 	if r.away = !to.IsHost() && to.DC() != g.Self.DC(); r.away {
 		g.use(r.tenant, usage{load: -r.cost})
@@ -251,7 +251,7 @@ func (g *Gateway) leaveWay(r *request) {
 	}
 }
 
-// timeCall tells the valves what an attempt at a call waited for. The longest queues show only in one that was given up on.
+// timeCall tells the limiters what an attempt at a call waited for. The longest queues show only in one that was given up on.
 func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 	a := &r.attempt
 	if !r.awaits(m.Seq) {
@@ -266,14 +266,14 @@ func (g *Gateway) timeCall(r *request, m *wire.Reply) {
 		a.way.Observe(g.now, a.sent, transit, a.way.load)
 		return
 	}
-	if valve.IsLarge(len(r.Body)) && !m.Error.Retryable() {
+	if limiter.IsLarge(len(r.Body)) && !m.Error.Retryable() {
 		a.way.large.add(g.now, a.sent)
 	}
-	if valve.IsLarge(len(r.Body)) {
+	if limiter.IsLarge(len(r.Body)) {
 		h := r.tenant.roomAt(g.now, a.to)
 		h.transit, h.transitAt = transit, g.now
 	}
-	// What all hosts share is kept from this one's valve, or that would refuse one namespace for another's flood.
+	// What all hosts share is kept from this one's limiter, or that would refuse one namespace for another's flood.
 	a.way.Observe(g.now, a.sent, transit-g.limit.Standing(), a.way.load)
 	// A host can exaggerate only its own transit, and the least counts.
 	g.transitAt, r.tenant.transit = g.now, transit
@@ -289,7 +289,7 @@ func (g *Gateway) timeCreate(r *request) {
 	g.creates.Observe(g.now, r.sent, g.now-r.sent-g.limit.Standing(), g.load) // a queue that all share is the limit's concern
 }
 
-// forgetWays drops the valves of hosts that have gone.
+// forgetWays drops the limiters of hosts that have gone.
 func (g *Gateway) forgetWays() {
 	maps.DeleteFunc(g.ways, func(e ends, _ *way) bool { return e.to.IsHost() && !g.Connected(e.to) })
 }

@@ -158,7 +158,7 @@ func TestAnswersThatWereGivenUpOnShowAQueueToo(t *testing.T) {
 		c.submit(callOf(actor))
 	}
 	calls := c.take()
-	c.wait(patience)
+	c.wait(timeout)
 	for ten := range slices.Chunk(calls[:50], 10) {
 		c.wait(50 * ms)
 		c.answer(ten, new(wire.Reply))

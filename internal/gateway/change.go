@@ -4,8 +4,8 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// ChangePatience is how long a gateway waits for a home to destroy, move or reschedule an actor, before it asks again.
-const ChangePatience = patienceAbroad
+// ChangeTimeout is how long a gateway waits for a home to destroy, move or reschedule an actor, before it asks again.
+const ChangeTimeout = timeoutRemote
 
 // token is how a home knows a repeat of a change.
 func (r *request) token() uint64 { return wire.ChangeToken(r.Op, r.home, r.IdempotencyKey) }
@@ -21,7 +21,7 @@ func (g *Gateway) change(r *request, b *wire.Binding) {
 		Version: b.Version, Learned: b, Token: r.token(), KeepToken: r.KeepReceipt, Deadline: int64(r.deadline),
 	}
 	r.acts, r.id, r.version = true, b.Id, b.Version
-	g.send(r, wire.LeaderAddr(b.Home), ask, ChangePatience)
+	g.send(r, wire.LeaderAddr(b.Home), ask, ChangeTimeout)
 }
 
 // mayMove keeps a move from taking effect twice, with someone else's in between. It may go on from

@@ -111,7 +111,7 @@ func (g *Gateway) settleEarly(r *request, m *wire.Answer) (handled bool) {
 		return false
 	}
 	// The key has already had another actor, which may have been a candidate and have run the call. To call the
-	// present one might run it twice. The request stays in doubt until the inquest clears it.
+	// present one might run it twice. The request stays in doubt until the outcome query clears it.
 	g.inquire(r, b)
 	return true
 }
@@ -125,7 +125,7 @@ func (g *Gateway) adopt(r *request, winner *earlyCopy, b *wire.Binding) {
 	r.attempt = c.attempt
 	r.way.load += r.cost
 	g.waitFor(r, r.to)
-	g.timers.Set(&r.timer, min(r.deadline, r.sent+patienceAbroad))
+	g.timers.Set(&r.timer, min(r.deadline, r.sent+timeoutRemote))
 	switch {
 	case c.reply != nil:
 		g.leaveWay(r) // the time for which the reply was held here is no queue on the way

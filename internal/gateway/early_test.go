@@ -28,7 +28,7 @@ func claimOf(id string, home wire.DC) *wire.Binding {
 
 func newContest(t *testing.T) contest {
 	c := contest{stage: newStage(t)}
-	c.hearAbroad()
+	c.hearRemote()
 	c.submit(call())
 	c.ask = takeSent[*wire.Ask](c.stage, leader)
 	c.tell(&wire.Answer{Candidate: claimOf(x, there)})
@@ -41,8 +41,8 @@ func newContest(t *testing.T) contest {
 	return c
 }
 
-// hearAbroad has each other datacenter's node say that it hears this one, and leads the shard.
-func (s *stage) hearAbroad() {
+// hearRemote has each other datacenter's node say that it hears this one, and leads the shard.
+func (s *stage) hearRemote() {
 	for _, node := range []wire.Addr{nodeThere, nodeYonder} {
 		s.mesh.Heard(s.now, node, &wire.Status{Leads: []uint64{1}, Hears: []uint32{uint32(self)}})
 	}
@@ -118,7 +118,7 @@ func TestARefusedEarlyCopyIsFollowedByOneOrdinaryAttempt(t *testing.T) {
 func TestAnUnansweredEarlyCopyIsRepeatedUnderAPin(t *testing.T) {
 	c := newContest(t)
 	c.tell(&wire.Answer{Binding: claimOf(x, there)})
-	c.wait(patienceAbroad)
+	c.wait(timeoutRemote)
 	if ask := takeSent[*wire.Ask](c.stage, leader); ask.Id != x || ask.Create {
 		t.Errorf("asked %v", ask)
 	}
@@ -141,7 +141,7 @@ func TestAnEarlyCopyKeepsACallFromTheKeysNextActor(t *testing.T) {
 	c.tell(&wire.Answer{Error: &wire.Error{Code: wire.CodeUnavailable}})
 	c.leaderAnswers(next())
 
-	c.inquestFinds(&wire.Answer{Receipt: &wire.Reply{Id: x}})
+	c.outcomeQueryFinds(&wire.Answer{Receipt: &wire.Reply{Id: x}})
 	c.callerGets(outcome{id: x})
 }
 
@@ -157,7 +157,7 @@ func (refusedClient) Ended()                 {}
 // A connect that may have run must be followed by a close, which needs the ID of its actor.
 func TestAConnectIsNotSentToCandidates(t *testing.T) {
 	c := contest{stage: newStage(t)}
-	c.hearAbroad()
+	c.hearRemote()
 	c.g.Sockets(c.now).Open(&wire.Request{Key: key}, "", refusedClient{stage: c.stage})
 	c.ask = takeSent[*wire.Ask](c.stage, leader)
 	c.tell(&wire.Answer{Candidate: claimOf(x, there)})

@@ -12,7 +12,7 @@ func (s *stage) repeats(m *wire.Request) (first, second *wire.Request) {
 	s.submit(m)
 	s.leaderAnswers(runs(x, host1, 1))
 	first = takeSent[*wire.Request](s, host1)
-	s.wait(wire.HostPatience)
+	s.wait(wire.HostTimeout)
 	s.leaderAnswers(runs(x, host1, 1))
 	second = takeSent[*wire.Request](s, host1)
 	if first.Repeat || !second.Repeat {
@@ -114,7 +114,7 @@ func TestARepeatedCreateThatFindsTheDiskFullIsNotLeftInDoubt(t *testing.T) {
 	s := newStage(t)
 	s.submit(&wire.Request{Op: wire.Op_GET_OR_CREATE, Key: key})
 	first := takeSent[*wire.Ask](s, leader)
-	s.wait(AskPatience)
+	s.wait(AskTimeout)
 	if second := s.leaderAnswers(&wire.Answer{Error: diskFull(true)}); first.Repeat || !second.Repeat {
 		t.Errorf("asked %v, and then %v", first, second)
 	}

@@ -74,7 +74,7 @@ func TestSilencePinsTheRetry(t *testing.T) {
 		s.submit(call())
 		s.leaderAnswers(runs(x, host1, 1))
 		first := takeSent[*wire.Request](s, host1)
-		s.wait(patience)
+		s.wait(timeout)
 		return s, first
 	}
 
@@ -100,14 +100,14 @@ func TestSilencePinsTheRetry(t *testing.T) {
 
 	t.Run("so the key's next actor is not called", func(t *testing.T) {
 		s, _ := replaced(t)
-		s.inquestFinds(&wire.Answer{SettledMs: 500})
+		s.outcomeQueryFinds(&wire.Answer{SettledMs: 500})
 		s.callerGets(outcome{code: wire.CodeStaleActor, id: x, maybe: true})
 	})
 
 	t.Run("unless the last one saved nothing", func(t *testing.T) {
 		for _, next := range []wire.Addr{host2, host1} { // on the same host, only its number tells the old answer from the new
 			s, first := replaced(t)
-			s.inquestFinds(&wire.Answer{SettledMs: 20_000})
+			s.outcomeQueryFinds(&wire.Answer{SettledMs: 20_000})
 			s.leaderAnswers(runs(y, next, 1))
 			// It ran there as a read, but may be writing on y by now.
 			// The gateway names the actor in a reply by itself, so only an error would show that it had taken this one.
@@ -120,7 +120,7 @@ func TestSilencePinsTheRetry(t *testing.T) {
 
 	t.Run("and if it did, its receipt answers", func(t *testing.T) {
 		s, _ := replaced(t)
-		s.inquestFinds(&wire.Answer{Receipt: &wire.Reply{Id: x, Generation: 2}})
+		s.outcomeQueryFinds(&wire.Answer{Receipt: &wire.Reply{Id: x, Generation: 2}})
 		s.callerGets(outcome{id: x})
 	})
 
@@ -130,9 +130,9 @@ func TestSilencePinsTheRetry(t *testing.T) {
 		s.submit(keyed)
 		s.leaderAnswers(runs(x, host1, 1))
 		takeSent[*wire.Request](s, host1)
-		s.wait(patience)
+		s.wait(timeout)
 		s.leaderAnswers(&wire.Answer{Binding: &wire.Binding{Key: key, Version: 2, Id: x, Destroyed: true}})
-		s.inquestFinds(&wire.Answer{Receipt: &wire.Reply{Id: x, Generation: 2}})
+		s.outcomeQueryFinds(&wire.Answer{Receipt: &wire.Reply{Id: x, Generation: 2}})
 		s.callerGets(outcome{code: wire.CodeStaleActor, id: x, maybe: true})
 	})
 

@@ -3,15 +3,15 @@ package gateway
 import (
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
 // To repeat a large call costs as much as a new one. If each of a crowd were repeated every second, the copies would take all
-// that a slow machine can carry, and too few calls would be answered for a valve to shut. So while a large call is probably
+// that a slow machine can carry, and too few calls would be answered for a limiter to shut. So while a large call is probably
 // waiting behind others, the gateway only tells the home that it is unanswered, and keeps its body back.
 
-// slowestWay is how many bytes a way to a host is expected to carry in each wire.HostPatience, at the least.
+// slowestWay is how many bytes a way to a host is expected to carry in each wire.HostTimeout, at the least.
 const slowestWay = 1 << 20
 
 // largeAnswers is what a way knows of the progress of its large calls.
@@ -25,10 +25,10 @@ func (l *largeAnswers) add(now, sent time.Duration) { l.at, l.newest = now, max(
 // repeatAt returns when to repeat an overdue attempt. That is now, unless it is a large call that is probably waiting for those
 // before it. Its frame or its reply may have been dropped instead, which shows once a later call is answered, or none is for too long.
 func (g *Gateway) repeatAt(r *request) time.Duration {
-	if !r.to.IsHost() || r.way == nil || !valve.IsLarge(len(r.Body)) || r.way.large.newest > r.sent {
+	if !r.to.IsHost() || r.way == nil || !limiter.IsLarge(len(r.Body)) || r.way.large.newest > r.sent {
 		return g.now
 	}
-	wait := time.Duration(max(1, r.way.load/slowestWay)) * wire.HostPatience
+	wait := time.Duration(max(1, r.way.load/slowestWay)) * wire.HostTimeout
 	wait = min(wait, (r.deadline-r.arrived)/2) // a repeat needs time to be answered
 	return max(r.sent, r.way.large.at) + wait
 }

@@ -9,7 +9,7 @@ import (
 
 func TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused(t *testing.T) { serveLargeCalls(t, 64) }
 
-// These are more than the way can carry in time, even with no repeats, and they all come before any reply can shut a valve.
+// These are more than the way can carry in time, even with no repeats, and they all come before any reply can shut a limiter.
 func TestMoreLargeCallsThanCanBeServedInTimeAreRefused(t *testing.T) {
 	serveLargeCalls(t, 96)
 }
@@ -72,7 +72,7 @@ func (c crowd) sendLargeCalls(first int) []wire.Frame {
 // afterASecond has the leader answer all that it is then asked, and returns the calls that are sent again.
 func (c crowd) afterASecond(questions int, like *wire.Answer) (calls []wire.Frame) {
 	c.Helper()
-	c.wait(wire.HostPatience)
+	c.wait(wire.HostTimeout)
 	asked := 0
 	for len(c.sent) > 0 {
 		for _, f := range c.take() {

@@ -21,7 +21,7 @@ func TestACallIsInDoubtUntilEachOfItsAttemptsHasBeenRefused(t *testing.T) {
 		}
 		s.submit(call())
 		repeat()
-		s.wait(wire.HostPatience)
+		s.wait(wire.HostTimeout)
 		repeat()
 		return s, refuse, repeat
 	}
@@ -33,7 +33,7 @@ func TestACallIsInDoubtUntilEachOfItsAttemptsHasBeenRefused(t *testing.T) {
 	})
 	t.Run("between two attempts", func(t *testing.T) {
 		s, refuse, _ := begin(t)
-		s.wait(wire.HostPatience)
+		s.wait(wire.HostTimeout)
 		takeSent[*wire.Ask](s, wire.LeaderAddr(s.g.Self.DC()))
 		refuse(0, false)
 		refuse(1, false)
@@ -46,7 +46,7 @@ func TestACallIsInDoubtUntilEachOfItsAttemptsHasBeenRefused(t *testing.T) {
 	})
 	t.Run("two are overdue and one is refused", func(t *testing.T) {
 		s, refuse, repeat := begin(t)
-		s.wait(wire.HostPatience)
+		s.wait(wire.HostTimeout)
 		repeat()
 		refuse(1, false)
 		refuse(2, false)
@@ -64,7 +64,7 @@ func TestACallIsInDoubtUntilEachOfItsAttemptsHasBeenRefused(t *testing.T) {
 		if len(s.replies) > 0 {
 			t.Fatalf("the caller got %v, though an attempt may yet run", s.replies)
 		}
-		s.wait(wire.HostPatience)
+		s.wait(wire.HostTimeout)
 		repeat()
 		refuse(2, false)
 		s.callerGets(outcome{code: wire.CodeOverloaded, id: x, maybe: true})

@@ -31,7 +31,7 @@ const (
 	burstPlaces, burstPlacesPerSecond = 4096, 1024
 	// A key gets extra places only while its actor can run all the calls that it has been sent in this long.
 	// Calls that queued at a slow actor would be repeated after patience, and would be in doubt if they timed out there.
-	burstWork = patience / 4
+	burstWork = timeout / 4
 )
 
 // line is one key's calls.

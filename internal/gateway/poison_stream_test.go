@@ -19,7 +19,7 @@ func TestTheHomeHearsOfAStreamWhoseHostDied(t *testing.T) {
 	sent := takeSent[*wire.Request](s, host1)
 	s.g.Receive(s.now, wire.Frame{From: host1, Body: &wire.Reply{Seq: sent.Seq, Id: x, Opened: true}})
 	s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host1)}}) // it is declared dead
-	s.wait(stream.Patience)
+	s.wait(stream.MaxWait)
 	open()
 	if !slices.ContainsFunc(s.sent, func(f wire.Frame) bool {
 		ask, _ := f.Body.(*wire.Ask)
@@ -38,7 +38,7 @@ func TestEachWayOfLosingAHostReportsItsOpenStream(t *testing.T) {
 		"it is declared dead": func(s *stage) {
 			s.g.Receive(s.now, wire.Frame{From: s.g.Self, Body: &wire.Answer{Host: uint64(host1)}})
 		},
-		"it falls silent": func(s *stage) { s.wait(stream.Patience) },
+		"it falls silent": func(s *stage) { s.wait(stream.MaxWait) },
 	} {
 		s := openedStream(t)
 		if lose(s); !reportsStream(s) {

@@ -107,7 +107,7 @@ func TestAnAskIsNotRepeatedWhileTheLeaderIsBehind(t *testing.T) {
 	if len(s.sent) > 0 {
 		t.Fatalf("sent %v", s.sent)
 	}
-	s.wait(patience)
+	s.wait(timeout)
 	takeSent[*wire.Ask](s, leader)
 }
 

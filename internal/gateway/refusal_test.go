@@ -103,17 +103,17 @@ func TestALeaderThatCannotServeSoonIsNotAskedAgain(t *testing.T) {
 
 // An overloaded gateway keeps extra room for requests that have been admitted before.
 func TestAHomeAbroadIsToldThatACallWasAdmittedBefore(t *testing.T) {
-	abroad := &wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}}
+	remote := &wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}}
 	for _, resumed := range []bool{false, true} {
 		s := newStage(t)
 		s.pass(time.Second, 1)
 		m := call()
 		m.Resumed = resumed
 		s.submit(m)
-		s.leaderAnswers(abroad)
+		s.leaderAnswers(remote)
 		first := takeSent[*wire.Request](s, nodeThere)
-		s.pass(patienceAbroad+100*ms, 1)
-		s.leaderAnswers(abroad)
+		s.pass(timeoutRemote+100*ms, 1)
+		s.leaderAnswers(remote)
 		if repeat := takeSent[*wire.Request](s, nodeThere); first.Resumed != resumed || !repeat.Resumed {
 			t.Errorf("given resumed = %v, it was sent with %v, and repeated with %v", resumed, first.Resumed, repeat.Resumed)
 		}

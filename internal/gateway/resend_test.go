@@ -28,13 +28,13 @@ func TestARefusalIsCertainOnlyIfNoOtherAttemptIsAbout(t *testing.T) {
 		t.Run(op.String()+" is sent once", func(t *testing.T) {
 			s := begin(t)
 			s.leaderAnswers(refusal())
-			s.wait(ChangePatience)
+			s.wait(ChangeTimeout)
 			s.callerGets(outcome{code: wire.CodeUnavailable})
 		})
 		t.Run(op.String()+" is sent again", func(t *testing.T) {
 			s, want := begin(t), outcome{code: wire.CodeUnavailable, id: x, maybe: true}
 			first := takeSent[*wire.Ask](s, leader)
-			s.wait(ChangePatience)
+			s.wait(ChangeTimeout)
 			findHome(s)
 			if second := s.leaderAnswers(refusal()); second.Seq == first.Seq {
 				t.Fatalf("two attempts have the number %d", first.Seq)

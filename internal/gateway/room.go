@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
-// A valve shuts only after some replies. By then a crowd of large calls may be more than a slow machine can carry before
+// A limiter shuts only after some replies. By then a crowd of large calls may be more than a slow machine can carry before
 // their deadlines, and each would time out, in doubt. A client limits its own, but there may be many clients, and a caller
 // over HTTP has no limit. So a namespace's large calls also take turns here, on their way to this datacenter's hosts.
 //
@@ -28,7 +28,7 @@ const (
 
 // hostRoom limits one namespace's large calls to one host.
 type hostRoom struct {
-	valve.LargeLimit
+	limiter.LargeLimit
 	calls              int // that hold some of it
 	usedAt             time.Duration
 	transit, transitAt time.Duration // of the last large call that was answered
@@ -45,7 +45,7 @@ func (h *hostRoom) lag(now time.Duration) time.Duration {
 func (t *tenant) roomAt(now time.Duration, host wire.Addr) *hostRoom {
 	h := t.hostRooms[host]
 	if h == nil {
-		h = &hostRoom{LargeLimit: valve.LargeLimit{Least: t.large.Least}}
+		h = &hostRoom{LargeLimit: limiter.LargeLimit{Least: t.large.Least}}
 		t.hostRooms[host] = h
 	}
 	h.usedAt = now
@@ -78,7 +78,7 @@ const (
 // findRoom reports whether a call may go to its host now. If not, it waits its turn.
 // One that may have acted never waits. Nor does an actor's call to another, whose caller may hold the room.
 func (g *Gateway) findRoom(r *request, host wire.Addr) bool {
-	if r.room == noRoom && valve.IsLarge(len(r.Body)) && !r.maybe && len(r.Chain) == 0 && g.mayWaitForRoom(r, host) {
+	if r.room == noRoom && limiter.IsLarge(len(r.Body)) && !r.maybe && len(r.Chain) == 0 && g.mayWaitForRoom(r, host) {
 		r.roomHost = host
 		g.takeRoom(r)
 		if r.room == noRoom {

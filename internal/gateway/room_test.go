@@ -99,9 +99,9 @@ func TestOnlyANamespacesOwnLargeCallsWaitForItsRoom(t *testing.T) {
 	c.mesh.Heard(c.now, nodeThere, &wire.Status{Hears: []uint32{uint32(self)}, Leads: []uint64{1}})
 	c.wait(0)
 	c.submit(largeCallOf(crowdSize))
-	abroad := runs(x, 0, 0)
-	abroad.Binding.Home = there
-	c.leaderAnswers(abroad)
+	remote := runs(x, 0, 0)
+	remote.Binding.Home = there
+	c.leaderAnswers(remote)
 	takeSent[*wire.Request](c.stage, nodeThere)
 }
 

@@ -84,8 +84,8 @@ func (s *stage) leaderAnswers(m *wire.Answer) *wire.Ask {
 	return ask
 }
 
-// inquestFinds expects the gateway to have asked every datacenter. Only one abroad has anything to say.
-func (s *stage) inquestFinds(finding *wire.Answer) {
+// outcomeQueryFinds expects the gateway to have asked every datacenter. Only one abroad has anything to say.
+func (s *stage) outcomeQueryFinds(finding *wire.Answer) {
 	s.Helper()
 	asked := s.sent
 	if s.sent = nil; len(asked) != len(s.g.Cluster.Datacenters) {

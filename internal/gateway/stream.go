@@ -54,8 +54,8 @@ type relays struct {
 	byCaller map[hop]*relay
 }
 
-// callerAbroad returns where the parts of a forwarded call go, if it streams.
-func (g *Gateway) callerAbroad(m *wire.Request, from, via wire.Addr) *Caller {
+// callerRemote returns where the parts of a forwarded call go, if it streams.
+func (g *Gateway) callerRemote(m *wire.Request, from, via wire.Addr) *Caller {
 	if !m.Stream {
 		return nil
 	}
@@ -75,13 +75,13 @@ func (g *Gateway) askAboutTicket(r *request) {
 		}
 		dc = ask.Ticket.Datacenter
 	}
-	g.send(r, wire.LeaderAddr(dc), ask, AskPatience)
+	g.send(r, wire.LeaderAddr(dc), ask, AskTimeout)
 }
 
 // awaitOpening follows word that an earlier attempt has the stream. If that went by a longer way, its opening is yet to come.
 func (g *Gateway) awaitOpening(r *request, err *wire.Error) {
 	g.leaveWay(r)
-	r.to, r.lastErr, r.deadline = 0, err, min(r.deadline, g.now+patience)
+	r.to, r.lastErr, r.deadline = 0, err, min(r.deadline, g.now+timeout)
 	g.timers.Set(&r.timer, r.deadline)
 }
 
@@ -94,7 +94,7 @@ func (g *Gateway) openRelay(r *request, source wire.Addr, m *wire.Reply) {
 		g.reportUnfinished(l)
 		g.breakRelay(l, "nothing more was heard from the actor's host")
 	}
-	g.timers.Set(&l.silence, g.now+stream.Patience)
+	g.timers.Set(&l.silence, g.now+stream.MaxWait)
 	g.bySource[m.Seq], g.byCaller[l.caller] = l, l
 }
 
@@ -110,7 +110,7 @@ func (g *Gateway) onPart(from wire.Addr, m *wire.Part) {
 		g.breakRelay(l, "too much of this node's streams is waiting for slow readers")
 		return
 	case m.Kind != wire.Part_END:
-		g.timers.Set(&l.silence, g.now+stream.Patience)
+		g.timers.Set(&l.silence, g.now+stream.MaxWait)
 	default:
 		if g.closeRelay(l); m.Error != nil && l.maybe {
 			m.Error.Maybe = true

@@ -13,7 +13,7 @@ func TestARepeatThatOvertakesAnOpeningWaitsForIt(t *testing.T) {
 		s.g.Stream(s.now, call(), Caller{ID: host2, Send: func(*wire.Part) {}}, func(r *wire.Reply) { s.replies = append(s.replies, r) })
 		s.leaderAnswers(runs(x, host1, 1))
 		first := takeSent[*wire.Request](s, host1)
-		s.wait(patience)
+		s.wait(timeout)
 		s.leaderAnswers(runs(x, host1, 1))
 		s.hostReplies(host1, &wire.Error{Code: wire.CodeStreamBroken, Maybe: true})
 		return s, first
@@ -27,7 +27,7 @@ func TestARepeatThatOvertakesAnOpeningWaitsForIt(t *testing.T) {
 
 	t.Run("but never runs the handler again", func(t *testing.T) {
 		s, _ := overtaken(t)
-		s.wait(patience)
+		s.wait(timeout)
 		s.callerGets(outcome{code: wire.CodeStreamBroken, id: x, maybe: true})
 	})
 }

@@ -28,8 +28,8 @@ func TestARequestIsCountedOnceWhereItCameIn(t *testing.T) {
 	s.leaderAnswers(runs(x, host2, 2))
 	s.hostReplies(host2, wire.Errorf(wire.CodeActorError, "which is no failure of Berth's"))
 
-	fromAbroad := &wire.Request{Op: wire.Op_CALL, Key: key, Method: "add", Id: x, Version: 1}
-	s.g.Receive(s.now, wire.Frame{From: wire.NodeAddr(there, 0), Body: fromAbroad})
+	fromRemote := &wire.Request{Op: wire.Op_CALL, Key: key, Method: "add", Id: x, Version: 1}
+	s.g.Receive(s.now, wire.Frame{From: wire.NodeAddr(there, 0), Body: fromRemote})
 	s.hostReplies(host2, nil)
 
 	s.submit(&wire.Request{Op: wire.Op_LOOKUP, Key: key})
@@ -68,8 +68,8 @@ func TestAFailedMessageIsCountedAsAnError(t *testing.T) {
 	finish("add", wire.SocketEvent_MESSAGE, panicked)
 	s.g.account(call(), nil, &wire.Reply{Error: wire.KeyReused()})
 
-	var sum Vitals
-	s.g.AddVitals(&sum)
+	var sum Stats
+	s.g.AddStats(&sum)
 	got := map[string]uint64{}
 	for i, count := range sum.Errors {
 		if count > 0 {

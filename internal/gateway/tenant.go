@@ -3,13 +3,13 @@ package gateway
 import (
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
-// Namespaces share every queue beyond a gateway, and a valve knows only how much to let in, not whose. So each namespace's
+// Namespaces share every queue beyond a gateway, and a limiter knows only how much to let in, not whose. So each namespace's
 // request is judged as if every busy namespace had as much under way as it has. One with less than an equal part sees a load
-// below the limit, and gets in. The valve closes further to make up for that, and the one that floods waits or is refused.
+// below the limit, and gets in. The limiter closes further to make up for that, and the one that floods waits or is refused.
 
 const (
 	reviewEvery = 100 * time.Millisecond
@@ -40,7 +40,7 @@ func (u *usage) add(more usage) {
 type tenant struct {
 	usage
 	queue       admissionQueue
-	large       valve.LargeLimit
+	large       limiter.LargeLimit
 	hostRooms   map[wire.Addr]*hostRoom
 	counts      *Counts
 	asked       int  // the cost of its requests since the last review
@@ -75,7 +75,7 @@ func (t *tenants) use(own *tenant, more usage) {
 }
 
 // weigh returns what a namespace is judged by, given how much of something there is in all, and how much is its own.
-func (t *tenants) weigh(all, own int) int { return valve.Weigh(all, own, t.busy) }
+func (t *tenants) weigh(all, own int) int { return limiter.Weigh(all, own, t.busy) }
 
 // review adjusts each namespace's room for large calls, works out which are modest, and forgets the idle.
 // Nothing in it depends on the map's order.
@@ -109,14 +109,14 @@ func (g *Gateway) admit(m *wire.Request) (*tenant, *wire.Error) {
 	cameInHere := m.Op != wire.Op_CALL || m.Version == 0
 	if g.Allow != nil && cameInHere {
 		if err := g.Allow(g.now, namespace); err != nil {
-			g.vitals.Refusals[overRate]++
+			g.stats.Refusals[overRate]++
 			g.countsOf(namespace).Requests++
 			return nil, err
 		}
 	}
 	own := g.byNamespace[namespace]
 	if own == nil {
-		own = &tenant{counts: g.countsOf(namespace), large: valve.LargeLimit{Least: minLargeRoom}, hostRooms: map[wire.Addr]*hostRoom{}}
+		own = &tenant{counts: g.countsOf(namespace), large: limiter.LargeLimit{Least: minLargeRoom}, hostRooms: map[wire.Addr]*hostRoom{}}
 		g.byNamespace[namespace] = own
 	}
 	if cameInHere {

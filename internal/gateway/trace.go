@@ -51,7 +51,7 @@ func (r *request) traceRetry() {
 // account records how a request ended.
 func (g *Gateway) account(m *wire.Request, span Span, reply *wire.Reply) {
 	g.tallies.count(m, reply)
-	g.vitals.countError(g.now, m, errorOf(m, reply))
+	g.stats.countError(g.now, m, errorOf(m, reply))
 	g.countRefusal(m, reply.Error)
 	if span != nil {
 		span.End(reply)

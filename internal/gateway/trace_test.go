@@ -58,8 +58,8 @@ func TestAHostCannotAddToTheCodesThatAreCounted(t *testing.T) {
 	s.submit(call())
 	s.leaderAnswers(runs(x, host1, 1))
 	s.hostReplies(host1, wire.Errorf("made_up", "by a host"))
-	var sum Vitals
-	if s.g.AddVitals(&sum); sum.Errors != [len(Codes)]uint64{0: 1} {
+	var sum Stats
+	if s.g.AddStats(&sum); sum.Errors != [len(Codes)]uint64{0: 1} {
 		t.Errorf("the errors are %v", sum.Errors)
 	}
 }

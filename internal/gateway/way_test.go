@@ -6,7 +6,7 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-var abroad = wire.NodeAddr(there, 0)
+var remote = wire.NodeAddr(there, 0)
 
 func homedThere() *wire.Answer {
 	return &wire.Answer{Binding: &wire.Binding{Key: key, Version: 1, Id: x, Home: there}}
@@ -23,26 +23,26 @@ func TestACallWithNoWayWaitsForOne(t *testing.T) {
 	s := newStage(t)
 	s.submit(call())
 	s.leaderAnswers(homedThere())
-	s.wait(patience - 1)
+	s.wait(timeout - 1)
 	if s.hear(wire.NodeAddr(there+1, 0)); len(s.sent) != 0 {
 		t.Fatalf("sent %v with no way to the home", s.sent)
 	}
-	s.hear(abroad)
+	s.hear(remote)
 	s.leaderAnswers(homedThere())
-	s.hostReplies(abroad, nil)
+	s.hostReplies(remote, nil)
 	s.callerGets(outcome{id: x})
 }
 
 func TestAReplyRetracesItsRequest(t *testing.T) {
 	s, relay := newStage(t), wire.NodeAddr(there+1, 0)
-	s.hear(abroad) // this end has yet to notice the cut
+	s.hear(remote) // this end has yet to notice the cut
 	s.hear(relay)
 	m := call()
 	m.Id, m.Version = x, 1
-	s.g.Receive(s.now, wire.Frame{From: abroad, Via: relay, Hops: 2, Body: m})
+	s.g.Receive(s.now, wire.Frame{From: remote, Via: relay, Hops: 2, Body: m})
 	s.leaderAnswers(runs(x, host1, 1))
 	s.hostReplies(host1, nil)
-	if f := s.sent[0]; f.To != abroad || s.mesh.View().Next(f) != relay {
+	if f := s.sent[0]; f.To != remote || s.mesh.View().Next(f) != relay {
 		t.Errorf("the reply goes to %v by %v", f.To, s.mesh.View().Next(f))
 	}
 }

@@ -56,15 +56,15 @@ func (n *node) limitsOf(namespace string) *wire.Limits {
 	return n.namespaces.Get(namespace).GetLimits()
 }
 
-// guest is the connection of a client or a host. Its token is checked when it starts and when it is refreshed, and never for a frame.
-type guest struct {
+// externalConn is the connection of a client or a host. Its token is checked when it starts and when it is refreshed, and never for a frame.
+type externalConn struct {
 	*transport.Conn
 	pass  *auth.Pass
 	watch *auth.Watch
 	host  bool
 }
 
-func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
+func (n *node) serveExternalConn(conn *transport.Conn, hello *wire.Hello) {
 	pass, err := n.passOf(hello) // from the cache, since admit
 	if err == nil {
 		err = n.tenants.Connect(callerOf(pass, hello), nil)
@@ -76,7 +76,7 @@ func (n *node) serveGuest(conn *transport.Conn, hello *wire.Hello) {
 	defer n.tenants.Disconnect(callerOf(pass, hello))
 	conn.ChargeTo(limit.AccountFor(callerOf(pass, hello)))
 	conn.ChargeQueueTo(limit.SendsOf(callerOf(pass, hello).Party))
-	g := &guest{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
+	g := &externalConn{conn, pass, n.gate.Watch(pass, pass.Namespace(), conn.Dismiss), hello.Role == wire.Hello_HOST}
 	defer g.watch.Stop()
 	if g.host {
 		n.serveHost(g, hostAddr(pass, hello.Addr))
@@ -96,17 +96,17 @@ func hostAddr(pass *auth.Pass, drawn uint64) wire.Addr {
 	return wire.HostAddr(binary.BigEndian.Uint64(sum[:]))
 }
 
-func (g *guest) refresh(m *wire.Refresh) {
+func (g *externalConn) refresh(m *wire.Refresh) {
 	if err := g.watch.Refresh(m.Token); err != nil {
 		g.Dismiss(err)
 	}
 }
 
-func (g *guest) refuse(f wire.Frame) {
+func (g *externalConn) refuse(f wire.Frame) {
 	g.Dismiss(wire.Errorf(wire.CodeForbidden, "a %T for shard %d is not taken on this connection", f.Body, f.Shard))
 }
 
-// rightFor is what an operation demands of a guest. Any other is not theirs to ask for, whatever their token.
+// rightFor is what an operation demands of an external connection. Any other is not theirs to ask for, whatever their token.
 func rightFor(op wire.Op) (_ auth.Right, ok bool) {
 	switch op {
 	case wire.Op_CALL, wire.Op_GET_OR_CREATE, wire.Op_LOOKUP, wire.Op_LOOKUP_AUTHORITATIVE, wire.Op_INQUEST:
@@ -119,8 +119,8 @@ func rightFor(op wire.Op) (_ auth.Right, ok bool) {
 	return 0, false
 }
 
-// allows reports whether a guest's request may go to a gateway. If not, it has been answered, or the guest dismissed.
-func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
+// allows reports whether an external connection's request may go to a gateway. If not, it has been answered, or the external connection dismissed.
+func (n *node) allows(g *externalConn, shard wire.Shard, m *wire.Request) bool {
 	var err *wire.Error
 	if right, ok := rightFor(m.Op); ok {
 		err = n.gate.AdmitKey(g.pass, right, m.Key)
@@ -157,7 +157,7 @@ func (n *node) allows(g *guest, shard wire.Shard, m *wire.Request) bool {
 
 // hosts reports whether the keys or methods that a host speaks of are in its namespace. If not, it has been dismissed.
 // The home checks that an actor is the host's own, but would answer for any other, and so tell of it.
-func (g *guest) hosts(keys ...string) bool {
+func (g *externalConn) hosts(keys ...string) bool {
 	for _, key := range keys {
 		if err := g.pass.NeedKey(auth.Run, key); err != nil {
 			g.Dismiss(err)

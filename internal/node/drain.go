@@ -36,11 +36,11 @@ func (n *node) drain(ctx context.Context, server *http.Server) {
 	n.closeSockets()
 	time.Sleep(newsTime)
 
-	patience := drainTime
+	maxWait := drainTime
 	if !slices.ContainsFunc(n.leaders, func(l *leader) bool { return n.view.Load().Leader(n.self.DC(), l.shard) != 0 }) {
-		patience = lastDrainTime
+		maxWait = lastDrainTime
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	answered := make(chan struct{})
 	go func() {

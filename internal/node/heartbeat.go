@@ -19,11 +19,11 @@ const keptMethodOverhead = 32
 
 // hostHeartbeats takes the heartbeats of one connection to a host, and passes them on to the node's leaders.
 type hostHeartbeats struct {
-	node    *node
-	guest   *guest
-	from    *sender
-	limiter *rate.Limiter
-	last    lastHeartbeat
+	node         *node
+	externalConn *externalConn
+	from         *sender
+	limiter      *rate.Limiter
+	last         lastHeartbeat
 	// roundTrips is kept here and not by each leader, so that one which has just been elected knows a slow host at once.
 	roundTrips health.Window
 	// These are set by the first heartbeat.
@@ -34,33 +34,33 @@ type hostHeartbeats struct {
 	namespaces []string // of its methods: only a host with no token can have several
 }
 
-func (n *node) newHeartbeats(g *guest, from *sender) *hostHeartbeats {
-	return &hostHeartbeats{node: n, guest: g, from: from, limiter: rate.NewLimiter(heartbeatsPerSecond, spareHeartbeats+2*len(n.leaders))}
+func (n *node) newHeartbeats(g *externalConn, from *sender) *hostHeartbeats {
+	return &hostHeartbeats{node: n, externalConn: g, from: from, limiter: rate.NewLimiter(heartbeatsPerSecond, spareHeartbeats+2*len(n.leaders))}
 }
 
 func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 	n := h.node
-	if !h.guest.hosts(m.Methods...) {
+	if !h.externalConn.hosts(m.Methods...) {
 		return
 	}
 	m.HungKeys = h.ownKeys(m.HungKeys)
 	before := h.last.Load()
 	if before == nil {
 		if !h.keep(m) {
-			h.guest.Dismiss(wire.Errorf(wire.CodeOverloaded, "the methods of the namespace's hosts take all of its share of this node's memory"))
+			h.externalConn.Dismiss(wire.Errorf(wire.CodeOverloaded, "the methods of the namespace's hosts take all of its share of this node's memory"))
 			return
 		}
 		h.meet(f, m)
 	} else if !h.continues(before, m) {
-		n.gate.CountRefusal(h.guest.pass.Namespace())
+		n.gate.CountRefusal(h.externalConn.pass.Namespace())
 		return
 	}
 	// The gate's watch covers a host with a token. One without has no namespace until it names its methods.
 	if err := h.blocked(); err != nil {
-		h.guest.Dismiss(err)
+		h.externalConn.Dismiss(err)
 		return
 	}
-	level := h.roundTrips.Add(h.guest.TakeWorstRoundTrip())
+	level := h.roundTrips.Add(h.externalConn.TakeWorstRoundTrip())
 	m.SustainedRoundTrip, m.PeakRoundTrip = int64(level.Sustained), int64(level.Peak)
 	h.last.Store(m)
 	f.Size = max(f.Size, h.size)
@@ -71,7 +71,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 		case current:
 			l.post(h.from, f)
 		default: // an operator may have stopped the host, so it gets no lease; but it may know that the shard's disks have gone back
-			h.guest.Send(wire.Frame{From: n.self, Shard: l.shard, Body: new(wire.Witness)})
+			h.externalConn.Send(wire.Frame{From: n.self, Shard: l.shard, Body: new(wire.Witness)})
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (h *hostHeartbeats) receive(f wire.Frame, m *wire.Heartbeat) {
 // ownKeys bounds what a host can make the node keep, and keeps it from blaming another namespace's actors in the status.
 func (h *hostHeartbeats) ownKeys(keys []string) (own []string) {
 	for _, key := range keys[:min(len(keys), wire.MaxHungKeys)] {
-		if len(key) <= wire.MaxKey+2*(wire.MaxName+1) && h.guest.pass.NeedKey(auth.Run, key) == nil {
+		if len(key) <= wire.MaxKey+2*(wire.MaxName+1) && h.externalConn.pass.NeedKey(auth.Run, key) == nil {
 			own = append(own, key)
 		}
 	}
@@ -127,7 +127,7 @@ func (h *hostHeartbeats) continues(before, m *wire.Heartbeat) bool {
 // blocked returns an error if an operator has stopped the host.
 func (h *hostHeartbeats) blocked() *wire.Error {
 	for _, namespace := range h.namespaces {
-		if err := h.node.gate.Blocked(h.guest.pass, namespace); err != nil {
+		if err := h.node.gate.Blocked(h.externalConn.pass, namespace); err != nil {
 			return err
 		}
 	}

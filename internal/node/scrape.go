@@ -81,14 +81,14 @@ func (s scraper) requests(p page) {
 		failures(float64(failed), tracing.Verb(op))
 	}
 
-	vitals := s.gatewayVitals()
+	stats := s.gatewayStats()
 	errs := p.metric("berth_request_errors_total", "Requests that ended in an error, whoever was at fault.", "code")
 	for i, code := range gateway.Codes {
-		errs(float64(vitals.Errors[i]), code)
+		errs(float64(stats.Errors[i]), code)
 	}
 	refusals := p.metric("berth_refusals_total", "Requests that this node refused for overload, by what was full or behind.", "cause")
 	for i, cause := range gateway.Causes {
-		refusals(float64(vitals.Refusals[i]), cause)
+		refusals(float64(stats.Refusals[i]), cause)
 	}
 	refusals(float64(s.gate.OverRate()), "subject")
 	denials := p.metric("berth_denials_total", "Requests and connections that were turned away for their tokens.", "code")
@@ -96,8 +96,8 @@ func (s scraper) requests(p page) {
 	denials(float64(unauthenticated), wire.CodeUnauthenticated)
 	denials(float64(forbidden), wire.CodeForbidden)
 	p.metric("berth_pending_requests", "Requests under way at this gateway.")(float64(pending))
-	p.metric("berth_calls_in_line", "Calls that wait here for a busy actor.")(float64(vitals.InLine))
-	p.metric("berth_streams", "Streamed replies that pass through this gateway.")(float64(vitals.Streams))
+	p.metric("berth_calls_in_line", "Calls that wait here for a busy actor.")(float64(stats.InLine))
+	p.metric("berth_streams", "Streamed replies that pass through this gateway.")(float64(stats.Streams))
 	p.metric("berth_sockets", "WebSockets that this gateway holds.")(float64(s.countSockets()))
 	p.metric("berth_traces_declined_total", "Sampled requests that were not traced, being over traces_per_second.")(float64(s.tracer.Declined()))
 }
@@ -128,9 +128,9 @@ func (s scraper) shards(p page) {
 		leader := s.view.Load().Leader(s.self.DC(), l.shard)
 		led, leaderless, waiting = led+one(leader == s.self), leaderless+one(leader == 0), waiting+one(l.waiting.Load() != nil)
 		inbox += float64(l.inboxLength())
-		if vitals := l.vitals.Load(); vitals != nil {
-			undecided += float64(vitals.Undecided)
-			for dc, standing := range vitals.Standings {
+		if stats := l.stats.Load(); stats != nil {
+			undecided += float64(stats.Undecided)
+			for dc, standing := range stats.Standings {
 				lags[dc], unleased[dc] = lags[dc]+float64(standing.Lag), unleased[dc]+one(!standing.Leased)
 			}
 		}

@@ -39,7 +39,7 @@ func TestAStoppedHostIsDismissedAndNotAnswered(t *testing.T) {
 			if c.stale {
 				namespaces.ExpireAt(clock.Now())
 			}
-			conn := connectGuest(t, namespaces, c.host)
+			conn := connectExternalConn(t, namespaces, c.host)
 			conn.Send(wire.Frame{Body: &wire.Request{Seq: 1, Op: wire.Op_CALL, Key: c.key}})
 			var got string
 			err := conn.Run(func(f wire.Frame) {
@@ -58,8 +58,8 @@ func TestAStoppedHostIsDismissedAndNotAnswered(t *testing.T) {
 	}
 }
 
-// connectGuest connects acme's subject ann to a node that has no sweeps or heartbeats, and only checks requests.
-func connectGuest(t *testing.T, namespaces *namespace.Set, host bool) *transport.Conn {
+// connectExternalConn connects acme's subject ann to a node that has no sweeps or heartbeats, and only checks requests.
+func connectExternalConn(t *testing.T, namespaces *namespace.Set, host bool) *transport.Conn {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -96,7 +96,7 @@ func connectGuest(t *testing.T, namespaces *namespace.Set, host bool) *transport
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
 		_ = transport.Serve(t.Context(), listener, credentials.Listen(), admit, func(conn *transport.Conn, _ *wire.Hello) {
-			g := &guest{Conn: conn, pass: pass, host: host}
+			g := &externalConn{Conn: conn, pass: pass, host: host}
 			_ = conn.Run(func(f wire.Frame) { n.allows(g, f.Shard, f.Body.(*wire.Request)) })
 		})
 	})

@@ -61,7 +61,7 @@ func (a *ask) resolve() {
 	case wire.Op_CALL:
 		a.query(directory.Routable, a.route)
 	case wire.Op_INQUEST:
-		a.query(directory.Routine, a.inquest)
+		a.query(directory.Routine, a.outcomeQuery)
 	default: // a destroy, move or reschedule
 		a.query(directory.Routable, a.change)
 	}
@@ -107,7 +107,7 @@ func (a *ask) route(r directory.Result) {
 	case !a.l.home.Hold(a.Key, a.resolve, a.expires):
 		if a.UnansweredBy != 0 {
 			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)
-			a.l.home.NoteOverdue(r.Binding, a.UnansweredBy, wire.HostPatience)
+			a.l.home.NoteOverdue(r.Binding, a.UnansweredBy, wire.HostTimeout)
 		}
 		if a.Unreachable != 0 {
 			a.l.home.NoteUnreachable(r.Binding, a.Unreachable)
@@ -147,9 +147,9 @@ func (a *ask) change(r directory.Result) {
 	}
 }
 
-// inquest says whether a destroyed actor saved a call. See home.Home.Inquest.
-func (a *ask) inquest(r directory.Result) {
-	receipt, clearMs := a.l.home.Inquest(r.Binding, a.IdempotencyKey)
+// outcomeQuery says whether a destroyed actor saved a call. See home.Home.OutcomeQuery.
+func (a *ask) outcomeQuery(r directory.Result) {
+	receipt, clearMs := a.l.home.OutcomeQuery(r.Binding, a.IdempotencyKey)
 	answer := &wire.Answer{Seq: a.Seq, Binding: r.Binding, SettledMs: max(r.SettledMs, clearMs), Receipt: receipt}
 	a.l.t.Confirm(func() { a.l.t.SendNow(a.from, answer) })
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -17,7 +17,7 @@ const (
 // backlog is how far a leader is behind. It tells its datacenter's gateways, which then admit less.
 type backlog struct {
 	// These time the inbox. They are apart because senders take turns there, so Saves may queue while Asks do not.
-	asks, saves valve.Gauge
+	asks, saves limiter.Gauge
 	reportAt    time.Duration
 }
 

@@ -180,7 +180,7 @@ func (s *backupStage) moveUnheard() {
 	for limit := s.now + time.Second; s.leaders[1].home.Pending() == 0 && s.now < limit; {
 		s.run(tick)
 	}
-	s.run(2 * abroad / 3) // for the other pages
+	s.run(2 * remote / 3) // for the other pages
 	s.cut[1] = true
 	s.run(400 * time.Millisecond)
 	if s.leaders[0].dir.Binding(savedKey).Home != 1 || s.leaders[1].dir.Binding(savedKey).Home != 0 {

@@ -133,7 +133,7 @@ func (s *backupStage) declareAloneAtB() {
 	s.cut[2] = true
 	s.run(prologue)
 	s.askToDeclare(1, 2)
-	s.run(4 * abroad)
+	s.run(4 * remote)
 	s.cut[0] = true
 	s.askToDeclare(1, 2)
 	if s.leaders[1].Lost() == 0 {
@@ -247,7 +247,7 @@ func TestALostLifeCannotDeclareALiveDatacenterLost(t *testing.T) {
 		s.cut[dcA] = true
 		s.run(prologue)
 		s.askToDeclare(dcC, dcA)
-		s.run(4 * abroad)
+		s.run(4 * remote)
 		s.cut[dcC] = true
 		s.askToDeclare(dcC, dcA)
 		if s.leaders[dcC].Lost() == 0 {

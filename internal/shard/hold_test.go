@@ -130,7 +130,7 @@ func TestACheckOfADeclarationSavesNothing(t *testing.T) {
 	var err *wire.Error
 	for range 3 {
 		err = s.stepOfDeclaration(dcA, dcC, 0).Error
-		s.run(4 * abroad)
+		s.run(4 * remote)
 	}
 	if err != nil || s.leaders[dcA].Lost()|s.leaders[dcB].Lost() != 0 {
 		t.Fatalf("saved, or refused: %v", err)

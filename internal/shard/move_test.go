@@ -30,7 +30,7 @@ func bigMove(t *testing.T, lose func(nth int) bool) (sent int, stopped time.Dura
 		if _, page := f.Body.(*wire.Copy); !page {
 			s.send(f)
 		} else if sent++; !lose(sent) {
-			s.after(abroad, func() { s.leaders[1].Receive(s.now, f) })
+			s.after(remote, func() { s.leaders[1].Receive(s.now, f) })
 		}
 	}
 	ask(0, &wire.Ask{Seq: 2, Op: wire.Op_MOVE, Key: key, Id: b.Id, Version: b.Version, Home: 1, Token: 7})
@@ -59,7 +59,7 @@ func bigMove(t *testing.T, lose func(nth int) bool) (sent int, stopped time.Dura
 func TestABigMove(t *testing.T) {
 	t.Parallel()
 	pages, stopped := bigMove(t, func(int) bool { return false })
-	if trips := stopped / (2 * abroad); trips > 8 {
+	if trips := stopped / (2 * remote); trips > 8 {
 		t.Errorf("the actor was stopped for %d round trips", trips)
 	}
 	for _, lost := range []int{1, 40} {

@@ -26,7 +26,7 @@ type movingSocket struct {
 }
 
 func newMovingSocket(t *testing.T) *movingSocket {
-	m := &movingSocket{audience: newAudience(t), delay: abroad, version: 1}
+	m := &movingSocket{audience: newAudience(t), delay: remote, version: 1}
 	self := wire.NodeAddr(2, gatewayNode)
 	for _, l := range m.leaders {
 		l.t.Transmit = func(f wire.Frame) {
@@ -126,7 +126,7 @@ func TestALiveSocketOutlastsMovesThatItCannotFollow(t *testing.T) {
 			m := newMovingSocket(t)
 			c.trouble(m)
 			m.keepMoving(t, c.moves, c.period)
-			m.delay, m.cutOff = abroad, false
+			m.delay, m.cutOff = remote, false
 			m.run(15 * time.Second)
 			if m.swept || m.closed || m.followedAt != m.home {
 				t.Fatalf("swept: %v; closed: %v; it follows at %d, and the home is %d", m.swept, m.closed, m.followedAt, m.home)

@@ -158,7 +158,7 @@ func TestASilentDatacenterCatchesUpBothWays(t *testing.T) {
 			t.Errorf("out of date: a or e lacks %s", name)
 		}
 	}
-	if !s.leaders[dcA].Vitals().Standings[dcE].Leased || !s.leaders[dcE].Vitals().Standings[dcA].Leased {
+	if !s.leaders[dcA].Stats().Standings[dcE].Leased || !s.leaders[dcE].Stats().Standings[dcA].Leased {
 		t.Error("a and e hold no leases from each other")
 	}
 }

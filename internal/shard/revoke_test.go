@@ -89,7 +89,7 @@ func TestAPauseShorterThanTheLeaseCostsNoActor(t *testing.T) {
 	s := newSilenceStage(t)
 	s.run(490 * time.Millisecond) // just before its next heartbeat
 	s.host.frozen = true
-	s.run(wire.HostPatience)
+	s.run(wire.HostTimeout)
 	s.route(called, 1)
 	s.run(100 * time.Millisecond)
 	s.wantOn(called, s.host, 1) // although its lease has run out
@@ -118,7 +118,7 @@ func TestAHostGetsNoLeaseUntilItHasStoppedWhatWasRevoked(t *testing.T) {
 func TestAnActorStaysOnASilentHostIfItHasNoOther(t *testing.T) {
 	s := newSilenceStage(t)
 	s.host.frozen, s.other.frozen = true, true
-	s.run(wire.HostPatience)
+	s.run(wire.HostTimeout)
 	s.route(called, 1)
 	s.run(time.Second)
 	s.wantOn(called, s.host, 1)
@@ -237,7 +237,7 @@ func TestAHostThatPausesAgainAndAgainLosesActorsOnlyOnce(t *testing.T) {
 		s.run(time.Second)
 		s.awaitHeartbeat()
 		s.host.frozen = true
-		s.run(wire.HostPatience)
+		s.run(wire.HostTimeout)
 		s.route(uncalled, 1)
 		s.run(time.Second)
 		s.wantOn(uncalled, s.host, 1)

@@ -59,7 +59,7 @@ func TestAHostsDeathFitsInABatch(t *testing.T) {
 			}
 			homeWakeAll(t, s.stage, keys)
 			s.host.frozen = true
-			s.run(wire.HostPatience)
+			s.run(wire.HostTimeout)
 			homeAskAll(s.stage, keys, ask(1)) // the gateways repeat their calls
 			s.run(3 * time.Second)
 			if !strings.Contains(s.transcript.take(), "declared a host dead") {

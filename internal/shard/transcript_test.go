@@ -88,7 +88,7 @@ func (s *stage) play(t *testing.T, d *datadriven.TestData) {
 		}
 		at := dc("at")
 		ask := &wire.Ask{Seq: 1, Op: op, Key: kind + arg("key"), Home: at, Create: op <= wire.Op_GET_OR_CREATE}
-		ask.IdempotencyKey, s.transcript.inquest = call, op == wire.Op_INQUEST
+		ask.IdempotencyKey, s.transcript.outcomeQuery = call, op == wire.Op_INQUEST
 		d.MaybeScanArgs(t, "version", &ask.Version)
 		if op == wire.Op_DESTROY || op == wire.Op_MOVE {
 			ask.Id = s.leaders[at].dir.Binding(ask.Key).Id // a gateway would have looked it up
@@ -113,10 +113,10 @@ func (s *stage) hostNamed(t *testing.T, want string) *host {
 
 // transcript writes down what happens on a stage.
 type transcript struct {
-	lines   []line
-	ids     []string
-	inquest bool                                   // the last question was one
-	unacked [len(fiveNames)][len(fiveNames)]uint64 // by home and holder: the Grant that last brought marks
+	lines        []line
+	ids          []string
+	outcomeQuery bool                                   // the last question was one
+	unacked      [len(fiveNames)][len(fiveNames)]uint64 // by home and holder: the Grant that last brought marks
 }
 
 type line struct {
@@ -227,7 +227,7 @@ func (t *transcript) answer(m *wire.Answer) string {
 	}
 	if m.Receipt != nil {
 		text += fmt.Sprintf(", and %c replied %s", t.actor(m.Receipt.Id), m.Receipt.Body)
-	} else if t.inquest {
+	} else if t.outcomeQuery {
 		text += fmt.Sprintf(", and no earlier actor saved it in the last %d ms", m.SettledMs)
 	}
 	if m.Done {

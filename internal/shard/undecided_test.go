@@ -53,7 +53,7 @@ func (s *backupStage) diskWithVotes(keys []string) memory {
 	if !s.leaders[dcA].t.Stored(lead.Votes, keys[0], &vote) {
 		s.Fatal("no vote is saved")
 	}
-	s.run(2 * abroad)
+	s.run(2 * remote)
 	disk := s.diskOf(dcA)
 	for _, key := range keys {
 		vote.Claim.Key = key

@@ -125,7 +125,7 @@ func (s *Store) takeTurn() {
 		s.willing.Store(n.willing())
 		s.noRoom.Store(n.noRoomForReplica())
 		s.publishSpace()
-		s.vitals.Store(&vitals{n.lags(), n.snapshots})
+		s.stats.Store(&stats{n.lags(), n.snapshots})
 		s.settled.Store(s.settled.Load() || !slices.ContainsFunc(n.replicas, (*replica).awaitsItsShard))
 	}
 	if n.stopped() {

@@ -479,7 +479,7 @@ type Reply struct {
 	SettledMs uint32 `protobuf:"varint,9,opt,name=settled_ms,json=settledMs,proto3" json:"settled_ms,omitempty"`
 	// Gateway to gateway, beside "stale_route": what replaced the sender's binding. Also beside "confirm_actor", if a version is to be named, and "not_found".
 	Binding *Binding `protobuf:"bytes,10,opt,name=binding,proto3" json:"binding,omitempty"`
-	// How long the sender had the request. The rest of the round trip was distance and queues: see internal/base/valve.
+	// How long the sender had the request. The rest of the round trip was distance and queues: see internal/base/limiter.
 	HeldUs uint32 `protobuf:"varint,14,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
 	// Host to gateway: the part of that in which the result waited for a Save. At least 1 if it did.
 	SavingUs uint32 `protobuf:"varint,15,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`

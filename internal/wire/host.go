@@ -9,8 +9,8 @@ import (
 // ShortestLease is the least that a host can ask for, and what the SDKs ask for by default. It outlasts one lost heartbeat.
 const ShortestLease = 1200 * time.Millisecond
 
-// HostPatience is how long a gateway waits for a host's answer before it tells the home, and sends the call again.
-const HostPatience = time.Second
+// HostTimeout is how long a gateway waits for a host's answer before it tells the home, and sends the call again.
+const HostTimeout = time.Second
 
 // Limits on what a host may send, in bytes.
 const (

@@ -18,7 +18,7 @@ So the gateway's repeats, which we first blamed, were the smaller part. Never re
 
 **Fix.**
 
-- A client limits the bytes of its calls of 64 KiB or more, from 4 MiB up (`base/valve/large.go`). A fixed limit would take slow handlers for overload. So it doubles every half second while it is reached and the nodes echo pings within 100 ms of their best, and halves when they do not.
+- A client limits the bytes of its calls of 64 KiB or more, from 4 MiB up (`base/limiter/large.go`). A fixed limit would take slow handlers for overload. So it doubles every half second while it is reached and the nodes echo pings within 100 ms of their best, and halves when they do not.
   A call waits only before its first attempt, and is refused as `overloaded`, not executed, after half of its time. So failover never waits for room.
 - A gateway still tells the home each second of a large call that is unanswered, but keeps the body back while the call is probably behind others (`gateway/large.go`). It repeats the call when the home names another generation or recalls the host,
   when a later large call is answered, or when none has been for a second per MiB on that way, or for half of the call's time.
@@ -36,7 +36,7 @@ On one core the first 100 writes now take 15 s of the 90 allowed, and all 800 ta
 Calls that wait for a dead host hold room, so other large calls may wait for the limit to double. With no node in reach, those that wait are refused as `overloaded`, and not as `unavailable`.
 If a whole crowd's frames or replies are dropped, the calls are repeated after up to half of their time, and not after a second.
 
-**Tests.** `TestACrowdOfLargeCallsIsNotSentToANodeThatIsBehind` and `TestLargeCallsToSlowHandlersAreAllSent` in `client`, and their likes in `framed.test.ts`. `TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp` in `internal/base/valve`.
+**Tests.** `TestACrowdOfLargeCallsIsNotSentToANodeThatIsBehind` and `TestLargeCallsToSlowHandlersAreAllSent` in `client`, and their likes in `framed.test.ts`. `TestTheLargeLimitGrowsOnlyWhileTheNodesKeepUp` in `internal/base/limiter`.
 `TestLargeCallsAreRepeatedOnlyForAReason` and `TestACrowdOfLargeCallsOnASlowMachineIsServedOrRefused` in `internal/gateway`. The last had 63 calls served, and now has 281. Its leader names one host for the actors of two, which makes repeats do more harm: with two, it had 233.
 
 **Attacked by a tester,** on a cluster, with both clients and both hosts. About 4,000 calls of 70 to 512 KiB, some canceled or with short deadlines, were checked against their actors' state, over half of them while hosts and nodes were killed, paused and stopped.

@@ -13,7 +13,7 @@ Namespaces take turns to have their alarms rung. The cursor that follows the clo
 
 A gateway passes a `Flow` on if it is the first, cancels, takes a quarter of the window, or follows the last by half a second. An honest reader sends no others. The rest are charged as refused requests.
 
-**Tests.** `shared_limits_test.go` in `internal/shard` and `test/hostile`, `TestEachNamespaceGetsItsPartOfALimit` in `internal/base/valve`, and `TestAReaderCannotFloodAHostWithFlows` in `internal/gateway`.
+**Tests.** `shared_limits_test.go` in `internal/shard` and `test/hostile`, `TestEachNamespaceGetsItsPartOfALimit` in `internal/base/limiter`, and `TestAReaderCannotFloodAHostWithFlows` in `internal/gateway`.
 On a cluster, in the soak, `TestOneUsersFlowsCannotDisconnectAHost`.
 
 **Cost.** With n namespaces that each take all they can, a shard holds up to 1 + ln(n) times a limit.

@@ -66,7 +66,7 @@ func FuzzTenant(f *testing.F) {
 func (a *attack) move() {
 	switch move := a.Roll(moves); move {
 	case mute:
-		a.evil.mute, a.abroad.mute = !a.evil.mute, !a.evil.mute
+		a.evil.mute, a.remote.mute = !a.evil.mute, !a.evil.mute
 	case wait:
 		a.pass(wiretest.Pick(a.Dice, time.Millisecond, 120*time.Millisecond, step, 3*time.Second, 21*time.Second))
 	case elect:
@@ -77,7 +77,7 @@ func (a *attack) move() {
 		a.amidNeighboursCall(func() { a.asClient(s, move) })
 	default:
 		roll := a.Roll(16)
-		h, bulk := []*host{a.evil, a.abroad}[roll%2], make([]byte, roll/14*wire.PageBytes) // which makes for pages, and fills windows
+		h, bulk := []*host{a.evil, a.remote}[roll%2], make([]byte, roll/14*wire.PageBytes) // which makes for pages, and fills windows
 		a.amidNeighboursCall(func() { a.asHost(h, move, bulk) })
 	}
 }

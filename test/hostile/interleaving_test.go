@@ -64,7 +64,7 @@ var mixCodes = []string{
 
 func newMix(t *testing.T, seed uint64) *mix {
 	x := &mix{tenants: newTenants(t), Rand: rand.New(rand.NewPCG(seed, 7))}
-	x.hostile = []*host{x.evil, x.evil, x.newHost(x.home, "evil"), x.abroad}
+	x.hostile = []*host{x.evil, x.evil, x.newHost(x.home, "evil"), x.remote}
 	x.spoilOdds = []int{2, 4, 10}[x.IntN(3)]
 	x.words = append([]string{
 		evilKey, longestKey, "evil", "", "", "", "a", "b", "c", "d", "l", "o", "r", "u", "\x00", "\xff", lead.Number(0), x.good.state.Id, x.evil.state.Id,

@@ -94,7 +94,7 @@ func TestAbsentPartiesAreBounded(t *testing.T) {
 
 	w.ask(w.sites[1], &wire.Request{Op: wire.Op_CALL, Key: longestKey, Method: "m"})
 	w.settle()
-	w.abroad.saveOutbox(w.abroad.state, &wire.Outbox{Epoch: 1, Parties: many})
+	w.remote.saveOutbox(w.remote.state, &wire.Outbox{Epoch: 1, Parties: many})
 	var moved *wire.Reply
 	w.sites[1].gateway.Submit(w.now, &wire.Request{Op: wire.Op_MOVE, Key: longestKey, Home: "a"}, func(m *wire.Reply) { moved = m })
 	if w.pass(wire.MaxTimeout + step); moved.GetError().GetCode() != wire.CodeOverloaded {

@@ -67,11 +67,11 @@ func TestADestroyIsRefusedWhileItsKeyHasNoRoomToRememberIt(t *testing.T) {
 				t.Fatalf("a destroy that need not be remembered gets: %v", err)
 			}
 			// Another datacenter has no entry to tell the time by, so it may add one, and no more.
-			abroad := w.sites[1].gateway.Cluster.Datacenters[1].Name
-			if err := destroyNext(abroad, "abroad").Error; err != nil {
+			remote := w.sites[1].gateway.Cluster.Datacenters[1].Name
+			if err := destroyNext(remote, "abroad").Error; err != nil {
 				t.Fatalf("the first destroy in another datacenter gets: %v", err)
 			}
-			if err := destroyNext(abroad, "abroad again").Error; err.GetCode() != wire.CodeOverloaded {
+			if err := destroyNext(remote, "abroad again").Error; err.GetCode() != wire.CodeOverloaded {
 				t.Fatalf("the second destroy in another datacenter gets: %v", err)
 			}
 			do(wire.Op_DESTROY, "", "")

@@ -143,15 +143,15 @@ type tenants struct {
 	*world
 	home         *site
 	good         *host
-	evil, abroad *host
+	evil, remote *host
 	unanswered   int
 }
 
 func newTenants(t *testing.T) *tenants {
 	w := &tenants{world: newWorld(t)}
 	w.home = w.sites[0]
-	w.good, w.evil, w.abroad = w.newHost(w.home, "good"), w.newHost(w.home, "evil"), w.newHost(w.sites[1], "evil")
-	w.abroad.heartbeat.Methods = append(w.abroad.heartbeat.Methods, "evil/a/"+wire.MethodDestroy)
+	w.good, w.evil, w.remote = w.newHost(w.home, "good"), w.newHost(w.home, "evil"), w.newHost(w.sites[1], "evil")
+	w.remote.heartbeat.Methods = append(w.remote.heartbeat.Methods, "evil/a/"+wire.MethodDestroy)
 	w.pass(4 * time.Second)
 	w.ask(w.home, &wire.Request{Op: wire.Op_CALL, Key: evilKey, Method: "m"})
 	w.amidNeighboursCall(func() {})

@@ -149,7 +149,7 @@ func (p *pursuit) attempt() {
 		a.Code, a.Flags = outcome(reply.Error)
 		if request.Op == wire.Op_INQUEST {
 			p.w.note("sim: a client asked for an inquest")
-			a.Flags |= check.Inquest
+			a.Flags |= check.OutcomeQuery
 		}
 		p.op.held = p.op.held || reply.Error.GetCode() == wire.CodeHeld
 		p.w.inspectRefusal(p.op, reply.Error)

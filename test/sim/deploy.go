@@ -35,7 +35,7 @@ func (w *world) drawHostVersion() uint64 {
 	return uint64(w.IntN(lastHostVersion + 1))
 }
 
-// hostVersion returns that of the host that a reply names. An inquest names none, and its generation is the actor's last.
+// hostVersion returns that of the host that a reply names. An outcome query names none, and its generation is the actor's last.
 func (w *world) hostVersion(name string) uint32 {
 	if name == "" {
 		return lastHostVersion

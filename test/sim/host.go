@@ -55,7 +55,7 @@ const hostName = "dc%d.host-%x"
 
 func hostNumber(name string) (number uint16) {
 	if name == "" {
-		return 0 // an inquest answered
+		return 0 // an outcome query answered
 	}
 	if _, err := fmt.Sscanf(name, hostName, new(int), &number); err != nil {
 		panic(err)

@@ -111,9 +111,9 @@ func (w *world) forgetSaves(after int) {
 	}
 }
 
-// inspectPin requires that two actors answer one call, even one that wrote nothing, only if it has had an inquest.
+// inspectPin requires that two actors answer one call, even one that wrote nothing, only if it has had an outcome query.
 func (w *world) inspectPin(op *operation, id string) {
-	if op.answeredBy = cmp.Or(op.answeredBy, id); op.answeredBy != id && !w.inquests[op.idempotencyKey] {
+	if op.answeredBy = cmp.Or(op.answeredBy, id); op.answeredBy != id && !w.outcomeQueries[op.idempotencyKey] {
 		w.failf("not pinned: operation %d is answered by %s and by %s", op.Number, op.answeredBy, id)
 	}
 }

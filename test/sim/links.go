@@ -31,7 +31,7 @@ var linkFaultKinds = []faultKind{
 	anyLink,
 	twoLeaders,
 	{name: "trouble a leader's link", strike: (*world).troubleLeadersLink},
-	{name: "trouble a link abroad", strike: (*world).troubleLinkAbroad},
+	{name: "trouble a link abroad", strike: (*world).troubleLinkRemote},
 	replacedHost,
 	heldUpLeader,
 	{name: "short pause", strike: (*world).pauseBriefly},
@@ -172,7 +172,7 @@ func (w *world) troubleLeadersLink(victim *process) {
 	w.troubleLink(w.leaderNear(victim.dc), pick(w, victim, pick(w, victim.dc.processes()...)))
 }
 
-func (w *world) troubleLinkAbroad(victim *process) {
+func (w *world) troubleLinkRemote(victim *process) {
 	other := pick(w, w.datacenters...)
 	w.troubleLink(pick(w, w.leaderNear(victim.dc), pick(w, victim.dc.nodes...).process), pick(w, w.leaderNear(other), pick(w, other.nodes...).process))
 }

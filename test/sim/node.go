@@ -157,7 +157,7 @@ func (n *node) transmit(f wire.Frame) bool {
 
 func (n *node) deliver(f wire.Frame) {
 	if ask, ok := f.Body.(*wire.Ask); ok && ask.Op == wire.Op_INQUEST {
-		n.w.inquests[ask.IdempotencyKey] = true
+		n.w.outcomeQueries[ask.IdempotencyKey] = true
 	}
 	if _, inspected := f.Body.(*wire.Inspected); inspected {
 		return // it was judged as it left

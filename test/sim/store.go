@@ -27,10 +27,10 @@ type group struct {
 	shard wire.Shard
 
 	durable
-	current  *term // the last to be elected, if its data is still the group's
-	patience int   // ticks until the next election
-	leases   []hostLease
-	slow     int // faults that stall its disks
+	current *term // the last to be elected, if its data is still the group's
+	maxWait int   // ticks until the next election
+	leases  []hostLease
+	slow    int // faults that stall its disks
 
 	activations activations
 
@@ -83,11 +83,11 @@ func (g *group) quorate(n *node) bool {
 func (g *group) tick() {
 	t := g.current
 	if t != nil && !t.deposed && g.quorate(t.leader.node) {
-		g.patience = g.w.IntN(electionTicks)
+		g.maxWait = g.w.IntN(electionTicks)
 		t.commitSoon()
 		return
 	}
-	if g.patience--; g.patience < 0 {
+	if g.maxWait--; g.maxWait < 0 {
 		g.elect()
 	}
 }

@@ -50,19 +50,19 @@ type world struct {
 	quarantines map[string]quarantine // by key
 	faultsEnded time.Duration         // when the last one did
 
-	history     *check.History
-	executions  []check.Execution
-	saved       map[uint32]bool // by execution: its receipt has committed
-	firstSaves  []*string       // each call's savedBy, in the order in which they were set
-	declined    map[uint32]bool // the executions that might have written, and did not
-	inspections []*wire.Reply   // by number: what each must show at least
-	inquests    map[string]bool // the idempotency keys that an inquest has looked for
-	calmPosts   map[string]int  // by actor: the bytes of large posts since no socket may be closed
-	decided     map[version]*wire.Binding
-	latest      map[string]*wire.Binding
-	notes       map[string]int
-	digest      uint64
-	trace       io.Writer
+	history        *check.History
+	executions     []check.Execution
+	saved          map[uint32]bool // by execution: its receipt has committed
+	firstSaves     []*string       // each call's savedBy, in the order in which they were set
+	declined       map[uint32]bool // the executions that might have written, and did not
+	inspections    []*wire.Reply   // by number: what each must show at least
+	outcomeQueries map[string]bool // the idempotency keys that an outcome query has looked for
+	calmPosts      map[string]int  // by actor: the bytes of large posts since no socket may be closed
+	decided        map[version]*wire.Binding
+	latest         map[string]*wire.Binding
+	notes          map[string]int
+	digest         uint64
+	trace          io.Writer
 }
 
 // datacenter holds the latest process on each of its machines, running or not.
@@ -90,7 +90,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0xbe57)), trace: trace,
 		hosts: map[wire.Addr]*host{}, decided: map[version]*wire.Binding{}, notes: map[string]int{},
-		saved: map[uint32]bool{}, inquests: map[string]bool{}, quarantines: map[string]quarantine{},
+		saved: map[uint32]bool{}, outcomeQueries: map[string]bool{}, quarantines: map[string]quarantine{},
 		latest: map[string]*wire.Binding{}, declined: map[uint32]bool{},
 	}
 	w.plan, w.alarms.on = w.drawPlan(), seed&alarmSeeds != 0

@@ -251,8 +251,8 @@ func (m *Mesh) leader(v *View, dc wire.DC, shard wire.Shard) wire.Addr {
 			leader, newest = node, leads[shard]
 		}
 		// A node abroad, or one that is heard only through others, may know better and pass frames on.
-		abroad := dc != m.self.DC()
-		if reachable == 0 && (leads == nil || abroad) || abroad && m.betterGuess(v, node, reachable) {
+		remote := dc != m.self.DC()
+		if reachable == 0 && (leads == nil || remote) || remote && m.betterGuess(v, node, reachable) {
 			reachable = node
 		}
 	}

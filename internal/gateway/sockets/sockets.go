@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
-	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
 )
@@ -64,7 +64,7 @@ type Client interface {
 type Sockets struct {
 	Config
 	timers   timer.Queue
-	count    valve.Shares
+	count    limiter.Shares
 	joinable map[string]*party          // by key
 	parties  map[string]*party          // by name
 	channels []*channel                 // by datacenter; nil unless something is followed there

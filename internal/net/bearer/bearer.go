@@ -19,10 +19,10 @@ const (
 	// The source is asked again when half of a token's life is left, within these bounds.
 	// The upper one is how soon a token under a new key replaces one that has long to live.
 	minRest, maxRest = 250 * time.Millisecond, time.Minute
-	// patience bounds the wait for the source.
-	patience = 10 * time.Second
-	// dialPatience bounds it for a dial that has a good token. It is a small part of a host's lease.
-	dialPatience = 250 * time.Millisecond
+	// timeout bounds the wait for the source.
+	timeout = 10 * time.Second
+	// dialTimeout bounds it for a dial that has a good token. It is a small part of a host's lease.
+	dialTimeout = 250 * time.Millisecond
 )
 
 // ErrSlow says that the wait for the source ended before it answered.
@@ -94,7 +94,7 @@ func (k *Keeper) Token(ctx context.Context) (string, error) {
 	if rest > 0 { // somebody else has asked meanwhile
 		return last, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	token, err := k.consult(ctx)
 	switch {
@@ -141,7 +141,7 @@ func (k *Keeper) Awaited() bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return !k.silentSince.IsZero() && time.Since(k.silentSince) > dialPatience
+	return !k.silentSince.IsZero() && time.Since(k.silentSince) > dialTimeout
 }
 
 // ForDial is Token, but hardly waits for the source while the last token is good, or a host would lose its lease meanwhile.
@@ -156,13 +156,13 @@ func (k *Keeper) ForDial(ctx context.Context) (string, error) {
 	asked := make(chan struct{})
 	go func() {
 		defer close(asked)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
 		_, _ = k.Token(ctx) // if it fails, the last has to do
 	}()
 	select {
 	case <-asked:
-	case <-time.After(dialPatience):
+	case <-time.After(dialTimeout):
 	}
 	token, _ := k.last()
 	return token, nil

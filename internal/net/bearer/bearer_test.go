@@ -46,9 +46,9 @@ func TestADialWaitsForASourceThatHangsOnlyIfItHasNoGoodToken(t *testing.T) {
 		refused bool
 		want    time.Duration
 	}{
-		"a good token":     {age: maxRest, want: dialPatience},
-		"one that expired": {age: time.Hour, want: patience},
-		"a refused one":    {age: maxRest, refused: true, want: patience},
+		"a good token":     {age: maxRest, want: dialTimeout},
+		"one that expired": {age: time.Hour, want: timeout},
+		"a refused one":    {age: maxRest, refused: true, want: timeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -72,7 +72,7 @@ func TestADialWaitsForASourceThatHangsOnlyIfItHasNoGoodToken(t *testing.T) {
 				if waited := time.Since(began); token != first || waited != c.want {
 					t.Errorf("held up: it waits %v and not %v, for %q, %v", waited, c.want, token, err)
 				}
-				time.Sleep(patience) // for the source to be given up
+				time.Sleep(timeout) // for the source to be given up
 			})
 		})
 	}

@@ -1,4 +1,4 @@
-// Package limit keeps any one party from using up a node: strangers by a Lobby, and namespaces by Tenants, Accounts and Pools.
+// Package limit keeps any one party from using up a node: strangers by a PreAuthPool, and namespaces by Tenants, Accounts and Pools.
 // All of it holds at each node by itself. Who is refused in an overload is for the gateways: see gateway/tenant.go.
 package limit
 

@@ -14,9 +14,9 @@ const (
 	maxRecord = 16 << 10
 	// minBuffer is what an idle connection may keep in each of its buffers.
 	minBuffer = 2 << 10
-	// patience is how many times in a row a buffer may be mostly empty before it is
+	// maxWait is how many times in a row a buffer may be mostly empty before it is
 	// given up. Pings alone get there in eight seconds.
-	patience = 32
+	maxWait = 32
 )
 
 var errProtocol = errors.New("the peer does not speak Berth's protocol")
@@ -31,7 +31,7 @@ func (u *usage) wasteful(used, capacity int) bool {
 		return false
 	}
 	u.slack++
-	return u.slack > patience
+	return u.slack > maxWait
 }
 
 // decoder cuts a stream of bytes into frames.

@@ -58,7 +58,7 @@ func TestReadBufferGrowsForABurstAndShrinksAfterIt(t *testing.T) {
 		t.Fatal("the largest frame was garbled")
 	}
 	ping := wire.Frame{Body: &wire.Ping{SentAt: 1}}.Append(nil)
-	_, _ = decodeAll(&d, pieces{bytes.NewReader(bytes.Repeat(ping, 2*patience)), len(ping)})
+	_, _ = decodeAll(&d, pieces{bytes.NewReader(bytes.Repeat(ping, 2*maxWait)), len(ping)})
 	if cap(d.buf) > minBuffer {
 		t.Errorf("an idle connection keeps %d bytes", cap(d.buf))
 	}

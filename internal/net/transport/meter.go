@@ -24,7 +24,7 @@ const (
 // errUnpaid means that a connection must not be read further until Conn.settle has returned.
 var errUnpaid = errors.New("the connection has to wait for its account")
 
-// meter charges a guest's frames to its account, each before it is decoded, and a large one before it is even read.
+// meter charges an external connection's frames to its account, each before it is decoded, and a large one before it is even read.
 // Whoever reads the connection owns it. A small frame of ordinary content costs nothing, and takes no lock.
 type meter struct {
 	account              *limit.Account
@@ -46,12 +46,12 @@ type decoded struct {
 }
 
 // ChargeTo names the account of a client or host that has dialled. It must precede Run.
-func (c *Conn) ChargeTo(account *limit.Account) { c.guest.meter.account = account }
+func (c *Conn) ChargeTo(account *limit.Account) { c.externalConn.meter.account = account }
 
-// Charge counts CPU time that a guest's frame has wasted. Only Run's receive may call it.
-func (c *Conn) Charge(price time.Duration) { c.guest.meter.debt += price }
+// Charge counts CPU time that an external connection's frame has wasted. Only Run's receive may call it.
+func (c *Conn) Charge(price time.Duration) { c.externalConn.meter.debt += price }
 
-// next is decoder.next for a guest. After errUnpaid it goes on with the same frame.
+// next is decoder.next for an external connection. After errUnpaid it goes on with the same frame.
 func (m *meter) next(d *decoder) (f wire.Frame, ok bool, err error) {
 	if done := m.decoded; done != nil {
 		m.decoded = nil
@@ -146,7 +146,7 @@ func (m *meter) finishFrame(d *decoder) {
 
 // readSize is how much the driver may read ahead. What it has read stays in memory while the connection waits for room.
 func (c *Conn) readSize() int {
-	if m := &c.guest.meter; c.guest.is && m.reserved == 0 && m.account.Tight() {
+	if m := &c.externalConn.meter; c.externalConn.is && m.reserved == 0 && m.account.Tight() {
 		return maxRecord
 	}
 	return maxTransfer
@@ -154,7 +154,7 @@ func (c *Conn) readSize() int {
 
 // settle waits until the account has room and time for the next frame, or the connection closes.
 func (c *Conn) settle() error {
-	m := &c.guest.meter
+	m := &c.externalConn.meter
 	if m.reserved == 0 {
 		m.wanted = max(m.wanted, maxTransfer)
 		if err := m.account.Reserve(c.alive, m.wanted); err != nil {
@@ -186,7 +186,7 @@ func (c *Conn) resume() (frames int, _ error) {
 
 // stopReading is the last that a driver does with the meter.
 func (c *Conn) stopReading() {
-	if m := &c.guest.meter; m.reserved > 0 {
+	if m := &c.externalConn.meter; m.reserved > 0 {
 		m.account.Release(m.reserved)
 		m.reserved = 0
 	}

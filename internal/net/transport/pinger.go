@@ -23,13 +23,13 @@ func newPinger(role wire.Hello_Role, watch func()) pinger {
 	if role == wire.Hello_NODE {
 		return linkPinger{wakeup.NewTimer(watch)}
 	}
-	return guestPinger{time.AfterFunc(time.Hour, watch)}
+	return externalConnPinger{time.AfterFunc(time.Hour, watch)}
 }
 
-type guestPinger struct{ timer *time.Timer }
+type externalConnPinger struct{ timer *time.Timer }
 
-func (p guestPinger) Reset(wait time.Duration) { p.timer.Reset(wait) }
-func (p guestPinger) Stop()                    { p.timer.Stop() }
+func (p externalConnPinger) Reset(wait time.Duration) { p.timer.Reset(wait) }
+func (p externalConnPinger) Stop()                    { p.timer.Stop() }
 
 type linkPinger struct{ *wakeup.Timer }
 

@@ -105,5 +105,5 @@ func (c *Conn) recycle() {
 func (c *Conn) hoards(now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.guest.is && now-c.lastPing > c.quiet+pingEvery && c.account.charged > 0 && c.account.share.Tight()
+	return c.externalConn.is && now-c.lastPing > c.quiet+pingEvery && c.account.charged > 0 && c.account.share.Tight()
 }

@@ -16,9 +16,9 @@ import (
 // acceptPause follows a failure to accept, which is usually a passing shortage of file descriptors.
 const acceptPause = 50 * time.Millisecond
 
-// strangersPatience bounds a dialler's wait for the strangers' budget. After a longer one it would give up before it
+// strangersTimeout bounds a dialler's wait for the strangers' budget. After a longer one it would give up before it
 // was welcomed, and in a crowd the whole budget would go to handshakes with diallers who have gone.
-const strangersPatience = greetTimeout * 2 / 3
+const strangersTimeout = greetTimeout * 2 / 3
 
 // Serve accepts connections on a plain TCP listener until ctx ends.
 //
@@ -42,7 +42,7 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config,
 		raw, err := l.Accept()
 		switch {
 		case err == nil:
-			stranger := limit.Strangers().Enter(raw, limit.HandshakePrice, strangersPatience)
+			stranger := limit.Strangers().Enter(raw, limit.HandshakePrice, strangersTimeout)
 			running.Go(func() {
 				defer stranger.Leave()
 				defer context.AfterFunc(ctx, stranger.Leave)() // which ends its wait for the budget

@@ -11,13 +11,13 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// One that asks for a WebSocket shows its token only later, and the lobby that it goes on to may be full.
+// One that asks for a WebSocket shows its token only later, and the pre-auth pool that it goes on to may be full.
 func TestAStrangerIsCountedUntilItIsHandedOver(t *testing.T) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		t.Fatal(err)
 	}
-	few := syscall.Rlimit{Cur: min(files.Cur, 512), Max: files.Max} // for a lobby of 128
+	few := syscall.Rlimit{Cur: min(files.Cur, 512), Max: files.Max} // for a pre-auth pool of 128
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &few); err != nil {
 		t.Fatal(err)
 	}

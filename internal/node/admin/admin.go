@@ -25,8 +25,8 @@ import (
 const (
 	// timeout leaves time for the answer to get back before the caller's own deadline.
 	timeout = wire.MaxTimeout - time.Second
-	// patience is how long silence lasts before a question is repeated, and backoff how long a refusal does.
-	patience, backoff = time.Second, 100 * time.Millisecond
+	// maxWait is how long silence lasts before a question is repeated, and backoff how long a refusal does.
+	maxWait, backoff = time.Second, 100 * time.Millisecond
 	// maxWaiting bounds the listings and inspections that a node has under way for one namespace; and the backups and restores.
 	maxWaiting = 256
 )
@@ -119,7 +119,7 @@ func ask[A answer](ctx context.Context, a *Admin, to wire.Addr, shard wire.Shard
 	defer a.asked.Delete(seq)
 	send := func() (wait time.Duration) {
 		if ctx.Err() == nil && a.cfg.Transmit(wire.Frame{From: a.cfg.Self, To: to, Shard: shard, Body: question(seq)}) {
-			return patience
+			return maxWait
 		}
 		return backoff
 	}

@@ -28,9 +28,9 @@ const (
 	currentFor = 5 * time.Second
 	// canvassBefore is how long before the expiry a node stops waiting for shard 0.
 	canvassBefore = 3 * time.Second
-	// canvassPatience is how long a node waits for answers, once it has a leader's. One that has been away must first get its
-	// links back, and so waits for longestPatience. So does one that has no leader's answer, since commits may be slow.
-	canvassPatience, longestPatience = time.Second, 3 * time.Second
+	// canvassTimeout is how long a node waits for answers, once it has a leader's. One that has been away must first get its
+	// links back, and so waits for longestTimeout. So does one that has no leader's answer, since commits may be slow.
+	canvassTimeout, longestTimeout = time.Second, 3 * time.Second
 	// compareEvery bounds how long a node misses a revocation that another datacenter in reach knows of.
 	compareEvery = 2 * time.Second
 )
@@ -70,7 +70,7 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 		return true
 	}
 	returning := !set.Current()
-	ctx, cancel := context.WithTimeout(ctx, longestPatience)
+	ctx, cancel := context.WithTimeout(ctx, longestTimeout)
 	defer cancel()
 
 	var mu sync.Mutex
@@ -79,14 +79,14 @@ func (a *Admin) hearOthers(ctx context.Context, began time.Duration) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		// A node that is current hears everybody out. Otherwise two neighbours could keep each other current with old news.
-		waited := returning && heard.enough(c, here) || !returning && clock.Now() >= began+canvassPatience
+		waited := returning && heard.enough(c, here) || !returning && clock.Now() >= began+canvassTimeout
 		if waited && heard.reachedLeaders(a.cfg.View(), here) {
 			cancel()
 		}
 	}
 	var asking sync.WaitGroup
 	for _, node := range append(others, a.cfg.Self) {
-		every := canvassPatience // a node may become current, or be elected, while this one waits
+		every := canvassTimeout // a node may become current, or be elected, while this one waits
 		if node == a.cfg.Self || returning && node.DC() == here {
 			every = backoff
 		}

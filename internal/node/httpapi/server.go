@@ -41,7 +41,7 @@ func NewServer(h http.Handler) *http.Server {
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
-		WriteTimeout:      writePatience,
+		WriteTimeout:      writeTimeout,
 		IdleTimeout:       2 * time.Minute,
 	}
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {

@@ -18,8 +18,8 @@ import (
 
 const (
 	eventStream = "text/event-stream"
-	// writePatience is how long a caller may read nothing at all. It replaces the server's limit on a whole response.
-	writePatience = 45 * time.Second
+	// writeTimeout is how long a caller may read nothing at all. It replaces the server's limit on a whole response.
+	writeTimeout = 45 * time.Second
 	// headersDue is when a caller is told that its stream is open, if nothing else has told it.
 	headersDue = wire.MaxTimeout - 400*time.Millisecond
 )
@@ -200,6 +200,6 @@ func (e *eventWriter) write(text []byte) {
 		setHeader(e.w, "X-Accel-Buffering", "no")
 	}
 	e.begun, e.wroteAt = true, time.Now()
-	_ = e.control.SetWriteDeadline(e.wroteAt.Add(writePatience)) // a writer that has none needs none
+	_ = e.control.SetWriteDeadline(e.wroteAt.Add(writeTimeout)) // a writer that has none needs none
 	_, e.err = e.w.Write(text)
 }

@@ -28,7 +28,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseSuspensions(dc)
 			a.diagnoseMoves(dc)
 			a.diagnoseHosts(dc)
-			a.diagnoseOmens(dc)
+			a.diagnoseWarnings(dc)
 			a.diagnoseLosses(dc)
 			a.diagnoseDoubts(dc)
 			a.diagnoseQuarantines(dc)

@@ -43,9 +43,9 @@ func Export(ctx context.Context, service, instance string) (stop func(), _ error
 	provider := sdk.NewTracerProvider(sdk.WithBatcher(exporter), sdk.WithResource(self))
 	otel.SetTracerProvider(provider)
 	return func() {
-		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTime)
+		timeout, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTime)
 		defer cancel()
-		if err := provider.Shutdown(patience); err != nil {
+		if err := provider.Shutdown(timeout); err != nil {
 			otel.Handle(err)
 		}
 	}, nil

@@ -51,8 +51,8 @@ func TestCallersCannotMakeANodeTraceWithoutBound(t *testing.T) {
 		if got := len(spans.Ended()); got > 10*(1+maxSteps) || got != len(spans.Started()) || onward != 10 || tracer.Declined() != 990 {
 			t.Errorf("%d spans of %d ended, %d requests went on as sampled, and %d were declined", got, len(spans.Started()), onward, tracer.Declined())
 		}
-		fromAbroad := call(sampled)
-		if fromAbroad.Version = 1; tracer.Start(fromAbroad) == nil {
+		fromRemote := call(sampled)
+		if fromRemote.Version = 1; tracer.Start(fromRemote) == nil {
 			t.Error("the callers here have cut short a trace from abroad")
 		}
 	})

@@ -23,8 +23,8 @@ import (
 const (
 	boardHome    = workload.DC(0)
 	boardOrigins = 4
-	// boardPatience is how long after the last edit a delivery counts as lost.
-	boardPatience = 30 * time.Second
+	// boardTimeout is how long after the last edit a delivery counts as lost.
+	boardTimeout = 30 * time.Second
 )
 
 // BoardOptions says how to run the benchmark of WebSockets.
@@ -100,7 +100,7 @@ func (r *boardRun) run(ctx context.Context) (*BoardReport, error) {
 		return nil, err
 	}
 	report := &BoardReport{Listeners: r.Listeners, Edits: r.edits, ConnectSeconds: (clock.Now() - began).Seconds()}
-	before, err := r.pushesAbroad(ctx)
+	before, err := r.pushesRemote(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (r *boardRun) run(ctx context.Context) (*BoardReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	after, err := r.pushesAbroad(ctx)
+	after, err := r.pushesRemote(ctx)
 	slices.Sort(waits)
 	at := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() * 1000 }
 	report.Deliveries, report.P50OverFloorMS, report.P99OverFloorMS, report.MaxOverFloorMS = len(waits), at(0.5), at(0.99), at(1)
@@ -152,7 +152,7 @@ func (r *boardRun) due(edit int) time.Duration {
 // measure returns how long each delivery took beyond its floor.
 func (r *boardRun) measure(ctx context.Context) ([]time.Duration, error) {
 	r.start = clock.Now() + time.Second
-	ctx, cancel := context.WithTimeout(ctx, r.Length+boardPatience)
+	ctx, cancel := context.WithTimeout(ctx, r.Length+boardTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	waits, order := make([]time.Duration, r.edits*len(r.conns)), new(sync.Map)
@@ -205,8 +205,8 @@ func (r *boardRun) listen(listener int, order *sync.Map, waits []time.Duration) 
 	return nil
 }
 
-// pushesAbroad counts the frames with new posts that the home has sent to other datacenters.
-func (r *boardRun) pushesAbroad(ctx context.Context) (sum float64, _ error) {
+// pushesRemote counts the frames with new posts that the home has sent to other datacenters.
+func (r *boardRun) pushesRemote(ctx context.Context) (sum float64, _ error) {
 	for _, node := range r.nodes[boardHome] {
 		m, err := scrape(ctx, metricsURL(node), r.tokens)
 		if err != nil {

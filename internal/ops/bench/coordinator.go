@@ -223,7 +223,7 @@ const (
 	// usualSkew is far more than clocks on a working network need.
 	usualSkew = 50 * time.Millisecond
 	// maxSkew is well under the time between the last answer and the sweep.
-	maxSkew = (settle - report.Patience) / 4
+	maxSkew = (settle - report.MaxWait) / 4
 )
 
 // judgeSkew keeps bad clocks from making the check lenient unnoticed. The check cannot order operations that are closer than

@@ -17,8 +17,8 @@ import (
 	"berth.dev/berth/internal/ops/provision"
 )
 
-// stepPatience bounds one step of a fault.
-const stepPatience = time.Minute
+// stepTimeout bounds one step of a fault.
+const stepTimeout = time.Minute
 
 // saboteur applies a workload's faults, and records when each really began and ended.
 type saboteur struct {
@@ -227,7 +227,7 @@ func (s *saboteur) step(ctx context.Context, what string, do func(context.Contex
 // try is a step that ends with ctx.
 func (s *saboteur) try(ctx context.Context, what string, do func(context.Context) error) error {
 	s.announce(what)
-	ctx, cancel := context.WithTimeout(ctx, stepPatience)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	return do(ctx)
 }

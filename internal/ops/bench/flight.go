@@ -178,14 +178,14 @@ func recordClientAttempt(ctx context.Context, a client.Attempt, result client.Re
 // describes, and the lookups that a client makes on its own account.
 func recordAttempt(ctx context.Context, a client.Attempt, result client.Result, err error, separate bool) {
 	f, ok := ctx.(*flight)
-	inquest := a.Op == client.Op(wire.Op_INQUEST)
-	if !ok || a.Number == 1 && err == nil || a.Op != f.request.Op && !inquest {
+	outcomeQuery := a.Op == client.Op(wire.Op_INQUEST)
+	if !ok || a.Number == 1 && err == nil || a.Op != f.request.Op && !outcomeQuery {
 		return
 	}
 	f.lastNode.Store(f.g.cluster.nodeNames[a.Node])
 	code, flags := classify(err)
-	if inquest {
-		flags |= check.Inquest
+	if outcomeQuery {
+		flags |= check.OutcomeQuery
 	}
 	f.g.history.AddAttempt(check.Attempt{
 		Op: f.record.Number, Key: f.record.Key, Sent: f.g.runTime(a.Sent), Answered: f.g.now(),

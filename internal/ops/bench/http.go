@@ -64,7 +64,7 @@ func (c *httpCaller) start(ctx context.Context, key, pin string, req client.Requ
 
 // do starts at the node whose turn it is, and goes on to the next with each retry.
 func (c *httpCaller) do(operation context.Context, intent attempt.Intent, turn uint64) *wire.Reply {
-	timeout := report.Patience
+	timeout := report.MaxWait
 	if deadline, ok := operation.Deadline(); ok {
 		timeout = time.Until(deadline)
 	}

@@ -90,7 +90,7 @@ func (l *link) followClock(ctx context.Context, offset *atomic.Int64) error {
 	defer client.CloseIdleConnections()
 	for deadline := time.Now().Add(joinTimeout); ctx.Err() == nil; pause(ctx, pingEvery) {
 		var remote time.Duration
-		attempt, cancel := context.WithTimeout(ctx, report.Patience)
+		attempt, cancel := context.WithTimeout(ctx, report.MaxWait)
 		sent := time.Since(l.epoch)
 		err := l.post(attempt, client, "/clock", nil, &remote)
 		received := time.Since(l.epoch)

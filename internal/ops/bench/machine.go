@@ -108,7 +108,7 @@ func (m *machine) coordinate(ctx context.Context, fail context.CancelCauseFunc) 
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: c.routes(ctx), ReadHeaderTimeout: report.Patience}
+	server := &http.Server{Handler: c.routes(ctx), ReadHeaderTimeout: report.MaxWait}
 	server.ErrorLog = log.New(io.Discard, "", 0) // a machine that is refused at the handshake says so itself
 	go func() { _ = server.Serve(listener) }()
 	defer func() {
@@ -248,7 +248,7 @@ func (m *machine) start(ctx context.Context, p dev.Process, disks string) error 
 }
 
 func awaitReady(ctx context.Context, p dev.Process) error {
-	ctx, cancel := context.WithTimeout(ctx, setupPatience)
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(metricsURL(p), "/metrics")+"/readyz", nil)
 	if err != nil {

@@ -16,8 +16,8 @@ import (
 // settle is how long after the last phase the sweep begins, unless the cluster is known to be quiet.
 const settle = 30 * time.Second
 
-// refusalPatience is for how long the sweep repeats a read that is refused for overload.
-const refusalPatience = time.Minute
+// refusalTimeout is for how long the sweep repeats a read that is refused for overload.
+const refusalTimeout = time.Minute
 
 // sweep reads back everything that the run changed, so that what was lost and never asked for again is missed too.
 func (g *generator) sweep(ctx context.Context) error {
@@ -56,7 +56,7 @@ func (g *generator) readBack(ctx context.Context, origin workload.DC, key worklo
 }
 
 func (g *generator) sweepFlight(ctx context.Context, op workload.Op) *flight {
-	f := g.newFlight(ctx, op, "", g.now()+report.Patience)
+	f := g.newFlight(ctx, op, "", g.now()+report.MaxWait)
 	f.record.Flags |= check.Sweep
 	return f
 }
@@ -67,10 +67,10 @@ func (g *generator) sweepFlight(ctx context.Context, op workload.Op) *flight {
 func (f *flight) run() {
 	began := f.g.now()
 	for {
-		f.record.Sent, f.deadline = f.g.now(), f.g.now()+report.Patience
+		f.record.Sent, f.deadline = f.g.now(), f.g.now()+report.MaxWait
 		result, err := call(f, f.g.callers[f.record.Origin], f.g.keyName(workload.Key(f.record.Key)), f.pin, f.request)
 		progressed := max(began, time.Duration(f.g.sweptAt.Load()))
-		giveUp := min(began+refusalPatience, progressed+report.Patience)
+		giveUp := min(began+refusalTimeout, progressed+report.MaxWait)
 		if !errors.Is(err, client.ErrOverloaded) || f.g.now() >= giveUp {
 			f.land(result, err)
 			if !f.record.Failed() {

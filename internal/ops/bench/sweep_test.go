@@ -27,9 +27,9 @@ func (refuser) close() {}
 
 func TestTheSweepOutlastsRefusalsOnlyWhileOtherReadsAreAnswered(t *testing.T) {
 	for othersFor, want := range map[time.Duration]time.Duration{
-		0:                   report.Patience,
-		20 * time.Second:    20*time.Second + report.Patience,
-		2 * refusalPatience: refusalPatience,
+		0:                  report.MaxWait,
+		20 * time.Second:   20*time.Second + report.MaxWait,
+		2 * refusalTimeout: refusalTimeout,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := &generator{zero: time.Now().Add(-time.Hour), history: check.NewHistory(check.Run{})}

@@ -25,14 +25,14 @@ import (
 func Check(h *History) Result { return check(h, time.Minute) }
 
 // check gives the search for each key's linearization that much patience.
-func check(h *History, patience time.Duration) Result {
+func check(h *History, timeout time.Duration) Result {
 	world := newWorld(h.Run, h.faults)
 	workers := make([]worker, runtime.GOMAXPROCS(0))
 	var next atomic.Int32
 	var wg sync.WaitGroup
 	for i := range workers {
 		w := &workers[i]
-		*w = worker{world: world, patience: patience, result: newResult()}
+		*w = worker{world: world, timeout: timeout, result: newResult()}
 		wg.Go(func() {
 			for b := next.Add(1) - 1; b < buckets; b = next.Add(1) - 1 {
 				w.checkBucket(&h.buckets[b])
@@ -56,11 +56,11 @@ func check(h *History, patience time.Duration) Result {
 
 // worker checks one bucket after another.
 type worker struct {
-	world    *world
-	patience time.Duration
-	result   Result
-	uses     []use
-	ops      []Op // of the bucket in hand
+	world   *world
+	timeout time.Duration
+	result  Result
+	uses    []use
+	ops     []Op // of the bucket in hand
 }
 
 func (w *worker) checkBucket(b *bucket) {
@@ -88,7 +88,7 @@ func (w *worker) checkBucket(b *bucket) {
 }
 
 func (w *worker) checkKey(k *key) {
-	directory := k.linearize(w.patience)
+	directory := k.linearize(w.timeout)
 	k.oneActorPerKey(directory)
 	k.onlyCurrentGenerationRuns(directory)
 	k.destroyIsFinal()

@@ -15,12 +15,12 @@ type linearization struct {
 	wrongHome    []*Op // no order explains these, though one explains their IDs
 }
 
-func (k *key) linearize(patience time.Duration) linearization {
+func (k *key) linearize(timeout time.Duration) linearization {
 	steps, uncaused := k.steps()
 	if uncaused != nil || uneventful(steps) {
 		return linearization{uncaused: uncaused}
 	}
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	steps = reduce(steps)
 	if verdict := search(steps, deadline); verdict != porcupine.Illegal {
 		return linearization{inconclusive: verdict == porcupine.Unknown}

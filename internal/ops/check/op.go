@@ -79,7 +79,7 @@ type Attempt struct {
 	ID             ID // the actor that the answer named, if any
 	Key            Key
 	Code           Code
-	Flags          Flags // only Maybe and Inquest matter
+	Flags          Flags // only Maybe and OutcomeQuery matter
 	Separate       bool  // sent over HTTP with no Berth-Attempt, so that Berth takes it for a request of its own
 }
 
@@ -165,8 +165,8 @@ const (
 	Sweep
 	// Placed marks a call or get-or-create that asked for any new actor to be homed in To.
 	Placed
-	// Inquest marks an attempt that asked whether a destroyed actor had saved the call.
-	Inquest
+	// OutcomeQuery marks an attempt that asked whether a destroyed actor had saved the call.
+	OutcomeQuery
 )
 
 // Code is OK, or the code of an error.

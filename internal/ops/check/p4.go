@@ -21,14 +21,14 @@ func (k *key) outlives(op *Op, l *life) bool {
 	return l.destroy != nil && op.Kind != Lookup && k.before(l.destroy, op)
 }
 
-// checkRetriesStayPinned lets a call go on only after an inquest, and to the actor that it named, if any. If that was wrong, P6 finds a write too many.
+// checkRetriesStayPinned lets a call go on only after an outcome query, and to the actor that it named, if any. If that was wrong, P6 finds a write too many.
 func (k *key) checkRetriesStayPinned() {
 	reached := map[uint64]ID{}
 	for _, a := range k.attempts {
-		switch inquest := a.Flags&Inquest != 0; {
-		case inquest && a.Code == NotFound:
+		switch outcomeQuery := a.Flags&OutcomeQuery != 0; {
+		case outcomeQuery && a.Code == NotFound:
 			delete(reached, a.Op)
-		case a.ID != 0 && (a.Flags&Maybe != 0 || inquest && a.Code == OK):
+		case a.ID != 0 && (a.Flags&Maybe != 0 || outcomeQuery && a.Code == OK):
 			reached[a.Op] = a.ID
 		}
 	}

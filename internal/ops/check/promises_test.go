@@ -100,8 +100,8 @@ func TestP4(t *testing.T) {
 	retried.and(Attempt{Op: 4, Code: Unavailable}).holds(t, "a refused call is retried on the next actor")
 	retried.and(Attempt{Op: 4, Code: Timeout, Flags: Maybe, ID: a}).breaks(t, "one that may have run is", P4)
 	doubted := retried.and(Attempt{Op: 4, Code: Timeout, Flags: Maybe, ID: a})
-	doubted.and(Attempt{Op: 4, Flags: Inquest, ID: b}).holds(t, "after an inquest")
-	doubted.and(Attempt{Op: 4, Flags: Inquest, Code: StaleActor}).breaks(t, "after an inquest with no finding", P4)
+	doubted.and(Attempt{Op: 4, Flags: OutcomeQuery, ID: b}).holds(t, "after an inquest")
+	doubted.and(Attempt{Op: 4, Flags: OutcomeQuery, Code: StaleActor}).breaks(t, "after an inquest with no finding", P4)
 }
 
 func TestP6(t *testing.T) {

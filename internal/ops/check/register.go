@@ -58,8 +58,8 @@ type register []step
 
 // search looks for an order of the steps that respects both their intervals and the specification.
 func search(steps []step, deadline time.Time) porcupine.CheckResult {
-	patience := time.Until(deadline)
-	if patience <= 0 {
+	timeout := time.Until(deadline)
+	if timeout <= 0 {
 		return porcupine.Unknown
 	}
 	history := make([]porcupine.Operation, len(steps))
@@ -74,7 +74,7 @@ func search(steps []step, deadline time.Time) porcupine.CheckResult {
 			return legal, b
 		},
 	}
-	return porcupine.CheckOperationsTimeout(model, history, patience)
+	return porcupine.CheckOperationsTimeout(model, history, timeout)
 }
 
 // apply takes a step, and reports whether it was legal.

@@ -55,11 +55,11 @@ func (s *Session) do(ctx context.Context, r request) (http.Header, []byte, error
 	first := max(slices.Index(nodes, reached), 0)
 	var why error // the first of them was not reached
 	for i, node := range slices.Concat(nodes[first:], nodes[:first]) {
-		patience := connectTime
+		maxWait := connectTime
 		if i == len(nodes)-1 {
-			patience = timeout
+			maxWait = timeout
 		}
-		header, body, err := r.try(ctx, node, s.tokens(node), patience)
+		header, body, err := r.try(ctx, node, s.tokens(node), maxWait)
 		if !errors.Is(err, errUnreached) {
 			s.reached.Store(node)
 			return header, body, err
@@ -72,13 +72,13 @@ func (s *Session) do(ctx context.Context, r request) (http.Header, []byte, error
 var errUnreached = errors.New("took no connection")
 
 // try returns errUnreached only if nothing was sent.
-func (r request) try(ctx context.Context, node string, tokens *bearer.Keeper, patience time.Duration) (http.Header, []byte, error) {
+func (r request) try(ctx context.Context, node string, tokens *bearer.Keeper, maxWait time.Duration) (http.Header, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	var connected atomic.Bool
-	timer := time.AfterFunc(patience, func() { giveUp(errUnreached) })
+	timer := time.AfterFunc(maxWait, func() { giveUp(errUnreached) })
 	defer timer.Stop()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true); timer.Stop() }})
 
@@ -87,7 +87,7 @@ func (r request) try(ctx context.Context, node string, tokens *bearer.Keeper, pa
 		return nil, nil, fmt.Errorf("%s %w: %w", node, errUnreached, failure)
 	}
 	if !connected.Load() && errors.Is(context.Cause(ctx), errUnreached) {
-		return nil, nil, fmt.Errorf("%s %w within %v", node, errUnreached, patience)
+		return nil, nil, fmt.Errorf("%s %w within %v", node, errUnreached, maxWait)
 	}
 	return header, body, err
 }

@@ -5,7 +5,7 @@
 // danger is the key's next actor, which has never heard of the request. So a
 // Plan keeps one rule: once an attempt may have taken effect, every later one
 // is pinned to the only actor that it can have reached, or there is no later one.
-// A call is freed from an actor that has been destroyed only by an inquest, which shows that it saved nothing there.
+// A call is freed from an actor that has been destroyed only by an outcome query, which shows that it saved nothing there.
 // A move is pinned to a version as well, or its repeat could undo someone else's.
 // And an attempt creates only after a tombstone that it names, so one that was given
 // up on cannot bring a key back once the request has been answered.
@@ -63,7 +63,7 @@ type Plan struct {
 	lastTry  time.Duration // what is kept for a last attempt, after waiting out a cut or a hold
 	half     time.Duration // of the time that it had at the start
 
-	op        wire.Op // of the next attempt: the intent's, or a lookup or inquest that will find the pin
+	op        wire.Op // of the next attempt: the intent's, or a lookup or outcome query that will find the pin
 	pin       string
 	version   uint64        // of the binding that a move replaces; 0 until a gateway has named one
 	tombstone uint64        // the version of the last tombstone that a gateway has shown

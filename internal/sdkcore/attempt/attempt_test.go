@@ -350,7 +350,7 @@ func TestAPlanEndsWellWithinThePromisedTime(t *testing.T) {
 	}
 }
 
-// Whatever the gateways say, the attempts that may take effect are all aimed at one actor, until an inquest clears it.
+// Whatever the gateways say, the attempts that may take effect are all aimed at one actor, until an outcome query clears it.
 func TestNoRetryReachesAnotherActor(t *testing.T) {
 	outcomes := []string{
 		"ok", "ok A", "ok B", "ok A settled", "ok B settled", "lost", "unsent", "abandoned", "not_found", "not_found settled",

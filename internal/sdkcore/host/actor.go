@@ -196,7 +196,7 @@ func (s *Shard) ask(a *actor) {
 		w.repeats++
 	}
 	w.sentAt = s.now
-	w.askedIn, w.askAt = s.term, s.now+min(w.bulky.patience()<<w.repeats, resendEvery<<maxResendDoublings)
+	w.askedIn, w.askAt = s.term, s.now+min(w.bulky.timeout()<<w.repeats, resendEvery<<maxResendDoublings)
 }
 
 func (s *Shard) stop(a *actor) {

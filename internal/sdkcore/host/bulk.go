@@ -36,8 +36,8 @@ func (a *actor) bulkyQuestion() question {
 	return question{}
 }
 
-// patience is how long an answer may take before the question is repeated.
-func (q question) patience() time.Duration {
+// timeout is how long an answer may take before the question is repeated.
+func (q question) timeout() time.Duration {
 	return resendEvery * time.Duration(1+min(q.bytes/wire.PageBytes, 3))
 }
 

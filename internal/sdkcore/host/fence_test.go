@@ -132,7 +132,7 @@ func TestAnInnerReadThatWasGivenUpOnIsNoAnswer(t *testing.T) {
 	s.call("a")
 	s.callOut("other")
 	first := s.inner.Seq
-	s.pass(outcallPatience)
+	s.pass(outcallTimeout)
 	s.pass(TickEvery)
 	s.skip()
 	s.hear(nodeA, &wire.Reply{Seq: first, Body: []byte("busy"), Unsaved: true})
@@ -155,9 +155,9 @@ func TestAnInnerReadIsNoAnswerOnceItsCallHasGoneToTheNextActor(t *testing.T) {
 	s.call("a")
 	s.callOut("other")
 	first := s.inner.Seq
-	s.pass(outcallPatience)
+	s.pass(outcallTimeout)
 	s.pass(TickEvery)
-	for range 2 { // the lookup, and then the inquest
+	for range 2 { // the lookup, and then the outcome query
 		s.hear(nodeA, &wire.Reply{Seq: s.inner.Seq, Id: "next", SettledMs: 1 + 2*s.inner.DoubtedMs})
 	}
 	if s.skip(); s.inner.Op != wire.Op_CALL || s.inner.Id != "next" {

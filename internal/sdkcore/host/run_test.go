@@ -290,8 +290,8 @@ func TestARingThatTellsOfALossRunsOnlyThatHook(t *testing.T) {
 // Its caller sends a copy whenever its patience ends, and a gateway repeats each copy until the deadline.
 func TestEveryAttemptAtASlowCallFromAnActorMayWait(t *testing.T) {
 	s := awakeStory(t)
-	for copied := time.Duration(0); copied < wire.MaxTimeout; copied += outcallPatience {
-		for at := copied; at < wire.MaxTimeout; at += wire.HostPatience {
+	for copied := time.Duration(0); copied < wire.MaxTimeout; copied += outcallTimeout {
+		for at := copied; at < wire.MaxTimeout; at += wire.HostTimeout {
 			s.call("a")
 		}
 	}

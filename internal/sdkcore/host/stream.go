@@ -95,7 +95,7 @@ func (s *Shard) sendParts(c *Call) {
 	if !o.opened {
 		o.startBy = c.expires
 		// The other attempts are most likely this caller's own, and an error could overtake the opening.
-		o.opened, c.attempts, c.expires = true, append(c.attempts[:0], o.to), s.now+stream.Patience
+		o.opened, c.attempts, c.expires = true, append(c.attempts[:0], o.to), s.now+stream.MaxWait
 		s.streams[o.key()] = c
 		opening := s.answer(o.to, c.Request, nil, nil)
 		opening.Opened = true
@@ -156,7 +156,7 @@ func (s *Shard) onFlow(from wire.Addr, m *wire.Flow) {
 		s.interrupt(c, wire.Errorf(wire.CodeTimeout, "the call's deadline passed before its caller answered the opening"))
 	case !m.Cancel:
 		o := c.stream
-		o.taken, c.expires = max(o.taken, min(m.Taken, o.emitted)), s.now+stream.Patience
+		o.taken, c.expires = max(o.taken, min(m.Taken, o.emitted)), s.now+stream.MaxWait
 		if o.wakeWaiters(); !o.started {
 			o.stalled = 0 // the way there and back was not the reader's doing
 		}

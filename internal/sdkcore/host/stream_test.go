@@ -114,7 +114,7 @@ func TestAStreamIsInterrupted(t *testing.T) {
 		want  []string
 	}{
 		"by its caller": {func(s *story) { s.hear(nodeA, &wire.Flow{Seq: 1, Cancel: true}) }, []string{"#1 END 0 stream_broken", "ended"}},
-		"by silence":    {func(s *story) { s.pass(stream.Patience) }, []string{"#1 END 0 stream_broken", "ended"}},
+		"by silence":    {func(s *story) { s.pass(stream.MaxWait) }, []string{"#1 END 0 stream_broken", "ended"}},
 		"by a stop":     {func(s *story) { s.order(wire.Order_STOP) }, []string{"#1 END 0 stream_broken", "ended", "stopped g5"}},
 		"when idle":     {func(s *story) { s.read(60) }, []string{"ended", "#1 END 0 actor_timeout"}},
 		"at its limit":  {func(s *story) { s.kind.StreamIdle = time.Hour; s.read(300) }, []string{"ended", "#1 END 0 actor_timeout"}},
@@ -166,7 +166,7 @@ func TestAStreamMayHaveNoLimit(t *testing.T) {
 	s.want("#1 opened", "run a", "#1 END 0 done")
 }
 
-// Each would otherwise hold its actor for stream.Patience, doing nothing, and a datacenter that is cut off can leave many.
+// Each would otherwise hold its actor for stream.MaxWait, doing nothing, and a datacenter that is cut off can leave many.
 func TestAReaderThatNeverAnswersHoldsUpOthersNoMoreThanASlowOne(t *testing.T) {
 	s := streamStory(t)
 	s.stream("a")

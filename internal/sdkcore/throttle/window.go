@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -51,18 +51,18 @@ func (w *Window) Admits(now time.Duration) bool {
 	}
 	// Replies come in bunches, one for each commit. Growing between those would undo their warnings.
 	if int64(now) >= w.warned.Load() {
-		limit += limit/windowGrowth + valve.RequestCost/2
+		limit += limit/windowGrowth + limiter.RequestCost/2
 	}
 	w.set(now, limit)
 	return false
 }
 
 // Sent counts an attempt until Ended is called with the same size.
-func (w *Window) Sent(bodyBytes int) { w.load.Add(int64(valve.Cost(bodyBytes))) }
+func (w *Window) Sent(bodyBytes int) { w.load.Add(int64(limiter.Cost(bodyBytes))) }
 
 // Ended takes an attempt out of the window, and heeds what its reply says of the gateway.
 func (w *Window) Ended(now time.Duration, bodyBytes int, reply *wire.Reply) {
-	cost := int64(valve.Cost(bodyBytes))
+	cost := int64(limiter.Cost(bodyBytes))
 	load := w.load.Add(-cost)
 	full := reply.Error.GetFull()
 	if !full && !reply.Congested {

@@ -12,9 +12,9 @@ import (
 // Entries are pushed as they are made, pulled by whoever missed some, and dropped once all have them.
 const (
 	// A page holds up its shard for one read of the store for each binding in it.
-	pullBytes    = 32 << 10
-	pullPatience = time.Second
-	trimEvery    = 10 * time.Second
+	pullBytes   = 32 << 10
+	pullTimeout = time.Second
+	trimEvery   = 10 * time.Second
 )
 
 // peerFeed is how far this datacenter and a peer have come in each other's feeds.
@@ -79,7 +79,7 @@ func (d *Directory) catchUp(p *peer) {
 	if applied >= p.held.position || d.t.Now < p.feed.pullingUntil {
 		return
 	}
-	p.feed.pullingUntil = d.t.Now + pullPatience
+	p.feed.pullingUntil = d.t.Now + pullTimeout
 	if applied < p.held.tail {
 		d.t.Note("surveyed in place of a lost feed")
 		d.askSurvey(p)

@@ -13,11 +13,11 @@ import (
 const (
 	resendEvery = 500 * time.Millisecond
 	// A stage may have to outlast a lease, or a handler and then a lease.
-	stagePatience = 7 * time.Second
+	stageTimeout = 7 * time.Second
 	// A destroy's hook may have to wait this much longer: for a handler, and then the hooks for lost state and for waking.
-	hookPatience = 3 * wire.MaxTimeout
-	maxHeld      = 1 << 14
-	maxChanges   = 1 << 10
+	hookTimeout = 3 * wire.MaxTimeout
+	maxHeld     = 1 << 14
+	maxChanges  = 1 << 10
 )
 
 // A destroy is marked, stopped and proposed. A move is also copied. A reschedule is only stopped.
@@ -213,11 +213,11 @@ func (h *Home) hookAwaitsRestore(c Change) bool {
 }
 
 func (h *Home) enter(c *change, s stage) {
-	c.stage, c.giveUp = s, h.t.Now+stagePatience
+	c.stage, c.giveUp = s, h.t.Now+stageTimeout
 	h.t.Timers.Set(&c.resend, h.t.Now+resendEvery)
 }
 
-func (h *Home) timeInStage(c *change) time.Duration { return h.t.Now - (c.giveUp - stagePatience) }
+func (h *Home) timeInStage(c *change) time.Duration { return h.t.Now - (c.giveUp - stageTimeout) }
 
 // nudge repeats what a stage is waiting for, or rolls the change back if the stage has taken too long.
 func (h *Home) nudge(c *change) {
@@ -245,7 +245,7 @@ func (h *Home) nudge(c *change) {
 // Otherwise an actor whose hook for waking hangs could never be destroyed: each attempt would wake it, and give up before that hook did.
 func (h *Home) awaitsHook(c *change) bool {
 	a := h.awake[c.Binding.Key]
-	return (c.ready || a != nil && a.generation == c.askedOf) && c.Op == wire.Op_DESTROY && h.t.Now < c.giveUp+hookPatience
+	return (c.ready || a != nil && a.generation == c.askedOf) && c.Op == wire.Op_DESTROY && h.t.Now < c.giveUp+hookTimeout
 }
 
 // stop goes on with a change if no copy of the actor can be running, and otherwise asks its host again.

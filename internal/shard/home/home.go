@@ -27,7 +27,7 @@ package home
 import (
 	"time"
 
-	"berth.dev/berth/internal/base/valve"
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/outbox"
@@ -48,9 +48,9 @@ type Home struct {
 
 	awake    map[string]*actor // filled from the store as actors are asked for
 	changes  map[string]*change
-	changing valve.Shares // counts those
-	saving   valve.Shares // see maxSaving
-	showing  valve.Shares // see maxShowing
+	changing limiter.Shares // counts those
+	saving   limiter.Shares // see maxSaving
+	showing  limiter.Shares // see maxShowing
 	arrivals map[string]*wire.Arrival
 	remains  map[string]*remains
 	copier   copier

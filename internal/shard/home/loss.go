@@ -109,7 +109,7 @@ func (h *Home) recordLoss() {
 		h.OnLateLosses([]*wire.Loss{loss})
 	}
 
-	// Inquest believes none of these now. Each is erased in an event of its own.
+	// OutcomeQuery believes none of these now. Each is erased in an event of its own.
 	for _, key := range slices.Sorted(maps.Keys(h.remains)) {
 		h.t.Timers.Set(&h.remains[key].expiry, h.t.Now)
 	}

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
-	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -52,7 +52,7 @@ const (
 // suspects is a copy of the table of that name.
 type suspects struct {
 	byKey    map[string]*wire.Suspect
-	shares   valve.Shares                // of those
+	shares   limiter.Shares              // of those
 	missing  map[wire.Addr]*wire.Suspect // by each of their LostHosts
 	reported *[]*wire.Suspect            // replaced and never changed, since other threads read it
 	timer    timer.Timer
@@ -363,7 +363,7 @@ func (h *Home) sweepSuspects() {
 	now := h.t.Age()
 	next := now + sweepSuspectsEvery
 	var reported []*wire.Suspect
-	var shown valve.Shares
+	var shown limiter.Shares
 	for _, key := range slices.Sorted(maps.Keys(h.suspects.byKey)) {
 		record := h.suspects.byKey[key]
 		switch {

@@ -14,8 +14,8 @@ const (
 	remainsLife = wire.MaxTimeout + wire.MaxFrameAge
 	// receiptsCover is how far back the lack of a receipt shows that a call saved nothing. Hosts keep them for 30 s or more.
 	receiptsCover = 2 * wire.MaxTimeout
-	// maxInquestBytes bounds how long one inquest holds up its shard.
-	maxInquestBytes = 4 << 20
+	// maxOutcomeQueryBytes bounds how long one outcome query holds up its shard.
+	maxOutcomeQueryBytes = 4 << 20
 )
 
 // remains is the state of a destroyed actor. It is kept for a while, since
@@ -67,10 +67,10 @@ func (h *Home) eraseRemains(key string) {
 	}
 }
 
-// Inquest looks for a call among the receipts of the last actor to have ended, where b is the key's binding.
+// OutcomeQuery looks for a call among the receipts of the last actor to have ended, where b is the key's binding.
 // It returns the call's reply, or else for how long no ended actor can have saved the call, which is 0 if it cannot tell.
 // Neither may leave before the lead is confirmed: a deposed leader lacks the last receipts.
-func (h *Home) Inquest(b *wire.Binding, idempotencyKey string) (receipt *wire.Reply, clearMs uint32) {
+func (h *Home) OutcomeQuery(b *wire.Binding, idempotencyKey string) (receipt *wire.Reply, clearMs uint32) {
 	r := h.remains[b.GetKey()]
 	if r == nil || b.Version > r.Tombstone+1 { // a later actor may have ended elsewhere
 		return nil, 0
@@ -87,7 +87,7 @@ func (h *Home) Inquest(b *wire.Binding, idempotencyKey string) (receipt *wire.Re
 			}
 		})
 		size += len(slot)
-		whole = err == nil && size < maxInquestBytes
+		whole = err == nil && size < maxOutcomeQueryBytes
 		return whole && receipt == nil
 	})
 	if receipt != nil || !whole {

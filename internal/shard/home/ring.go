@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
-	"berth.dev/berth/internal/base/valve"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
@@ -45,7 +45,7 @@ const (
 type ringer struct {
 	rings  map[listing]*ring
 	line   ringLine
-	shares valve.Shares // of the rings that are in either of those
+	shares limiter.Shares // of the rings that are in either of those
 	recent int
 
 	front listing // all before it have been rung, or left to the rear

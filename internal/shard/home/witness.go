@@ -15,9 +15,9 @@ import (
 //
 // A host that was away during a rejoin is asked for its beat when it returns.
 
-// witnessPatience is how long a host's heartbeats count while it leaves a beat unanswered. One that sent only heartbeats
+// witnessTimeout is how long a host's heartbeats count while it leaves a beat unanswered. One that sent only heartbeats
 // could otherwise have the leader keep what waits for ever.
-const witnessPatience = wire.MaxTimeout
+const witnessTimeout = wire.MaxTimeout
 
 // witness is what a session's host and this leader have told each other of the beat.
 type witness struct {
@@ -68,7 +68,7 @@ func (h *Home) remindWitness(s *session) (overdue bool) {
 		return false
 	}
 	h.sendBeat(s)
-	return h.t.Now-waiting[0].since > witnessPatience
+	return h.t.Now-waiting[0].since > witnessTimeout
 }
 
 // askWitness asks a host for its beats until it answers, if it may have been away while the shard went on from old disks.

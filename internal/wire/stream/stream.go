@@ -20,8 +20,8 @@ const (
 	FlowEvery = time.Second
 	// FlowStep is how much a reader takes before it says so without waiting for that.
 	FlowStep = Window / 4
-	// Patience is how long a silence may last, from either end. It outlasts an election.
-	Patience = 5 * time.Second
+	// MaxWait is how long a silence may last, from either end. It outlasts an election.
+	MaxWait = 5 * time.Second
 
 	overhead = 64
 )
@@ -96,7 +96,7 @@ func (r *Reader) Take(now time.Duration) *wire.Part {
 func (r *Reader) Tick(now time.Duration) {
 	switch {
 	case r.end != nil:
-	case now-r.heardAt >= Patience:
+	case now-r.heardAt >= MaxWait:
 		r.Cancel(Broken("nothing more was heard from the actor's host"))
 	case now-r.toldAt >= FlowEvery:
 		r.tell(now)

@@ -60,8 +60,8 @@ func TestAReaderSaysWhatItTakesAndGivesUpOnSilence(t *testing.T) {
 	r.Take(0)
 	r.Tick(time.Second)
 	r.Take(time.Second)
-	r.Tick(Patience)
-	if want := []string{"65 false", "65665 false", "0 true"}; !slices.Equal(flows, want) || !r.Take(Patience).Error.GetMaybe() {
+	r.Tick(MaxWait)
+	if want := []string{"65 false", "65665 false", "0 true"}; !slices.Equal(flows, want) || !r.Take(MaxWait).Error.GetMaybe() {
 		t.Errorf("it said %q, want %q", flows, want)
 	}
 }

@@ -128,14 +128,14 @@ func (r *Report) printMachines(b *strings.Builder) {
 }
 
 func figure(ms float64) string {
-	if ms >= milliseconds(Patience) {
+	if ms >= milliseconds(MaxWait) {
 		return "failed"
 	}
 	return fmt.Sprintf("%.1f", ms)
 }
 
 func withUnit(ms float64) string {
-	if ms >= milliseconds(Patience) {
+	if ms >= milliseconds(MaxWait) {
 		return "a failure"
 	}
 	return figure(ms) + " ms"

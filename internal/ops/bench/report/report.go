@@ -15,9 +15,9 @@ import (
 	"berth.dev/berth/internal/ops/check"
 )
 
-// Patience is how long after its due time an operation is given up.
+// MaxWait is how long after its due time an operation is given up.
 // It is also the wait that is reported for a failure: longer than that of any answer.
-const Patience = 10 * time.Second
+const MaxWait = 10 * time.Second
 
 // Report is the outcome of a run. Its first fields are over the timed phases, but for Violations.
 type Report struct {

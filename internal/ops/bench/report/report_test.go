@@ -137,7 +137,7 @@ func TestTheContractsFigures(t *testing.T) {
 func TestAnAnswerAfterTenSecondsIsAFailure(t *testing.T) {
 	r, err := New(pretend(t, func(op workload.Op, record *check.Op) bool {
 		if op.Class == workload.ColdKey && op.Origin == 2 {
-			record.Answered = op.Due + Patience
+			record.Answered = op.Due + MaxWait
 		}
 		return true
 	}))
@@ -161,7 +161,7 @@ func TestAViolationFailsTheRun(t *testing.T) {
 func TestASweepThatGetsNoAnswerFailsTheRun(t *testing.T) {
 	facts, history := pretend(t, func(workload.Op, *check.Op) bool { return true })
 	history.Add(check.Op{
-		Number: facts.Plan.Ops + 1, Sent: time.Minute, Answered: time.Minute + Patience,
+		Number: facts.Plan.Ops + 1, Sent: time.Minute, Answered: time.Minute + MaxWait,
 		Kind: check.LookupAuth, Code: check.Unavailable, Flags: check.Sweep,
 	})
 	if r, err := New(facts, history); err != nil || r.Err() == nil || !strings.Contains(r.String(), "UNVERIFIED") {

@@ -27,7 +27,7 @@ type Waits struct {
 	Lateness Percentiles `json:"generator_lateness_ms"`
 }
 
-// Percentiles are in milliseconds, rounded up to three digits. One that falls on a failure is Patience.
+// Percentiles are in milliseconds, rounded up to three digits. One that falls on a failure is MaxWait.
 type Percentiles struct {
 	P50  float64 `json:"p50"`
 	P99  float64 `json:"p99"`
@@ -98,13 +98,13 @@ type histogram struct{ hdr *hdr.Histogram }
 
 func (h *histogram) grow() *hdr.Histogram {
 	if h.hdr == nil {
-		h.hdr = hdr.New(1, Patience.Microseconds(), 3)
+		h.hdr = hdr.New(1, MaxWait.Microseconds(), 3)
 	}
 	return h.hdr
 }
 
 func (h *histogram) add(d time.Duration) {
-	if err := h.grow().RecordValue(min(max(d, 0), Patience).Microseconds()); err != nil {
+	if err := h.grow().RecordValue(min(max(d, 0), MaxWait).Microseconds()); err != nil {
 		panic(err) // the value is in range
 	}
 }
@@ -130,11 +130,11 @@ func (h *histogram) percentiles(failed int) Percentiles {
 		case rank == 0:
 			return 0
 		case rank > answered:
-			return milliseconds(Patience)
+			return milliseconds(MaxWait)
 		default:
 			// A quarter short of the rank comes to the rank, whether the library rounds up or to the nearest.
 			value := time.Duration(h.hdr.ValueAtPercentile(100*(rank-0.25)/answered)) * time.Microsecond
-			return milliseconds(min(value, Patience-time.Microsecond))
+			return milliseconds(min(value, MaxWait-time.Microsecond))
 		}
 	}
 	return Percentiles{P50: at(500), P99: at(990), P999: at(999), Max: at(1000)}

@@ -1,4 +1,4 @@
-package valve
+package limiter
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ const (
 	maxLag = 100 * time.Millisecond
 )
 
-// LargeLimit bounds the bytes of large calls, for a client or a gateway. A Valve limits nothing until replies have come, and by then
+// LargeLimit bounds the bytes of large calls, for a client or a gateway. A Limiter limits nothing until replies have come, and by then
 // a crowd of large calls is more than a slow machine can carry before their deadlines: each would time out, in doubt.
 //
 // Calls that wait for slow handlers, or for another datacenter, burden nobody. So the limit doubles after each round in which

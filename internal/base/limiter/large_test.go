@@ -1,4 +1,4 @@
-package valve
+package limiter
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package valve
+package limiter
 
 import (
 	"fmt"
@@ -13,9 +13,9 @@ const (
 	target = 50 * ms
 )
 
-// A world is one server behind some valves, in simulated time. Its answers take a while longer to come back.
+// A world is one server behind some limiters, in simulated time. Its answers take a while longer to come back.
 type world struct {
-	valves            []Valve // each request goes through any one
+	limiters          []Limiter // each request goes through any one
 	loads             []int
 	service, distance time.Duration
 	handler           time.Duration // a tenth of the requests spend this long elsewhere, which is known
@@ -25,7 +25,7 @@ type world struct {
 }
 
 type answer struct {
-	valve          int
+	limiter        int
 	sent, at, wait time.Duration
 }
 
@@ -34,9 +34,9 @@ type tally struct {
 	longest           time.Duration // that an admitted request had to queue
 }
 
-func newWorld(valves int, service, distance, handler time.Duration) *world {
+func newWorld(limiters int, service, distance, handler time.Duration) *world {
 	return &world{
-		valves: slices.Repeat([]Valve{New(target)}, valves), loads: make([]int, valves),
+		limiters: slices.Repeat([]Limiter{New(target)}, limiters), loads: make([]int, limiters),
 		service: service, distance: distance, handler: handler, random: rand.New(rand.NewPCG(1, 2)),
 	}
 }
@@ -46,20 +46,20 @@ func (w *world) offer(times float64, length time.Duration) (t tally) {
 	for end := w.now + length; w.now < end; w.now += time.Duration(w.random.ExpFloat64() * float64(w.service) / times) {
 		for ; len(w.answers) > 0 && w.answers[0].at <= w.now; w.answers = w.answers[1:] {
 			a := w.answers[0]
-			w.valves[a.valve].Observe(a.at, a.sent, a.wait, w.loads[a.valve])
-			w.valves[a.valve].Done(RequestCost)
-			w.loads[a.valve] -= RequestCost
+			w.limiters[a.limiter].Observe(a.at, a.sent, a.wait, w.loads[a.limiter])
+			w.limiters[a.limiter].Done(RequestCost)
+			w.loads[a.limiter] -= RequestCost
 			t.answered++
 		}
-		v := w.random.IntN(len(w.valves))
-		if !w.valves[v].Admits(w.now, w.loads[v]) {
+		v := w.random.IntN(len(w.limiters))
+		if !w.limiters[v].Admits(w.now, w.loads[v]) {
 			t.refused++
 			continue
 		}
 		w.busyUntil = max(w.busyUntil, w.now) + w.service
 		t.longest = max(t.longest, w.busyUntil-w.now)
 		w.loads[v] += RequestCost
-		a := answer{valve: v, sent: w.now, at: w.busyUntil + w.distance, wait: w.busyUntil + w.distance - w.now}
+		a := answer{limiter: v, sent: w.now, at: w.busyUntil + w.distance, wait: w.busyUntil + w.distance - w.now}
 		if w.random.IntN(10) == 0 {
 			a.at += w.handler
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	chronicleEvery = time.Second
+	eventLogEvery = time.Second
 	// What happens to requests is logged as a count, this often.
 	sumUpEvery = 10 * time.Second
 )
@@ -35,18 +35,18 @@ func (l *leader) note(event string) {
 	}
 }
 
-// chronicler logs the changes that no one place in the node sees happen.
-type chronicler struct {
+// eventLogger logs the changes that no one place in the node sees happen.
+type eventLogger struct {
 	*node
 	waiting  string
 	cutOff   map[wire.DC]bool
-	gateways gateway.Vitals
+	gateways gateway.Stats
 }
 
-// chronicle runs until either context ends. What follows from stopping is no news.
-func (n *node) chronicle(stop, failed context.Context) {
-	c := chronicler{node: n, waiting: "starting", cutOff: map[wire.DC]bool{}}
-	look, sumUp := wakeup.Tick(failed, chronicleEvery), wakeup.Tick(failed, sumUpEvery)
+// eventLog runs until either context ends. What follows from stopping is no news.
+func (n *node) eventLog(stop, failed context.Context) {
+	c := eventLogger{node: n, waiting: "starting", cutOff: map[wire.DC]bool{}}
+	look, sumUp := wakeup.Tick(failed, eventLogEvery), wakeup.Tick(failed, sumUpEvery)
 	for {
 		select {
 		case <-stop.Done():
@@ -56,14 +56,14 @@ func (n *node) chronicle(stop, failed context.Context) {
 		case <-look:
 			c.readiness()
 			c.reach()
-			n.omens.sample(n.gatewayVitals())
+			n.warnings.sample(n.gatewayStats())
 		case <-sumUp:
 			c.requests()
 		}
 	}
 }
 
-func (c *chronicler) readiness() {
+func (c *eventLogger) readiness() {
 	switch err := c.Ready(); {
 	case err == nil && c.waiting != "":
 		c.log.Info("ready")
@@ -74,7 +74,7 @@ func (c *chronicler) readiness() {
 	}
 }
 
-func (c *chronicler) reach() {
+func (c *eventLogger) reach() {
 	for i, d := range c.cluster.Datacenters {
 		dc := wire.DC(i)
 		cutOff := c.view.Load().CutOff(dc)
@@ -87,9 +87,9 @@ func (c *chronicler) reach() {
 	}
 }
 
-func (c *chronicler) requests() {
+func (c *eventLogger) requests() {
 	before := c.gateways
-	c.gateways = c.gatewayVitals()
+	c.gateways = c.gatewayStats()
 	for i, cause := range gateway.Causes {
 		if count := c.gateways.Refusals[i] - before.Refusals[i]; count > 0 {
 			c.log.Warn("refused requests for overload", "cause", cause, "count", count)

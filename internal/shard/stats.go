@@ -5,15 +5,15 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// Vitals is what a leader can tell an operator.
-type Vitals struct {
+// Stats is what a leader can tell an operator.
+type Stats struct {
 	Standings []directory.Standing // by datacenter
 	Undecided int                  // versions in flight, reads and marks
 }
 
-// Vitals describes the leader as it is now.
-func (l *Leader) Vitals() *Vitals {
-	return &Vitals{Standings: l.dir.Standings(), Undecided: l.dir.Pending()}
+// Stats describes the leader as it is now.
+func (l *Leader) Stats() *Stats {
+	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending()}
 }
 
 // TakeUsage returns the namespaces' counts that have changed since it was last called, or nil.

@@ -71,26 +71,26 @@ func (a *assembly) diagnoseHosts(dc wire.DC) {
 	}
 }
 
-// diagnoseOmens speaks once of all the nodes that have the same to say.
-func (a *assembly) diagnoseOmens(dc wire.DC) {
+// diagnoseWarnings speaks once of all the nodes that have the same to say.
+func (a *assembly) diagnoseWarnings(dc wire.DC) {
 	name := a.dcName(dc)
 	a.diagnoseMemory(dc)
 	refusing, noHost, noSpace := map[string][]string{}, map[string]bool{}, map[string]bool{}
 	for _, node := range a.cluster.NodesOf(dc) {
-		omens := a.reports[node].GetOmens()
-		if omens == nil {
+		warnings := a.reports[node].GetOmens()
+		if warnings == nil {
 			continue
 		}
-		a.diagnoseMachine(node, omens)
-		a.diagnoseSetAside(node, omens)
-		for _, cause := range omens.Overloads {
+		a.diagnoseMachine(node, warnings)
+		a.diagnoseSetAside(node, warnings)
+		for _, cause := range warnings.Overloads {
 			refusing[cause] = append(refusing[cause], a.cluster.Node(node).Name)
 		}
-		if omens.DiskRefusal != "" {
-			noSpace[omens.DiskRefusal] = true
+		if warnings.DiskRefusal != "" {
+			noSpace[warnings.DiskRefusal] = true
 		}
-		if omens.NoHost != "" {
-			noHost[omens.NoHost] = true
+		if warnings.NoHost != "" {
+			noHost[warnings.NoHost] = true
 		}
 	}
 	for _, cause := range slices.Sorted(maps.Keys(refusing)) {
@@ -106,21 +106,21 @@ func (a *assembly) diagnoseOmens(dc wire.DC) {
 	}
 }
 
-func (a *assembly) diagnoseMachine(node wire.Addr, omens *wire.Omens) {
+func (a *assembly) diagnoseMachine(node wire.Addr, warnings *wire.Omens) {
 	name, dc := a.cluster.Node(node).Name, a.dcName(node.DC())
-	if free := omens.DiskFreeBytes; free != 0 && free < max(lowDisk, 2*omens.DiskReserveBytes) && !a.reports[node].DiskFull {
-		a.report(Warning, dc, fmt.Sprintf("The disk of %s has only %d MiB free, of which %d are its reserve.", name, free>>20, min(free, omens.DiskReserveBytes)>>20),
+	if free := warnings.DiskFreeBytes; free != 0 && free < max(lowDisk, 2*warnings.DiskReserveBytes) && !a.reports[node].DiskFull {
+		a.report(Warning, dc, fmt.Sprintf("The disk of %s has only %d MiB free, of which %d are its reserve.", name, free>>20, min(free, warnings.DiskReserveBytes)>>20),
 			"Make room, but delete none of its own files. Writes are slowed, and then refused, as most replicas of a shard reach their reserves.")
 	}
 	const renew = "Replace its certificate files, which it reads again by itself."
-	switch left := time.UnixMilli(omens.CertificateExpiresUnixMs).Sub(a.Time); {
-	case omens.CertificateExpiresUnixMs == 0:
+	switch left := time.UnixMilli(warnings.CertificateExpiresUnixMs).Sub(a.Time); {
+	case warnings.CertificateExpiresUnixMs == 0:
 	case left <= 0:
 		a.report(Error, dc, fmt.Sprintf("A certificate of %s has expired, so new connections to it fail.", name), renew)
 	case left < renewWithin:
 		a.report(Warning, dc, fmt.Sprintf("A certificate of %s expires on %s.", name, a.Time.Add(left).Format("2 January at 15:04 MST")), renew)
 	}
-	if skew := time.UnixMilli(omens.NowUnixMs).Sub(a.Time).Abs(); omens.NowUnixMs != 0 && skew > maxSkew {
+	if skew := time.UnixMilli(warnings.NowUnixMs).Sub(a.Time).Abs(); warnings.NowUnixMs != 0 && skew > maxSkew {
 		a.report(Warning, dc, fmt.Sprintf("The clocks of %s and %s differ by %v. Alarms ring, and tokens expire, early or late by as much.", name, a.Node, skew.Round(time.Second)),
 			"See that both keep time, as by NTP.")
 	}

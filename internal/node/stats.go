@@ -7,27 +7,27 @@ import (
 	"berth.dev/berth/internal/wire"
 )
 
-// vitalsEvery is how often at most a leader publishes its figures. A scrape reads the last, and so never waits for a leader
+// statsEvery is how often at most a leader publishes its figures. A scrape reads the last, and so never waits for a leader
 // that is stuck on its disk.
-const vitalsEvery = 250 * time.Millisecond
+const statsEvery = 250 * time.Millisecond
 
-func (l *leader) publishVitals(now time.Duration) {
+func (l *leader) publishStats(now time.Duration) {
 	if l.core == nil {
-		l.vitals.Store(nil)
+		l.stats.Store(nil)
 		return
 	}
-	if now-l.vitalsAt < vitalsEvery {
+	if now-l.statsAt < statsEvery {
 		return
 	}
-	vitals := l.core.Vitals()
-	if before := l.vitals.Swap(vitals); before != nil {
+	stats := l.core.Stats()
+	if before := l.stats.Swap(stats); before != nil {
 		for dc, was := range before.Standings {
-			if was.Leased && !vitals.Standings[dc].Leased {
+			if was.Leased && !stats.Standings[dc].Leased {
 				l.node.metrics.note(freshnessLapsed)
 			}
 		}
 	}
-	l.vitalsAt = now
+	l.statsAt = now
 }
 
 func (l *leader) inboxLength() int {
@@ -36,9 +36,9 @@ func (l *leader) inboxLength() int {
 	return l.inbox.length
 }
 
-func (n *node) gatewayVitals() (sum gateway.Vitals) {
+func (n *node) gatewayStats() (sum gateway.Stats) {
 	for _, l := range n.lanes {
-		l.addVitals(&sum)
+		l.addStats(&sum)
 	}
 	return sum
 }

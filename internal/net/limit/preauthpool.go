@@ -25,17 +25,17 @@ const (
 	laterCredit = 2 * RefusalPrice
 	// maxStrangersReserved bounds the memory of all strangers' large headers together.
 	maxStrangersReserved = 32 << 20
-	// peersPlaces is how many connections from a peer's address do not count when the lobby picks one to close.
+	// peersPlaces is how many connections from a peer's address do not count when the pre-auth pool picks one to close.
 	peersPlaces = 64
 )
 
-// Strangers returns the lobby that all listeners of this process share.
-var Strangers = sync.OnceValue(func() *Lobby {
-	return newLobby(func() int { return min(maxStrangers, openFiles()/4) }, quarterOfTheCores())
+// Strangers returns the pre-auth pool that all listeners of this process share.
+var Strangers = sync.OnceValue(func() *PreAuthPool {
+	return newPreAuthPool(func() int { return min(maxStrangers, openFiles()/4) }, quarterOfTheCores())
 })
 
-func newLobby(size func() int, budget *Budget) *Lobby {
-	return &Lobby{
+func newPreAuthPool(size func() int, budget *Budget) *PreAuthPool {
+	return &PreAuthPool{
 		size:    size,
 		accepts: rate.NewLimiter(rate.Limit(acceptsPerCore*runtime.GOMAXPROCS(0)), acceptBurst),
 		account: NewAccount(NewPool(maxStrangersReserved), budget),
@@ -44,12 +44,12 @@ func newLobby(size func() int, budget *Budget) *Lobby {
 	}
 }
 
-// Lobby bounds the connections that have yet to show whose they are, and the CPU time that they take together.
+// PreAuthPool bounds the connections that have yet to show whose they are, and the CPU time that they take together.
 // All that it knows of them is their source address, so that is what it shares both by.
 //
-// A full lobby neither refuses newcomers nor makes them wait: either would let a few thousand silent connections shut
+// A full pre-auth pool neither refuses newcomers nor makes them wait: either would let a few thousand silent connections shut
 // the node. It closes a connection of the source that has most, and of those the one that has made no progress for longest.
-type Lobby struct {
+type PreAuthPool struct {
 	size    func() int
 	accepts *rate.Limiter
 	account *Account
@@ -63,7 +63,7 @@ type Lobby struct {
 
 // NotePeer says that another node of the cluster has proved itself at an address. From then on connections from there do
 // not queue with strangers', or a flood from a few hundred addresses could keep the node's own links from coming back.
-func (l *Lobby) NotePeer(remote net.Addr) {
+func (l *PreAuthPool) NotePeer(remote net.Addr) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.peers[prefixOf(remote)] = true
@@ -92,16 +92,16 @@ func prefixOf(remote net.Addr) netip.Prefix {
 	return prefix
 }
 
-// Stranger is a connection's place in a Lobby.
+// Stranger is a connection's place in a PreAuthPool.
 type Stranger struct {
-	lobby    *Lobby
-	conn     io.Closer
-	source   *source
-	patience time.Duration
-	present  context.Context // ends when it leaves
-	left     context.CancelFunc
+	preAuthPool *PreAuthPool
+	conn        io.Closer
+	source      *source
+	timeout     time.Duration
+	present     context.Context // ends when it leaves
+	left        context.CancelFunc
 
-	// These are under the lobby's lock.
+	// These are under the pre-auth pool's lock.
 	place         *list.Element // nil once it has left
 	entry, credit time.Duration // what it has yet to pay to begin, and what it has paid for and not used
 }
@@ -115,9 +115,9 @@ type payerKey struct {
 
 // Enter gives a place to a connection that has just been accepted. It may sleep for a moment, to pace the listener.
 // The connection's first payment includes the price of its handshake, if it has one. None waits for longer than patience.
-func (l *Lobby) Enter(conn net.Conn, handshake, patience time.Duration) *Stranger {
+func (l *PreAuthPool) Enter(conn net.Conn, handshake, timeout time.Duration) *Stranger {
 	time.Sleep(l.accepts.Reserve().Delay())
-	s := &Stranger{lobby: l, conn: conn, patience: patience, entry: handshake + firstCredit}
+	s := &Stranger{preAuthPool: l, conn: conn, timeout: timeout, entry: handshake + firstCredit}
 	s.present, s.left = context.WithCancel(context.Background())
 	evicted := l.add(s, prefixOf(conn.RemoteAddr()))
 	if evicted != nil {
@@ -128,7 +128,7 @@ func (l *Lobby) Enter(conn net.Conn, handshake, patience time.Duration) *Strange
 }
 
 // add returns the stranger that must make way, if one must.
-func (l *Lobby) add(s *Stranger, prefix netip.Prefix) (evicted *Stranger) {
+func (l *PreAuthPool) add(s *Stranger, prefix netip.Prefix) (evicted *Stranger) {
 	size := l.size()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -147,7 +147,7 @@ func (l *Lobby) add(s *Stranger, prefix netip.Prefix) (evicted *Stranger) {
 	return evicted
 }
 
-func (l *Lobby) remove(s *Stranger) {
+func (l *PreAuthPool) remove(s *Stranger) {
 	if s.place == nil {
 		return
 	}
@@ -164,19 +164,19 @@ func (l *Lobby) remove(s *Stranger) {
 // Leave gives up the place, because the connection has closed or shown whose it is. It may be repeated.
 func (s *Stranger) Leave() {
 	s.left()
-	s.lobby.mu.Lock()
-	defer s.lobby.mu.Unlock()
-	s.lobby.remove(s)
-	s.lobby.account.budget.refund(s.credit)
+	s.preAuthPool.mu.Lock()
+	defer s.preAuthPool.mu.Unlock()
+	s.preAuthPool.remove(s)
+	s.preAuthPool.account.budget.refund(s.credit)
 	s.credit = 0
 }
 
 // Account is where all strangers reserve memory.
-func (s *Stranger) Account() *Account { return s.lobby.account }
+func (s *Stranger) Account() *Account { return s.preAuthPool.account }
 
 // Pay must precede any work for the stranger. If it fails, the connection should be closed.
 func (s *Stranger) Pay(price time.Duration) error {
-	l := s.lobby
+	l := s.preAuthPool
 	l.mu.Lock()
 	entry := s.entry
 	if entry > 0 {
@@ -192,7 +192,7 @@ func (s *Stranger) Pay(price time.Duration) error {
 		due, credit = due+laterCredit, laterCredit
 	}
 	if due > 0 {
-		ctx, cancel := context.WithTimeout(s.present, s.patience)
+		ctx, cancel := context.WithTimeout(s.present, s.timeout)
 		defer cancel()
 		// If thousands have just connected from one address, the next need not wait for them all. Those who have
 		// waited longest are also the likeliest to have given up. So in a long queue the newest newcomer goes first.

@@ -20,11 +20,11 @@ const (
 	maxQuoted = 200
 )
 
-// omens remembers, for the status, what has lately gone wrong.
-type omens struct {
+// warnings remembers, for the status, what has lately gone wrong.
+type warnings struct {
 	mu       sync.Mutex
 	vanished []vanishing
-	samples  []gateway.Vitals // one a second, oldest first
+	samples  []gateway.Stats // one a second, oldest first
 }
 
 type vanishing struct {
@@ -32,14 +32,14 @@ type vanishing struct {
 	at   time.Time
 }
 
-func (o *omens) sample(v gateway.Vitals) {
+func (o *warnings) sample(v gateway.Stats) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.samples = append(o.samples[max(0, len(o.samples)-samplesKept):], v)
 }
 
 // keepsRising reports whether a counter went up in most of the last few seconds. The caller holds the lock.
-func (o *omens) keepsRising(count func(*gateway.Vitals) uint64) bool {
+func (o *warnings) keepsRising(count func(*gateway.Stats) uint64) bool {
 	rises := 0
 	for i := 1; i < len(o.samples); i++ {
 		if count(&o.samples[i]) > count(&o.samples[i-1]) {
@@ -54,7 +54,7 @@ func (n *node) partFromHost(last *wire.Heartbeat, why error) {
 	if last == nil || n.stopping.Load() {
 		return
 	}
-	o, name := &n.omens, last.Name
+	o, name := &n.warnings, last.Name
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.vanished = slices.DeleteFunc(o.vanished, func(v vanishing) bool { return v.host == name })
@@ -77,10 +77,10 @@ func (n *node) leastSpace() (least *wire.Space) {
 	return least
 }
 
-func (n *node) reportOmens() *wire.Omens {
+func (n *node) reportWarnings() *wire.Omens {
 	free, _ := n.store.FreeBytes()
 	setAside, corrupt := n.store.SetAside()
-	o := &n.omens
+	o := &n.warnings
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r := &wire.Omens{
@@ -99,12 +99,12 @@ func (n *node) reportOmens() *wire.Omens {
 		}
 	}
 	for i, cause := range gateway.Causes {
-		if o.keepsRising(func(v *gateway.Vitals) uint64 { return v.Refusals[i] }) {
+		if o.keepsRising(func(v *gateway.Stats) uint64 { return v.Refusals[i] }) {
 			r.Overloads = append(r.Overloads, cause)
 		}
 	}
 	noHost := slices.Index(gateway.Codes[:], wire.CodeNoHost)
-	if o.keepsRising(func(v *gateway.Vitals) uint64 { return v.Errors[noHost] }) {
+	if o.keepsRising(func(v *gateway.Stats) uint64 { return v.Errors[noHost] }) {
 		r.NoHost = fmt.Sprintf("%.*s", maxQuoted, o.samples[len(o.samples)-1].NoHost)
 	}
 	return r

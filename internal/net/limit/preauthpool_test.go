@@ -25,7 +25,7 @@ func (v visitor) Close() error         { v.closed <- v.name; return nil }
 
 func TestAFullLobbyClosesTheIdlestOfTheLargestSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, closed, began := newLobby(func() int { return 4 }, NewBudget(1)), make(chan string, 10), time.Now()
+		l, closed, began := newPreAuthPool(func() int { return 4 }, NewBudget(1)), make(chan string, 10), time.Now()
 		enter := func(name, address string) *Stranger {
 			defer synctest.Wait()
 			return l.Enter(visitor{nil, name, address, closed}, HandshakePrice, time.Second)
@@ -57,7 +57,7 @@ func TestANewcomerGetsThroughAFloodOfStrangers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				l := newLobby(func() int { return maxStrangers }, NewBudget(0.5))
+				l := newPreAuthPool(func() int { return maxStrangers }, NewBudget(0.5))
 				enter := func(address string) *Stranger { return l.Enter(visitor{address: address}, HandshakePrice, time.Hour) }
 				var flood []*Stranger
 				for range 4000 {
@@ -93,7 +93,7 @@ func TestANewcomerGetsThroughAFloodOfStrangers(t *testing.T) {
 func TestAPeerDoesNotQueueWithStrangers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const addresses = 2000
-		l, closed := newLobby(func() int { return addresses }, NewBudget(0.5)), make(chan string, addresses)
+		l, closed := newPreAuthPool(func() int { return addresses }, NewBudget(0.5)), make(chan string, addresses)
 		enter := func(address string) *Stranger {
 			return l.Enter(visitor{address: address, closed: closed}, HandshakePrice, time.Hour)
 		}
@@ -126,24 +126,24 @@ func TestAPeerDoesNotQueueWithStrangers(t *testing.T) {
 func TestNewcomersGetThroughAFloodOfHandshakesFromTheirOwnAddress(t *testing.T) {
 	knownbug.Expect(t, "handshake-flood-shuts-out-newcomers")
 	synctest.Test(t, func(t *testing.T) {
-		const flood, newcomers, patience = 6000, 50, 5 * time.Second
-		l := newLobby(func() int { return maxStrangers }, NewBudget(0.5))
+		const flood, newcomers, timeout = 6000, 50, 5 * time.Second
+		l := newPreAuthPool(func() int { return maxStrangers }, NewBudget(0.5))
 		connect := func() error {
-			s := l.Enter(visitor{address: "192.0.2.1"}, HandshakePrice, patience)
+			s := l.Enter(visitor{address: "192.0.2.1"}, HandshakePrice, timeout)
 			defer s.Leave()
 			return s.Pay(firstCredit)
 		}
 		var all sync.WaitGroup
 		var failed atomic.Int32
-		end := time.Now().Add(4 * patience)
+		end := time.Now().Add(4 * timeout)
 		for i := range flood {
 			all.Go(func() {
-				for time.Sleep(patience * time.Duration(i) / flood); time.Now().Before(end); {
+				for time.Sleep(timeout * time.Duration(i) / flood); time.Now().Before(end); {
 					_ = connect()
 				}
 			})
 		}
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		for range newcomers {
 			time.Sleep(200 * time.Millisecond)
 			all.Go(func() {

@@ -1,4 +1,4 @@
-package valve
+package limiter
 
 // Weigh is the rule by which namespaces share a limit. It returns what to compare with the limit, for one of so many holders.
 // Any may take more while the limit has not been reached. After that, only one may that holds less than an equal part.

@@ -17,10 +17,10 @@ func (g *Gateway) inquire(r *request, b *wire.Binding) {
 		}
 	}
 	r.unheard |= 1 << g.Self.DC()
-	g.send(r, wire.LeaderAddr(g.Self.DC()), ask(), patience)
+	g.send(r, wire.LeaderAddr(g.Self.DC()), ask(), timeout)
 }
 
-// onFinding takes one datacenter's answer to an inquest. The first that settles the matter ends it.
+// onFinding takes one datacenter's answer to an outcome query. The first that settles the matter ends it.
 func (g *Gateway) onFinding(r *request, from wire.DC, m *wire.Answer) {
 	r.unheard &^= 1 << from
 	switch {

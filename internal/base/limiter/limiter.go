@@ -1,13 +1,13 @@
-// Package valve tells overload from everything else that makes a request slow, and says how much to let through. It is pure.
+// Package limiter tells overload from everything else that makes a request slow, and says how much to let through. It is pure.
 //
 // A count of waiting requests cannot tell: slow handlers, a dead host and an ocean all raise it. Nor can
-// the usual wait. But while a queue stands, even the quickest request waits. So a valve watches the
+// the usual wait. But while a queue stands, even the quickest request waits. So a limiter watches the
 // least wait of each round, over the least that it has ever seen, and is open until that is well past its target.
 //
 // Then it limits the cost of the requests under way, which counts their bytes. By Little's law, the rate of answers
 // times the wait over the target is how much is queued in excess, and each round moves the limit by a part of that.
 // The queue stays long enough to keep the bottleneck busy. journal/admission-control.md has the measurements.
-package valve
+package limiter
 
 import (
 	"math"
@@ -17,7 +17,7 @@ import (
 const (
 	// A round is long enough that the answers which a stall held back do not fill it.
 	roundTime, roundSamples = 100 * time.Millisecond, 4
-	// A valve shuts only this far over its target, since a needless refusal is worse than a wait.
+	// A limiter shuts only this far over its target, since a needless refusal is worse than a wait.
 	margin = 100 * time.Millisecond
 	// It opens once no queue has stood, and its limit has not been reached, for this long.
 	holdTime = time.Second
@@ -39,11 +39,11 @@ const RequestCost = 4 << 10
 func Cost(bodyBytes int) int { return RequestCost + bodyBytes }
 
 // IsLarge reports whether a body of the given size takes so long to carry that a crowd of them can outlast their deadlines
-// before any valve has shut.
+// before any limiter has shut.
 func IsLarge(bodyBytes int) bool { return bodyBytes >= 64<<10 }
 
-// Valve guards one queue. Its owner adds up the Cost of the requests under way, which is the load.
-type Valve struct {
+// Limiter guards one queue. Its owner adds up the Cost of the requests under way, which is the load.
+type Limiter struct {
 	// Queued says that the owner queues a burst that is over the limit, so the limit need not be lifted for one.
 	Queued bool
 
@@ -70,37 +70,37 @@ type round struct {
 	asked   bool // for room
 }
 
-// New returns an open valve that lets a queue of the given length stand.
-func New(target time.Duration) Valve {
-	return Valve{target: target, base: math.MaxInt64, opens: math.MinInt64, newest: math.MinInt64}
+// New returns an open limiter that lets a queue of the given length stand.
+func New(target time.Duration) Limiter {
+	return Limiter{target: target, base: math.MaxInt64, opens: math.MinInt64, newest: math.MinInt64}
 }
 
 // Shut reports whether a queue has stood lately, and is moving.
-func (v *Valve) Shut(now time.Duration) bool { return now < v.opens }
+func (v *Limiter) Shut(now time.Duration) bool { return now < v.opens }
 
 // overtaken reports whether a request that was sent well after this one has been answered.
-func (v *Valve) overtaken(sent time.Duration) bool { return sent+roundTime < v.newest }
+func (v *Limiter) overtaken(sent time.Duration) bool { return sent+roundTime < v.newest }
 
 // Base is the least wait that has been observed.
-func (v *Valve) Base() time.Duration { return v.base }
+func (v *Limiter) Base() time.Duration { return v.base }
 
 // Standing is how long a queue has lately stood.
-func (v *Valve) Standing() time.Duration { return v.standing }
+func (v *Limiter) Standing() time.Duration { return v.standing }
 
 // Admits reports whether there is room for one more request.
-func (v *Valve) Admits(now time.Duration, load int) bool {
+func (v *Limiter) Admits(now time.Duration, load int) bool {
 	v.asked = true
 	return !v.Shut(now) || float64(load) < v.limit
 }
 
-// Limit is the load at which a valve that is shut admits no more.
-func (v *Valve) Limit() int { return int(min(v.limit, math.MaxInt32)) }
+// Limit is the load at which a limiter that is shut admits no more.
+func (v *Limiter) Limit() int { return int(min(v.limit, math.MaxInt32)) }
 
 // Done counts a request that has left the queue.
-func (v *Valve) Done(cost int) { v.done += cost }
+func (v *Limiter) Done(cost int) { v.done += cost }
 
 // Observe takes a sample: when a request was sent, and how much of the time since it spent in the queue.
-func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
+func (v *Limiter) Observe(now, sent, wait time.Duration, load int) {
 	v.peak = max(v.peak, load)
 	if v.overtaken(sent) {
 		return // what it says of the queue is old news
@@ -130,12 +130,12 @@ func (v *Valve) Observe(now, sent, wait time.Duration, load int) {
 	v.round = round{}
 }
 
-// excess is how far the round's least wait is over what the valve aims at. It may be negative.
-func (v *Valve) excess() time.Duration { return v.least - v.base - v.tolerated - v.target }
+// excess is how far the round's least wait is over what the limiter aims at. It may be negative.
+func (v *Limiter) excess() time.Duration { return v.least - v.base - v.tolerated - v.target }
 
 // tolerate puts up with a wait that stays though next to nothing is let through: a disk has slowed, or a link.
 // But it may be the work of others who share the queue, so it fades as the overload goes on.
-func (v *Valve) tolerate(now time.Duration) {
+func (v *Limiter) tolerate(now time.Duration) {
 	if v.limit > minLimit {
 		v.floored = now
 	}
@@ -150,7 +150,7 @@ func (v *Valve) tolerate(now time.Duration) {
 
 // adjust moves the limit down by a part of the requests that are queued in excess, or up if the queue is short of its
 // target.
-func (v *Valve) adjust(now time.Duration) {
+func (v *Limiter) adjust(now time.Duration) {
 	excess, span := v.excess(), max(roundTime, damping*v.target)
 	if excess > 0 {
 		v.opens, v.latest = now+holdTime+2*v.least, now+longestHold+2*v.least

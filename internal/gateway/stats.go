@@ -36,8 +36,8 @@ var Codes = [...]string{
 	wire.CodeStaleActor, wire.CodeUnavailable, wire.CodeNoMajority, wire.CodeNoHost, wire.CodeOverloaded, wire.CodeTimeout,
 }
 
-// Vitals is what a gateway can tell an operator, besides its Tallies.
-type Vitals struct {
+// Stats is what a gateway can tell an operator, besides its Tallies.
+type Stats struct {
 	Errors          [len(Codes)]uint64
 	Refusals        [len(Causes)]uint64
 	InLine, Streams int
@@ -46,7 +46,7 @@ type Vitals struct {
 	noHostAt time.Duration
 }
 
-func (v *Vitals) countError(now time.Duration, m *wire.Request, err *wire.Error) {
+func (v *Stats) countError(now time.Duration, m *wire.Request, err *wire.Error) {
 	if err != nil && counted(m, err) {
 		v.Errors[max(0, slices.Index(Codes[:], err.Code))]++
 		if err.Code == wire.CodeNoHost {
@@ -55,16 +55,16 @@ func (v *Vitals) countError(now time.Duration, m *wire.Request, err *wire.Error)
 	}
 }
 
-// AddVitals adds this gateway's to a sum.
-func (g *Gateway) AddVitals(sum *Vitals) {
-	for code, count := range g.vitals.Errors {
+// AddStats adds this gateway's to a sum.
+func (g *Gateway) AddStats(sum *Stats) {
+	for code, count := range g.stats.Errors {
 		sum.Errors[code] += count
 	}
-	for c, count := range g.vitals.Refusals {
+	for c, count := range g.stats.Refusals {
 		sum.Refusals[c] += count
 	}
-	if g.vitals.noHostAt > sum.noHostAt {
-		sum.NoHost, sum.noHostAt = g.vitals.NoHost, g.vitals.noHostAt
+	if g.stats.noHostAt > sum.noHostAt {
+		sum.NoHost, sum.noHostAt = g.stats.NoHost, g.stats.noHostAt
 	}
 	sum.InLine, sum.Streams = sum.InLine+g.inLine, sum.Streams+len(g.bySource)
 }

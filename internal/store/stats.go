@@ -23,17 +23,17 @@ type SnapshotCounts struct {
 	SentBytes, ReceivedBytes uint64
 }
 
-// vitals is what the loop publishes at each tick.
-type vitals struct {
+// stats is what the loop publishes at each tick.
+type stats struct {
 	lags      map[wire.Addr]Lag
 	snapshots SnapshotCounts
 }
 
 // Lag returns a peer's, as of the last tick.
-func (s *Store) Lag(peer wire.Addr) Lag { return s.vitals.Load().lags[peer] }
+func (s *Store) Lag(peer wire.Addr) Lag { return s.stats.Load().lags[peer] }
 
 // Snapshots returns the counts as of the last tick.
-func (s *Store) Snapshots() SnapshotCounts { return s.vitals.Load().snapshots }
+func (s *Store) Snapshots() SnapshotCounts { return s.stats.Load().snapshots }
 
 func (n *node) lags() map[wire.Addr]Lag {
 	lags := map[wire.Addr]Lag{}

@@ -13,13 +13,13 @@ const (
 	maxClientDecoded, maxHostDecoded = maxClientFrame + 64<<10, 64 << 20
 )
 
-// guest is what a connection allows its peer. Only a client or host that dialled is held to more than a node is.
-type guest struct {
+// externalConn is what a connection allows its peer. Only a client or host that dialled is held to more than a node is.
+type externalConn struct {
 	is    bool
 	meter meter
 }
 
-func (g *guest) meet(role wire.Hello_Role, dialled bool) {
+func (g *externalConn) meet(role wire.Hello_Role, dialled bool) {
 	if g.is = !dialled && role != wire.Hello_NODE; !g.is {
 		return
 	}
