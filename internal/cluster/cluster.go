@@ -25,6 +25,8 @@ type Cluster struct {
 	Shards      int          `json:"shards"`
 	Namespaces  []string     `json:"namespaces"`
 	Datacenters []Datacenter `json:"datacenters"`
+	// Standby says that Namespaces were founded with their state copied to a second datacenter. Their records say what holds now.
+	Standby bool `json:"standby,omitempty"`
 	// RebuildAfterS is how long a node may be silent before its replicas are rebuilt on others. 0 picks a default.
 	RebuildAfterS float64 `json:"rebuild_after_s,omitempty"`
 }

@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StandbyChoice int32
+
+const (
+	// The namespace predates the standby. It is not copied, and the status warns of that.
+	StandbyChoice_STANDBY_CHOICE_UNSPECIFIED StandbyChoice = 0
+	StandbyChoice_STANDBY_CHOICE_ON          StandbyChoice = 1
+	StandbyChoice_STANDBY_CHOICE_OFF         StandbyChoice = 2
+)
+
+// Enum value maps for StandbyChoice.
+var (
+	StandbyChoice_name = map[int32]string{
+		0: "STANDBY_CHOICE_UNSPECIFIED",
+		1: "STANDBY_CHOICE_ON",
+		2: "STANDBY_CHOICE_OFF",
+	}
+	StandbyChoice_value = map[string]int32{
+		"STANDBY_CHOICE_UNSPECIFIED": 0,
+		"STANDBY_CHOICE_ON":          1,
+		"STANDBY_CHOICE_OFF":         2,
+	}
+)
+
+func (x StandbyChoice) Enum() *StandbyChoice {
+	p := new(StandbyChoice)
+	*p = x
+	return p
+}
+
+func (x StandbyChoice) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StandbyChoice) Descriptor() protoreflect.EnumDescriptor {
+	return file_berth_v1_namespace_proto_enumTypes[0].Descriptor()
+}
+
+func (StandbyChoice) Type() protoreflect.EnumType {
+	return &file_berth_v1_namespace_proto_enumTypes[0]
+}
+
+func (x StandbyChoice) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StandbyChoice.Descriptor instead.
+func (StandbyChoice) EnumDescriptor() ([]byte, []int) {
+	return file_berth_v1_namespace_proto_rawDescGZIP(), []int{0}
+}
+
 // Namespace is one version of a namespace's record. The directory decides each, as a Binding.
 type Namespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -36,8 +86,12 @@ type Namespace struct {
 	Suspended bool `protobuf:"varint,80,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// Nodes refuse the namespace's tokens that have one of these as their `sub`. Sorted.
 	RevokedSubjects []string `protobuf:"bytes,81,rep,name=revoked_subjects,json=revokedSubjects,proto3" json:"revoked_subjects,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether its actors' state is copied to a second datacenter. It can be chosen only once the cluster's version is 2.
+	Standby StandbyChoice `protobuf:"varint,5,opt,name=standby,proto3,enum=berth.v1.StandbyChoice" json:"standby,omitempty"`
+	// The version at which standby last changed. Copies made before then say nothing of the state since.
+	StandbyVersion uint64 `protobuf:"varint,6,opt,name=standby_version,json=standbyVersion,proto3" json:"standby_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -110,6 +164,20 @@ func (x *Namespace) GetRevokedSubjects() []string {
 		return x.RevokedSubjects
 	}
 	return nil
+}
+
+func (x *Namespace) GetStandby() StandbyChoice {
+	if x != nil {
+		return x.Standby
+	}
+	return StandbyChoice_STANDBY_CHOICE_UNSPECIFIED
+}
+
+func (x *Namespace) GetStandbyVersion() uint64 {
+	if x != nil {
+		return x.StandbyVersion
+	}
+	return 0
 }
 
 // Limits hold at each node by itself. Zero leaves one at the node's default.
@@ -230,14 +298,16 @@ var File_berth_v1_namespace_proto protoreflect.FileDescriptor
 
 const file_berth_v1_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xc6\x01\n" +
+	"\x18berth/v1/namespace.proto\x12\bberth.v1\"\xa2\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x06limits\x18\x03 \x01(\v2\x10.berth.v1.LimitsR\x06limits\x12\x18\n" +
 	"\aorigins\x18\x04 \x03(\tR\aorigins\x12\x1c\n" +
 	"\tsuspended\x18P \x01(\bR\tsuspended\x12)\n" +
-	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\"\xf7\x02\n" +
+	"\x10revoked_subjects\x18Q \x03(\tR\x0frevokedSubjects\x121\n" +
+	"\astandby\x18\x05 \x01(\x0e2\x17.berth.v1.StandbyChoiceR\astandby\x12'\n" +
+	"\x0fstandby_version\x18\x06 \x01(\x04R\x0estandbyVersion\"\xf7\x02\n" +
 	"\x06Limits\x12=\n" +
 	"\x1bsubject_requests_per_second\x18P \x01(\rR\x18subjectRequestsPerSecond\x12=\n" +
 	"\x1bbackend_requests_per_second\x18Q \x01(\rR\x18backendRequestsPerSecond\x12.\n" +
@@ -249,7 +319,11 @@ const file_berth_v1_namespace_proto_rawDesc = "" +
 	"stateBytes\x12\x1f\n" +
 	"\vactor_bytes\x18> \x01(\x04R\n" +
 	"actorBytes\x12\x12\n" +
-	"\x04keys\x18? \x01(\x04R\x04keysB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x04keys\x18? \x01(\x04R\x04keys*^\n" +
+	"\rStandbyChoice\x12\x1e\n" +
+	"\x1aSTANDBY_CHOICE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11STANDBY_CHOICE_ON\x10\x01\x12\x16\n" +
+	"\x12STANDBY_CHOICE_OFF\x10\x02B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_namespace_proto_rawDescOnce sync.Once
@@ -263,18 +337,21 @@ func file_berth_v1_namespace_proto_rawDescGZIP() []byte {
 	return file_berth_v1_namespace_proto_rawDescData
 }
 
+var file_berth_v1_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_berth_v1_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_berth_v1_namespace_proto_goTypes = []any{
-	(*Namespace)(nil), // 0: berth.v1.Namespace
-	(*Limits)(nil),    // 1: berth.v1.Limits
+	(StandbyChoice)(0), // 0: berth.v1.StandbyChoice
+	(*Namespace)(nil),  // 1: berth.v1.Namespace
+	(*Limits)(nil),     // 2: berth.v1.Limits
 }
 var file_berth_v1_namespace_proto_depIdxs = []int32{
-	1, // 0: berth.v1.Namespace.limits:type_name -> berth.v1.Limits
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: berth.v1.Namespace.limits:type_name -> berth.v1.Limits
+	0, // 1: berth.v1.Namespace.standby:type_name -> berth.v1.StandbyChoice
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_namespace_proto_init() }
@@ -287,13 +364,14 @@ func file_berth_v1_namespace_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_namespace_proto_rawDesc), len(file_berth_v1_namespace_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_berth_v1_namespace_proto_goTypes,
 		DependencyIndexes: file_berth_v1_namespace_proto_depIdxs,
+		EnumInfos:         file_berth_v1_namespace_proto_enumTypes,
 		MessageInfos:      file_berth_v1_namespace_proto_msgTypes,
 	}.Build()
 	File_berth_v1_namespace_proto = out.File

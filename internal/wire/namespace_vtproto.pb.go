@@ -28,6 +28,8 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Version = m.Version
 	r.Limits = m.Limits.CloneVT()
 	r.Suspended = m.Suspended
+	r.Standby = m.Standby
+	r.StandbyVersion = m.StandbyVersion
 	if rhs := m.Origins; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -126,6 +128,16 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.StandbyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyVersion))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Standby != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Standby))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Origins) > 0 {
 		for iNdEx := len(m.Origins) - 1; iNdEx >= 0; iNdEx-- {
@@ -275,6 +287,12 @@ func (m *Namespace) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Standby != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Standby))
+	}
+	if m.StandbyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StandbyVersion))
 	}
 	if m.Suspended {
 		n += 3
@@ -474,6 +492,44 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origins = append(m.Origins, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			m.Standby = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Standby |= StandbyChoice(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyVersion", wireType)
+			}
+			m.StandbyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)

@@ -42,6 +42,8 @@ type world struct {
 	operator *operator // nil unless it has restoreSeeds
 	admin    admin
 
+	standbySetting standbySetting
+
 	shortOfMemory   bool // the seed has memorySeeds
 	nodesShort      bool // the seed has nodeMemorySeeds
 	deposesAtWakes  bool // it has wakeSeeds

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/tenant/auth"
 )
 
@@ -84,7 +85,7 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster.Cluster{ID: rand.Text(), Namespaces: p.Namespaces}
+	c := &cluster.Cluster{ID: rand.Text(), Namespaces: p.Namespaces, Standby: namespace.StandbyByDefault}
 	if len(c.Namespaces) == 0 {
 		c.Namespaces = []string{"default"}
 	}

@@ -1,0 +1,32 @@
+package namespace
+
+import "berth.dev/berth/internal/wire"
+
+// StandbyByDefault says whether a new namespace's state is copied to a second datacenter unless an operator chooses otherwise.
+// That includes those that a new cluster is founded with. It is off until recovery from a copy is complete.
+const StandbyByDefault = false
+
+// FoundWithStandby notes that the founding namespaces were copied from the start. It must come before any other use of the Set.
+func (s *Set) FoundWithStandby() {
+	for _, name := range s.founding {
+		s.Get(name).Standby = wire.StandbyOn
+	}
+	s.refreshStandby()
+}
+
+// StandbySettings returns every namespace's setting, or nil until the Set is Complete. Before then a founding namespace
+// has the record that it was founded with, which may say off of one that has been turned on since.
+func (s *Set) StandbySettings() *wire.StandbySettings {
+	if !s.Complete() {
+		return nil
+	}
+	return s.standby.Load()
+}
+
+// refreshStandby keeps the old settings if they still hold, since leaders compare their addresses.
+func (s *Set) refreshStandby() {
+	next := wire.NewStandbySettings(s.All()...)
+	if old := s.standby.Load(); old == nil || !old.Equal(next) {
+		s.standby.Store(next)
+	}
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"maps"
+	"slices"
+)
+
+// The choices of Namespace.Standby.
+const (
+	StandbyUnchosen = StandbyChoice_STANDBY_CHOICE_UNSPECIFIED
+	StandbyOn       = StandbyChoice_STANDBY_CHOICE_ON
+	StandbyOff      = StandbyChoice_STANDBY_CHOICE_OFF
+)
+
+// ChooseStandby returns StandbyOn or StandbyOff.
+func ChooseStandby(on bool) StandbyChoice {
+	if on {
+		return StandbyOn
+	}
+	return StandbyOff
+}
+
+// StandbySetting says whether one namespace's state is copied to a second datacenter.
+type StandbySetting struct {
+	// Known is false while the node lacks the namespace's record. Whoever needs the setting must then wait: a leader that
+	// took it for off would erase copies, or run an actor on state that a copy has overtaken.
+	Known bool
+	On    bool
+	// Version is that of the namespace's record in which the setting last changed.
+	Version uint64
+}
+
+// StandbySettings has the setting of every namespace that a node knows. It never changes: a node makes another when a
+// setting does, so comparing addresses tells whether one has. A nil one knows of no namespace yet.
+type StandbySettings struct {
+	byName map[string]StandbySetting
+	others StandbySetting
+	on     []string
+}
+
+// NoStandby says of every name that it is not copied.
+var NoStandby = &StandbySettings{others: StandbySetting{Known: true}}
+
+// NewStandbySettings returns the settings in some namespaces' records.
+func NewStandbySettings(records ...*Namespace) *StandbySettings {
+	s := &StandbySettings{byName: make(map[string]StandbySetting, len(records))}
+	for _, r := range records {
+		s.byName[r.Name] = StandbySetting{Known: true, On: r.Standby == StandbyOn, Version: r.StandbyVersion}
+		if r.Standby == StandbyOn {
+			s.on = append(s.on, r.Name)
+		}
+	}
+	slices.Sort(s.on)
+	return s
+}
+
+// Known reports whether the node has heard which namespaces there are.
+func (s *StandbySettings) Known() bool { return s != nil }
+
+// Of returns a namespace's setting.
+func (s *StandbySettings) Of(namespace string) StandbySetting {
+	if s == nil {
+		return StandbySetting{}
+	}
+	if setting, ok := s.byName[namespace]; ok {
+		return setting
+	}
+	return s.others
+}
+
+// On lists the namespaces that are copied, by name. The caller must not change the list.
+func (s *StandbySettings) On() []string {
+	if s == nil {
+		return nil
+	}
+	return s.on
+}
+
+// Equal reports whether two that are not nil say the same of every namespace.
+func (s *StandbySettings) Equal(other *StandbySettings) bool {
+	return s.others == other.others && maps.Equal(s.byName, other.byName)
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// standbySetting is the history of whether the namespace is copied to a second datacenter. It starts as off.
+type standbySetting struct {
+	changes []standbyChange
+}
+
+type standbyChange struct {
+	settings *wire.StandbySettings
+	heardAt  map[wire.Addr]time.Duration // by node. One that is added later knows it from its start.
+}
+
+// setStandby turns the standby on or off. Each node hears of that within spread.
+func (w *world) setStandby(on bool, spread time.Duration) {
+	s := &w.standbySetting
+	record := &wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(on), StandbyVersion: uint64(len(s.changes) + 1)}
+	change := standbyChange{wire.NewStandbySettings(record), map[wire.Addr]time.Duration{}}
+	if spread > 0 {
+		for _, node := range w.cluster.Nodes() {
+			change.heardAt[node] = w.now + w.upTo(spread)
+		}
+	}
+	s.changes = append(s.changes, change)
+}
+
+// at returns the latest settings that a node has heard of.
+func (s *standbySetting) at(node wire.Addr, now time.Duration) *wire.StandbySettings {
+	for i := len(s.changes) - 1; i >= 0; i-- {
+		if s.changes[i].heardAt[node] <= now {
+			return s.changes[i].settings
+		}
+	}
+	return wire.NoStandby
+}
