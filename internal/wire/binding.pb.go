@@ -75,7 +75,9 @@ type Binding struct {
 	// The found_at of each Loss of a second copy for which an earlier home has marked the actor's state.
 	SecondCopies []uint64 `protobuf:"varint,160,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
 	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
-	Stays         []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
+	Stays []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
+	// Set by an adoption of an actor whose state is copied to a standby, and cleared by the next move.
+	Adoption      *Adoption `protobuf:"bytes,170,opt,name=adoption,proto3" json:"adoption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,83 @@ func (x *Binding) GetStays() []*Stay {
 	return nil
 }
 
+func (x *Binding) GetAdoption() *Adoption {
+	if x != nil {
+		return x.Adoption
+	}
+	return nil
+}
+
+// Adoption names the binding that an adoption replaced, and the declaration that made its actor an orphan.
+type Adoption struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Home       uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	HomeLife   uint32                 `protobuf:"varint,2,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The first life of that home that had not been declared lost.
+	FirstLife     uint32 `protobuf:"varint,4,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Adoption) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Adoption) GetHomeLife() uint32 {
+	if x != nil {
+		return x.HomeLife
+	}
+	return 0
+}
+
+func (x *Adoption) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Adoption) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
 // Destroy says which actor a destroy ended.
 type Destroy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +366,7 @@ type Destroy struct {
 
 func (x *Destroy) Reset() {
 	*x = Destroy{}
-	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	mi := &file_berth_v1_binding_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +378,7 @@ func (x *Destroy) String() string {
 func (*Destroy) ProtoMessage() {}
 
 func (x *Destroy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[1]
+	mi := &file_berth_v1_binding_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +391,7 @@ func (x *Destroy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destroy.ProtoReflect.Descriptor instead.
 func (*Destroy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{1}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Destroy) GetToken() uint64 {
@@ -371,7 +450,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_berth_v1_binding_proto_msgTypes[2]
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +462,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_binding_proto_msgTypes[2]
+	mi := &file_berth_v1_binding_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +475,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_berth_v1_binding_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_binding_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stay) GetDatacenter() uint32 {
@@ -431,7 +510,7 @@ var File_berth_v1_binding_proto protoreflect.FileDescriptor
 
 const file_berth_v1_binding_proto_rawDesc = "" +
 	"\n" +
-	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xc3\x05\n" +
+	"\x16berth/v1/binding.proto\x12\bberth.v1\x1a\x18berth/v1/namespace.proto\"\xf4\x05\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x0e\n" +
@@ -461,7 +540,16 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\fhost_version\x18d \x01(\x04R\vhostVersion\x12\x17\n" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
 	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
-	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\"\x98\x01\n" +
+	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\x12/\n" +
+	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\"z\n" +
+	"\bAdoption\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
+	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"first_life\x18\x04 \x01(\rR\tfirstLife\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
@@ -492,22 +580,24 @@ func file_berth_v1_binding_proto_rawDescGZIP() []byte {
 	return file_berth_v1_binding_proto_rawDescData
 }
 
-var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_berth_v1_binding_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_berth_v1_binding_proto_goTypes = []any{
 	(*Binding)(nil),   // 0: berth.v1.Binding
-	(*Destroy)(nil),   // 1: berth.v1.Destroy
-	(*Stay)(nil),      // 2: berth.v1.Stay
-	(*Namespace)(nil), // 3: berth.v1.Namespace
+	(*Adoption)(nil),  // 1: berth.v1.Adoption
+	(*Destroy)(nil),   // 2: berth.v1.Destroy
+	(*Stay)(nil),      // 3: berth.v1.Stay
+	(*Namespace)(nil), // 4: berth.v1.Namespace
 }
 var file_berth_v1_binding_proto_depIdxs = []int32{
-	1, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
-	3, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
-	2, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: berth.v1.Binding.destroys:type_name -> berth.v1.Destroy
+	4, // 1: berth.v1.Binding.namespace:type_name -> berth.v1.Namespace
+	3, // 2: berth.v1.Binding.stays:type_name -> berth.v1.Stay
+	1, // 3: berth.v1.Binding.adoption:type_name -> berth.v1.Adoption
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_binding_proto_init() }
@@ -522,7 +612,7 @@ func file_berth_v1_binding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_binding_proto_rawDesc), len(file_berth_v1_binding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

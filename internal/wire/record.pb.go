@@ -97,7 +97,9 @@ type Placement struct {
 	// See internal/shard/home/reserve.go.
 	ReservedIn uint64 `protobuf:"varint,75,opt,name=reserved_in,json=reservedIn,proto3" json:"reserved_in,omitempty"`
 	// A Save of the generation was refused, so it must end. Its host may have dropped it already, and be yet to say so.
-	Refused       bool `protobuf:"varint,76,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,76,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The shard's beat when this was written. A scan for uncopied state skips an actor that has slept since before the watermark.
+	Beat          uint64 `protobuf:"varint,170,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *Placement) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *Placement) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
 }
 
 // Session is one host's standing with one shard. Deleting it declares the host dead.
@@ -964,7 +973,9 @@ type Progress struct {
 	// The last life that began with a loss, from what may have been only a former replica's copy. 0 if none has.
 	LeftoverUntilLife uint32 `protobuf:"varint,124,opt,name=leftover_until_life,json=leftoverUntilLife,proto3" json:"leftover_until_life,omitempty"`
 	// Leaders may grant hosts' leases for up to 3 s after their last commit. See internal/shard/home/lease.go.
-	LongHorizon   bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
+	LongHorizon bool `protobuf:"varint,80,opt,name=long_horizon,json=longHorizon,proto3" json:"long_horizon,omitempty"`
+	// Where it sends its actors' state.
+	Streams       []*Stream `protobuf:"bytes,170,rep,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1199,162 @@ func (x *Progress) GetLongHorizon() bool {
 	return false
 }
 
+func (x *Progress) GetStreams() []*Stream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+// Stream is one life of a home sending its actors' state to one life of its standby.
+type Stream struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Never 0, and never used again by this shard in any datacenter.
+	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Life          uint32 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	Standby       uint32 `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
+	StandbyLife   uint32 `protobuf:"varint,4,opt,name=standby_life,json=standbyLife,proto3" json:"standby_life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stream) Reset() {
+	*x = Stream{}
+	mi := &file_berth_v1_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stream) ProtoMessage() {}
+
+func (x *Stream) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stream.ProtoReflect.Descriptor instead.
+func (*Stream) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Stream) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Stream) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Stream) GetStandby() uint32 {
+	if x != nil {
+		return x.Standby
+	}
+	return 0
+}
+
+func (x *Stream) GetStandbyLife() uint32 {
+	if x != nil {
+		return x.StandbyLife
+	}
+	return 0
+}
+
+// Watermark says how much of one namespace's state a stream's standby has acknowledged. There is none until it has been seeded.
+type Watermark struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The version of the namespace's setting, and the stream, for which it holds.
+	Setting uint64 `protobuf:"varint,2,opt,name=setting,proto3" json:"setting,omitempty"`
+	Stream  uint64 `protobuf:"varint,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The standby has all that was written up to this beat, and every write that was answered before this time.
+	Beat          uint64 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
+	CompleteUntil uint64 `protobuf:"varint,5,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermark) Reset() {
+	*x = Watermark{}
+	mi := &file_berth_v1_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermark) ProtoMessage() {}
+
+func (x *Watermark) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Watermark) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Watermark) GetSetting() uint64 {
+	if x != nil {
+		return x.Setting
+	}
+	return 0
+}
+
+func (x *Watermark) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Watermark) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *Watermark) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
 // SkippedBeats is a jump in a shard's beat. If the shard ever had a beat that lies strictly between the two, its disks have gone back.
 type SkippedBeats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1199,7 +1366,7 @@ type SkippedBeats struct {
 
 func (x *SkippedBeats) Reset() {
 	*x = SkippedBeats{}
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1378,7 @@ func (x *SkippedBeats) String() string {
 func (*SkippedBeats) ProtoMessage() {}
 
 func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[10]
+	mi := &file_berth_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1391,7 @@ func (x *SkippedBeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedBeats.ProtoReflect.Descriptor instead.
 func (*SkippedBeats) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SkippedBeats) GetFrom() uint64 {
@@ -1251,7 +1418,7 @@ type Skips struct {
 
 func (x *Skips) Reset() {
 	*x = Skips{}
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1430,7 @@ func (x *Skips) String() string {
 func (*Skips) ProtoMessage() {}
 
 func (x *Skips) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[11]
+	mi := &file_berth_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1443,7 @@ func (x *Skips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skips.ProtoReflect.Descriptor instead.
 func (*Skips) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Skips) GetSkipped() []*SkippedBeats {
@@ -1299,7 +1466,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1478,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[12]
+	mi := &file_berth_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1491,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rejoin) GetEpoch() uint64 {
@@ -1375,7 +1542,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1554,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[13]
+	mi := &file_berth_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1567,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seat) GetLife() uint32 {
@@ -1478,7 +1645,7 @@ type Unsurveyed struct {
 
 func (x *Unsurveyed) Reset() {
 	*x = Unsurveyed{}
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1657,7 @@ func (x *Unsurveyed) String() string {
 func (*Unsurveyed) ProtoMessage() {}
 
 func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[14]
+	mi := &file_berth_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1670,7 @@ func (x *Unsurveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsurveyed.ProtoReflect.Descriptor instead.
 func (*Unsurveyed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unsurveyed) GetHead() uint64 {
@@ -1537,7 +1704,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1716,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_record_proto_msgTypes[15]
+	mi := &file_berth_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1729,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_berth_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetTokens() []uint64 {
@@ -1580,7 +1747,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Record\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x1d\n" +
 	"\n" +
-	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xa3\x02\n" +
+	"vacated_at\x18\x02 \x01(\x04R\tvacatedAt\"\xb8\x02\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1594,7 +1761,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\rreceipt_bytes\x18= \x01(\x03R\freceiptBytes\x12\x1f\n" +
 	"\vreserved_in\x18K \x01(\x04R\n" +
 	"reservedIn\x12\x18\n" +
-	"\arefused\x18L \x01(\bR\arefused\"\xa0\x01\n" +
+	"\arefused\x18L \x01(\bR\arefused\x12\x13\n" +
+	"\x04beat\x18\xaa\x01 \x01(\x04R\x04beat\"\xa0\x01\n" +
 	"\aSession\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1669,7 +1837,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"vacated_at\x18\x05 \x01(\x04R\tvacatedAt\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1b\n" +
-	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xb7\a\n" +
+	"\tlast_loss\x18\a \x01(\rR\blastLoss\"\xe4\a\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12$\n" +
@@ -1698,7 +1866,19 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\afounded\x181 \x01(\bR\afounded\x12(\n" +
 	"\x10empty_until_life\x18{ \x01(\rR\x0eemptyUntilLife\x12.\n" +
 	"\x13leftover_until_life\x18| \x01(\rR\x11leftoverUntilLife\x12!\n" +
-	"\flong_horizon\x18P \x01(\bR\vlongHorizon\"2\n" +
+	"\flong_horizon\x18P \x01(\bR\vlongHorizon\x12+\n" +
+	"\astreams\x18\xaa\x01 \x03(\v2\x10.berth.v1.StreamR\astreams\"q\n" +
+	"\x06Stream\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\rR\x04life\x12\x18\n" +
+	"\astandby\x18\x03 \x01(\rR\astandby\x12!\n" +
+	"\fstandby_life\x18\x04 \x01(\rR\vstandbyLife\"\x96\x01\n" +
+	"\tWatermark\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
+	"\asetting\x18\x02 \x01(\x04R\asetting\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12\x12\n" +
+	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12%\n" +
+	"\x0ecomplete_until\x18\x05 \x01(\x04R\rcompleteUntil\"2\n" +
 	"\fSkippedBeats\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"9\n" +
@@ -1740,7 +1920,7 @@ func file_berth_v1_record_proto_rawDescGZIP() []byte {
 	return file_berth_v1_record_proto_rawDescData
 }
 
-var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_berth_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_berth_v1_record_proto_goTypes = []any{
 	(*Record)(nil),       // 0: berth.v1.Record
 	(*Placement)(nil),    // 1: berth.v1.Placement
@@ -1752,30 +1932,33 @@ var file_berth_v1_record_proto_goTypes = []any{
 	(*Loss)(nil),         // 7: berth.v1.Loss
 	(*Remains)(nil),      // 8: berth.v1.Remains
 	(*Progress)(nil),     // 9: berth.v1.Progress
-	(*SkippedBeats)(nil), // 10: berth.v1.SkippedBeats
-	(*Skips)(nil),        // 11: berth.v1.Skips
-	(*Rejoin)(nil),       // 12: berth.v1.Rejoin
-	(*Seat)(nil),         // 13: berth.v1.Seat
-	(*Unsurveyed)(nil),   // 14: berth.v1.Unsurveyed
-	(*History)(nil),      // 15: berth.v1.History
-	(*Binding)(nil),      // 16: berth.v1.Binding
-	(*Stay)(nil),         // 17: berth.v1.Stay
+	(*Stream)(nil),       // 10: berth.v1.Stream
+	(*Watermark)(nil),    // 11: berth.v1.Watermark
+	(*SkippedBeats)(nil), // 12: berth.v1.SkippedBeats
+	(*Skips)(nil),        // 13: berth.v1.Skips
+	(*Rejoin)(nil),       // 14: berth.v1.Rejoin
+	(*Seat)(nil),         // 15: berth.v1.Seat
+	(*Unsurveyed)(nil),   // 16: berth.v1.Unsurveyed
+	(*History)(nil),      // 17: berth.v1.History
+	(*Binding)(nil),      // 18: berth.v1.Binding
+	(*Stay)(nil),         // 19: berth.v1.Stay
 }
 var file_berth_v1_record_proto_depIdxs = []int32{
-	16, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
+	18, // 0: berth.v1.Record.binding:type_name -> berth.v1.Binding
 	5,  // 1: berth.v1.Arrival.origin:type_name -> berth.v1.CopyOrigin
-	17, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
+	19, // 2: berth.v1.CopyOrigin.stays:type_name -> berth.v1.Stay
 	7,  // 3: berth.v1.Losses.losses:type_name -> berth.v1.Loss
 	7,  // 4: berth.v1.Losses.late:type_name -> berth.v1.Loss
-	13, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
-	12, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
-	10, // 7: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
-	14, // 8: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 5: berth.v1.Progress.seats:type_name -> berth.v1.Seat
+	14, // 6: berth.v1.Progress.rejoins:type_name -> berth.v1.Rejoin
+	10, // 7: berth.v1.Progress.streams:type_name -> berth.v1.Stream
+	12, // 8: berth.v1.Skips.skipped:type_name -> berth.v1.SkippedBeats
+	16, // 9: berth.v1.Seat.unsurveyed:type_name -> berth.v1.Unsurveyed
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_record_proto_init() }
@@ -1790,7 +1973,7 @@ func file_berth_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_record_proto_rawDesc), len(file_berth_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

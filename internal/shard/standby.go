@@ -1,0 +1,13 @@
+package shard
+
+import "berth.dev/berth/internal/wire"
+
+// onStandbyFrame hands a message about copies of actors' state to the end that it is for: the holder, the sender or recovery.
+func (l *Leader) onStandbyFrame(from wire.DC, body wire.Message) {
+	switch body.(type) {
+	case *wire.Deltas, *wire.FindCopy, *wire.FetchCopy, *wire.ReleaseCopies:
+	case *wire.DeltasAck:
+	case *wire.SpareCopies:
+	case *wire.FoundCopy, *wire.FetchedCopy:
+	}
+}

@@ -1,0 +1,21 @@
+package wire
+
+import "cmp"
+
+// Compare orders two revisions of one actor by their fields in turn. Nil stands for no state, and comes first.
+func (r *Revision) Compare(other *Revision) int {
+	if r == nil || other == nil {
+		return cmp.Compare(count(r != nil), count(other != nil))
+	}
+	return cmp.Or(cmp.Compare(r.Arrival, other.Arrival), cmp.Compare(r.Generation, other.Generation), cmp.Compare(r.Seq, other.Seq))
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// HasState reports whether a record, which may be nil, is of a copy that has entries to give.
+func (r *CopyRecord) HasState() bool { return r.GetRevision() != nil && !r.Released }
