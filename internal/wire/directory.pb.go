@@ -322,6 +322,8 @@ type Survey struct {
 	Continued bool `protobuf:"varint,21,opt,name=continued,proto3" json:"continued,omitempty"`
 	// The last page's next_vote.
 	VotesFrom string `protobuf:"bytes,26,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
+	// The sender is in no hurry, and wants a page that is small enough not to delay either side's callers.
+	Paced bool `protobuf:"varint,27,opt,name=paced,proto3" json:"paced,omitempty"`
 	// As in Progress.
 	FirstLives    []uint32 `protobuf:"varint,30,rep,packed,name=first_lives,json=firstLives,proto3" json:"first_lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -412,6 +414,13 @@ func (x *Survey) GetVotesFrom() string {
 		return x.VotesFrom
 	}
 	return ""
+}
+
+func (x *Survey) GetPaced() bool {
+	if x != nil {
+		return x.Paced
+	}
+	return false
 }
 
 func (x *Survey) GetFirstLives() []uint32 {
@@ -1265,7 +1274,7 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\bbindings\x18\x02 \x03(\v2\x11.berth.v1.BindingR\bbindings\x12\x16\n" +
 	"\x06pulled\x18\x03 \x01(\bR\x06pulled\"\"\n" +
 	"\x04Pull\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xf6\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8c\x02\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x06R\x05round\x12\x12\n" +
@@ -1275,7 +1284,8 @@ const file_berth_v1_directory_proto_rawDesc = "" +
 	"\x05since\x18\x14 \x01(\x04R\x05since\x12\x1c\n" +
 	"\tcontinued\x18\x15 \x01(\bR\tcontinued\x12\x1d\n" +
 	"\n" +
-	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x1f\n" +
+	"votes_from\x18\x1a \x01(\tR\tvotesFrom\x12\x14\n" +
+	"\x05paced\x18\x1b \x01(\bR\x05paced\x12\x1f\n" +
 	"\vfirst_lives\x18\x1e \x03(\rR\n" +
 	"firstLives\"\xe9\x03\n" +
 	"\bSurveyed\x12\x14\n" +

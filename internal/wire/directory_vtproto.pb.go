@@ -130,6 +130,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.Since = m.Since
 	r.Continued = m.Continued
 	r.VotesFrom = m.VotesFrom
+	r.Paced = m.Paced
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -725,6 +726,18 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Paced {
+		i--
+		if m.Paced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.VotesFrom) > 0 {
 		i -= len(m.VotesFrom)
@@ -1685,6 +1698,9 @@ func (m *Survey) SizeVT() (n int) {
 	l = len(m.VotesFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Paced {
+		n += 3
 	}
 	if len(m.FirstLives) > 0 {
 		l = 0
@@ -2788,6 +2804,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VotesFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Paced = bool(v != 0)
 		case 30:
 			if wireType == 0 {
 				var v uint32

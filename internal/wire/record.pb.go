@@ -1526,7 +1526,7 @@ type Seat struct {
 	Beat uint64 `protobuf:"varint,3,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The first position of its feed that has not been applied here.
 	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	// The sum of Progress.first_lives at the start of the last survey of all its bindings. A higher sum calls for another survey.
+	// The sum of Progress.first_lives at the start of the last survey that began at followed_before_loss or earlier. A higher sum calls for another survey.
 	SurveyedLosses uint64 `protobuf:"varint,30,opt,name=surveyed_losses,json=surveyedLosses,proto3" json:"surveyed_losses,omitempty"`
 	// The highest of our own beats that we have sent to it. If it has heard a higher one, we have lost data.
 	Told uint64 `protobuf:"varint,20,opt,name=told,proto3" json:"told,omitempty"`
@@ -1534,6 +1534,8 @@ type Seat struct {
 	SurveySince uint64 `protobuf:"varint,21,opt,name=survey_since,json=surveySince,proto3" json:"survey_since,omitempty"`
 	// A position in its change log before which we lack nothing, whoever decided it.
 	Followed uint64 `protobuf:"varint,147,opt,name=followed,proto3" json:"followed,omitempty"`
+	// What followed was when no survey was last owed for a declaration of loss. Such a survey starts there.
+	FollowedBeforeLoss uint64 `protobuf:"varint,148,opt,name=followed_before_loss,json=followedBeforeLoss,proto3" json:"followed_before_loss,omitempty"`
 	// Set from when we begin to rejoin until it has answered our survey, which may be long after we have begun to serve.
 	Unsurveyed    *Unsurveyed `protobuf:"bytes,22,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1622,6 +1624,13 @@ func (x *Seat) GetSurveySince() uint64 {
 func (x *Seat) GetFollowed() uint64 {
 	if x != nil {
 		return x.Followed
+	}
+	return 0
+}
+
+func (x *Seat) GetFollowedBeforeLoss() uint64 {
+	if x != nil {
+		return x.FollowedBeforeLoss
 	}
 	return 0
 }
@@ -1887,7 +1896,7 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x06Rejoin\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\rR\x04life\x12%\n" +
-	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\"\x91\x02\n" +
+	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\"\xc4\x02\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\rR\x04life\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1896,7 +1905,8 @@ const file_berth_v1_record_proto_rawDesc = "" +
 	"\x0fsurveyed_losses\x18\x1e \x01(\x04R\x0esurveyedLosses\x12\x12\n" +
 	"\x04told\x18\x14 \x01(\x04R\x04told\x12!\n" +
 	"\fsurvey_since\x18\x15 \x01(\x04R\vsurveySince\x12\x1b\n" +
-	"\bfollowed\x18\x93\x01 \x01(\x04R\bfollowed\x124\n" +
+	"\bfollowed\x18\x93\x01 \x01(\x04R\bfollowed\x121\n" +
+	"\x14followed_before_loss\x18\x94\x01 \x01(\x04R\x12followedBeforeLoss\x124\n" +
 	"\n" +
 	"unsurveyed\x18\x16 \x01(\v2\x14.berth.v1.UnsurveyedR\n" +
 	"unsurveyed\"b\n" +

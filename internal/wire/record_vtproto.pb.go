@@ -447,6 +447,7 @@ func (m *Seat) CloneVT() *Seat {
 	r.Told = m.Told
 	r.SurveySince = m.SurveySince
 	r.Followed = m.Followed
+	r.FollowedBeforeLoss = m.FollowedBeforeLoss
 	r.Unsurveyed = m.Unsurveyed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1845,6 +1846,13 @@ func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowedBeforeLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedBeforeLoss))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Followed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Followed))
 		i--
@@ -2555,6 +2563,9 @@ func (m *Seat) SizeVT() (n int) {
 	}
 	if m.Followed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Followed))
+	}
+	if m.FollowedBeforeLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedBeforeLoss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6089,6 +6100,25 @@ func (m *Seat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Followed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedBeforeLoss", wireType)
+			}
+			m.FollowedBeforeLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedBeforeLoss |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
