@@ -12,21 +12,52 @@ E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build browser typescript test test-e2e test-sim test-typescript soak soak-processes soak-simulators fuzz lint generate check-generated
+.PHONY: build browser typescript lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
 	go build -o bin/berth ./cmd/berth
 
-# Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
-SLOWEST := ./internal/store ./internal/shard ./internal/shard/consensus ./audit
 TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
+# stage makes some targets side by side, and prints how long that took.
+stage = @began=$$(date +%s); $(MAKE) $(TOGETHER) $(1); status=$$?; echo "Stage $(1): $$(($$(date +%s) - began)) s"; exit $$status
+
+# What a branch runs before it is merged. It leaves out the race detector, most of e2e, and the running of the mutants.
+check:
+	$(call stage,check-generated)
+	$(call stage,lint test-typescript check-units)
+	$(call stage,check-e2e check-sim)
+
+check-units:
+	$(TEST) -short $(SHARE) $(SLOWEST) $(UNITS)
+
+check-e2e: typescript
+	$(TEST) ./test/e2e -run '^TestConformance$$'
+
+check-sim:
+	nice -n 19 $(TEST) ./test/sim -run '^(TestMixedFeatures|TestSeedsThatOnceFailed|TestASeedReplaysExactly)$$'
 
 # The clusters of e2e spend most of their time waiting, but must get a core at once when they want one.
 # So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
-test: check-generated
-	$(MAKE) $(TOGETHER) lint browser test-typescript
-	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(go list ./... | grep -v -e /test/sim$$ -e /e2e$$)
-	$(MAKE) $(TOGETHER) test-e2e test-sim
+test:
+	$(call stage,check-generated check-journal)
+	$(call stage,lint browser test-typescript)
+	$(call stage,test-units test-pure)
+	$(call stage,test-e2e test-sim)
+	$(call stage,test-mutants)
+
+# Go starts packages in the order given. These take longest, and would otherwise start last and finish alone.
+SLOWEST := ./internal/store ./audit
+UNITS = $$(go list ./... | grep -v -e /test/sim$$ -e /test/e2e$$)
+
+test-units:
+	$(TEST) $(RACE) $(SHARE) $(SLOWEST) $$(echo "$(UNITS)" | grep -v /internal/shard)
+
+# These start no goroutine, as test/layers checks, so the race detector would only slow them.
+test-pure:
+	nice -n 19 $(TEST) $(SHARE) ./internal/shard/...
+
+test-mutants:
 	$(TEST) -tags mutants ./test/mutants
 
 test-e2e:
@@ -89,6 +120,13 @@ lint: bin/golangci-lint test/e2e/browser/node_modules
 generate: $(GENERATORS)
 	rm -f internal/wire/*.pb.go
 	bin/buf generate
+
+# Whoever merges a branch writes the journal's indexes. If branches did, most merges would conflict there.
+journal:
+	go run ./test/journal
+
+check-journal:
+	go run ./test/journal -check
 
 # Generates afresh beside a copy of what is checked in, so that a left-over file shows too.
 check-generated: $(GENERATORS)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"flag"
 	"io"
 	"io/fs"
 	"log"
@@ -11,9 +10,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-var port = flag.Int("port", 24500, "the first of the 500 ports of TestAudit")
+	"berth.dev/berth/test/ports"
+)
 
 func TestMain(m *testing.M) {
 	hostIfAsked()
@@ -34,7 +33,7 @@ func TestAudit(t *testing.T) {
 	log.SetOutput(t.Output())
 	defer log.SetOutput(os.Stderr)
 	var report strings.Builder
-	o := options{seed: 1, nodes: 3, rounds: 2, rate: 100, cut: 12 * time.Second, port: *port, ending: "lose"}
+	o := options{seed: 1, nodes: 3, rounds: 2, rate: 100, cut: 12 * time.Second, port: ports.Take(t), ending: "lose"}
 	if err := audit(t.Context(), o, io.MultiWriter(t.Output(), &report)); err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +54,7 @@ func TestScenarios(t *testing.T) {
 	defer log.SetOutput(os.Stderr)
 	for _, sc := range scenarios {
 		t.Run(sc.name, func(t *testing.T) {
-			o := options{seed: 1 + rand.Uint64N(1e9), scenario: sc.name, nodes: 3, rate: scenarioRate, port: *port, ending: "heal"}
+			o := options{seed: 1 + rand.Uint64N(1e9), scenario: sc.name, nodes: 3, rate: scenarioRate, port: ports.Take(t), ending: "heal"}
 			if err := audit(t.Context(), o, t.Output()); err != nil {
 				t.Fatal(err)
 			}

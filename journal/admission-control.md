@@ -1,4 +1,5 @@
 # Admission control
+<!-- topic: Speed -->
 
 **Except for [those at full length](#at-full-length), all real runs here are single runs on 6 cores of a machine whose other cores were very busy** (load averages of 50 to 270). `docs/measure.sh surge`, `surge-http` and `surge-10` repeat them at full length.
 The three nodes of eu-west shared one core, and its hosts another. The other datacenters and the generator shared four. The surge lasted 14 to 35 s, with one node frozen for part of it in the runs by the Go client.

@@ -1,4 +1,5 @@
 # Alarms
+<!-- topic: What an actor can do, and how it is seen -->
 
 An alarm must wake one of 40 million sleeping actors, at least once, whatever fails. It is also the first thing in Berth that needs a wall clock.
 

@@ -1,4 +1,5 @@
 # What the defenses against attacks achieve, and what they cost
+<!-- topic: Exposing it, and operating it -->
 
 The pages on [charging before parsing](charging-before-parsing.md), [quotas](quotas.md) and [stopping a caller](stopping-a-caller.md) have latencies from a very busy machine.
 These figures were taken on a quiet 32-core machine. It is virtual, and its host has other users. Every run that we made is here.

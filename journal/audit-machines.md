@@ -1,4 +1,5 @@
 # The audit on separate machines
+<!-- topic: Knowing that it is right -->
 
 On one machine a killed process keeps its unsynced writes, closes its connections, and shares everybody's clock. So `audit/` was taught to check a cluster that it neither starts nor breaks
 ([how](../audit/FAR.md)), by someone who read only the documents and that folder. [`PROMISES.md`](../audit/PROMISES.md) lists what it holds Berth to.

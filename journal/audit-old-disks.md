@@ -1,4 +1,5 @@
 # An audit of old disks and dead nodes
+<!-- topic: Knowing that it is right -->
 
 The rule for old disks ([vouching.md](vouching.md)) promises an outcome for each way in which a datacenter's nodes and disks can fail. This audit checks each of those from outside, under load.
 Its author wrote none of the system, and took what is right from the documents. [PROMISES.md](../audit/PROMISES.md) lists the promises, from 94 on, with the rule and the scenario for each.

@@ -1,4 +1,5 @@
 # Holding the cluster to its promises
+<!-- topic: Knowing that it is right -->
 
 [PROMISES.md](../audit/promises/PROMISES.md) has the 96 promises of the product's description and of its documents at `5f53012a`. It was listed, and [the audit](../audit/promises/README.md) was written, by people who wrote none of Berth.
 `audit/promises/run-all` repeats it. Each run is recorded here.

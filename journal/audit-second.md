@@ -1,4 +1,5 @@
 # The second audit from the outside
+<!-- topic: Knowing that it is right -->
 
 [The first](audit.md) came before WebSockets, alarms, streams, calls between actors, backups and moving replicas. This one was made by someone who read only the product's description,
 the README, `docs/`, `berth --help` and the SDK's `go doc`. The 78 promises in [`audit/PROMISES.md`](../audit/PROMISES.md) were listed before the old tool was opened,

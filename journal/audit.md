@@ -1,4 +1,5 @@
 # An audit from the outside
+<!-- topic: Knowing that it is right -->
 
 Berth's own checkers share their authors' blind spots. `audit/` was written by someone who read only the product's description, the contract (a draft of the API), the README,
 `docs/`, `berth --help` and the SDK's `go doc`.

@@ -1,4 +1,5 @@
 # Backup and restore
+<!-- topic: Exposing it, and operating it -->
 
 State is only in an actor's home, so the loss of a datacenter was the loss of its actors' state. The hard part was not the copy, but what a restore may touch.
 All figures are from a busy 32-core machine, with a load average of 50 to 200 and data in memory. They show that it works under load, and little about speed.

@@ -1,4 +1,5 @@
 # The baseline
+<!-- topic: Speed -->
 
 The tag `baseline` is commit `8bd95ad83a3b7bd939a15555dbf3c6925415cb8b`: the first whole Berth, before any work on speed.
 Later versions are measured against it. It is not one to run: [bugs.md](bugs.md) lists bugs found in it since, some of

@@ -1,4 +1,5 @@
 # Waking less often
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # How `berth bench` measures
+<!-- topic: Speed -->
 
     go run ./cmd/berth bench workloads/peak.json --scale 0.01 --json peak.json
 

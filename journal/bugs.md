@@ -1,4 +1,5 @@
 # Bugs, and what found them
+<!-- topic: Knowing that it is right -->
 
 ## Found by the simulator
 

@@ -1,4 +1,5 @@
 # Why bursts that create looked slower
+<!-- topic: Speed -->
 
 ## The problem
 

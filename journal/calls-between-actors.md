@@ -1,4 +1,5 @@
 # Calls between actors, hooks and locals
+<!-- topic: What an actor can do, and how it is seen -->
 
 The rules are in [docs/host-protocol.md](../docs/host-protocol.md#calls-between-actors). Only the chosen designs were built.
 

@@ -1,4 +1,5 @@
 # Catching up, and flow control between replicas
+<!-- topic: Speed -->
 
 Under heavy writes on 35 machines, followers fell behind and were still receiving snapshots minutes later.
 

@@ -1,4 +1,5 @@
 # Charging for bytes and CPU time before parsing
+<!-- topic: Exposing it, and operating it -->
 
 A security review found that access control held and availability did not. A caller with no token could delay a tenant's writes by seconds, and a token for one key could make a node hold gigabytes.
 Each limit that we had applied only after the work was done: a request was refused once it had been read, and a frame was weighed once it had been decoded.

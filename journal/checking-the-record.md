@@ -1,4 +1,5 @@
 # Checking 65 million operations against the promises
+<!-- topic: Knowing that it is right -->
 
 A full-scale run records 65 million operations on millions of keys, with 100,000 on the hottest and 5,000 at
 once on a storm key. `internal/ops/check` has to judge that soon, miss nothing, and never cry wolf, since a checker

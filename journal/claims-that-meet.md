@@ -1,4 +1,5 @@
 # The cliff from abroad was claims that meet
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # WebSockets and broadcast
+<!-- topic: What an actor can do, and how it is seen -->
 
 A socket must stay open while its actor sleeps, restarts, moves or loses its host, and must never skip a message in silence.
 The promise is [P8](../docs/guarantees.md#p8-a-socket-skips-nothing), and the design is in [the architecture](../docs/architecture.md#a-websocket).

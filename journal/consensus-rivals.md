@@ -1,4 +1,5 @@
 # The consensus against its rivals
+<!-- topic: The protocol -->
 
 [consensus.md](consensus.md) chose a fast quorum of 3 with no dependency graph, on figures from different programs, and for Fast Paxos on its floor alone.
 Here all three run in one event simulator, on the same clients: `go run ./experiments/quorums`.

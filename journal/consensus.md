@@ -1,4 +1,5 @@
 # Why this consensus
+<!-- topic: The protocol -->
 
 A new key must be claimed once, from any of five datacenters, at the price of one round trip to the
 second-nearest. A conflict on one key must not stall it, and neither may a dead proposer.

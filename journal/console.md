@@ -1,4 +1,5 @@
 # The console
+<!-- topic: What an actor can do, and how it is seen -->
 
 ![The overview, under the demo load](../docs/images/console.png)
 

@@ -1,4 +1,5 @@
 # What the fixes since 5f53012a cost
+<!-- topic: Speed -->
 
 Each bug's page gives its own cost. This page has the measurements of all of them together, and the costs that a user is most likely to meet.
 

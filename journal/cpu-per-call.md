@@ -1,4 +1,5 @@
 # The work in user space for each call
+<!-- topic: Speed -->
 
 ## The problem
 

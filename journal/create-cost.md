@@ -1,4 +1,5 @@
 # What a create costs
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # What a cut costs those who are not cut off
+<!-- topic: Speed -->
 
 With a datacenter cut off, its local calls had a p99 of 631 ms [on separate machines](full-size.md), and 1.8 s on one. A seventh of its calls cannot succeed, and each has ten seconds.
 

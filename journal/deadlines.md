@@ -1,4 +1,5 @@
 # A request must not start after its deadline
+<!-- topic: The protocol -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Declaring a loss without consensus
+<!-- topic: The protocol -->
 
 ## The problem
 

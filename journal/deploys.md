@@ -1,4 +1,5 @@
 # Drains, deploys and versions
+<!-- topic: Exposing it, and operating it -->
 
 A host could already drain, and a node hand over its shards. What was missing was order: which host gets an actor, and when the next machine may go.
 

@@ -1,4 +1,5 @@
 # The delay proxy of `berth dev`
+<!-- topic: Speed -->
 
 Berth is judged by its wait over the floor, with 10 ms as the aim. Whatever the proxy adds to a
 round trip is counted against Berth, so it has to be small.

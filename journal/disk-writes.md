@@ -1,4 +1,5 @@
 # Writing less, and more evenly
+<!-- topic: Speed -->
 
 ## The problem
 

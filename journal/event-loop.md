@@ -1,4 +1,5 @@
 # One thread, the whole way
+<!-- topic: Speed -->
 
 ## The problem
 

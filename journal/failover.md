@@ -1,4 +1,5 @@
 # Time lost to a node that dies, freezes or restarts
+<!-- topic: Speed -->
 
 At [full size](full-size.md) a killed node cost a call up to 1.54 s and a frozen one 2.5 s, against a target of 1.5 s.
 We followed each wait to the timeout that ended it, and looked for an event that could end it sooner. **No timeout was shortened.**

@@ -1,4 +1,5 @@
 # Following the operator's page
+<!-- topic: Exposing it, and operating it -->
 
 Each feature had been shown under `berth dev`, which makes its own folders and knows every address. Nobody had taken one cluster from `berth init` through all of them.
 So [the page](../docs/operations.md) was written by someone who had built none of them, and then followed.

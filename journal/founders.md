@@ -1,4 +1,5 @@
 # A founder's disk
+<!-- topic: The protocol -->
 
 ## The problem
 

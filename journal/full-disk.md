@@ -1,4 +1,5 @@
 # A disk that fills
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Tidewell's whole peak
+<!-- topic: Speed -->
 
 Berth has carried all of it three times: 40 million actors, 3,000 hosts and 327,500 operations a second, with no failure and no violation.
 It has missed the target for waiting each time, and met the one for CPU only [in the third](#the-third-attempt). **Every figure here is from one run**, which is all there was time for.

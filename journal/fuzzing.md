@@ -1,4 +1,5 @@
 # Fuzzing
+<!-- topic: Knowing that it is right -->
 
 Generated protobuf code parses anything safely. The risk is what Berth then does with a message that is well formed and hostile,
 and worst of all a record that a tenant can have stored, which then stops each leader in turn.

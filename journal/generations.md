@@ -1,4 +1,5 @@
 # Keeping generations below 2^53
+<!-- topic: Exposing it, and operating it -->
 
 ## The problem
 

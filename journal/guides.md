@@ -1,4 +1,5 @@
 # Guides that are tests
+<!-- topic: What an actor can do, and how it is seen -->
 
 A guide rots when its snippets are copies of tested code, or are only compiled. Most of what stops a newcomer is between the snippets: a command, a folder, a port.
 So `TestGuides` reads each page as a reader does. It writes the files that the page shows, types its commands into a shell, and compares what they print.

@@ -1,4 +1,5 @@
 # Heavy writes on separate machines
+<!-- topic: Speed -->
 
 [The summary](../docs/performance.md#heavy-writes-on-separate-machines) compares these runs with their targets. Every figure is from a single run on virtual machines in five sites, with TLS, fsync and a memory budget of 4 GiB for each node.
 Their traffic goes through tunnels that use the machines' own cores, and their speed varies: a bare copy between two of them ran at 136 to 246 MB/s.

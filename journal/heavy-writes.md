@@ -1,4 +1,5 @@
 # What a large write costs
+<!-- topic: Speed -->
 
 The figures from the replay and the profiles are from a 32-core virtual machine that was busy with other work, and are single runs. Read them as shares, not as speeds.
 

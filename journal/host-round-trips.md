@@ -1,4 +1,5 @@
 # Fewer round trips, packets and bytes between nodes and hosts
+<!-- topic: Speed -->
 
 At [full size](full-size.md) a host gets about 100 calls a second, so nothing batches: each frame between a node and a host is a packet, a system call and
 a wake-up on both sides. A round trip there took 2 to 4 ms, and 8 to 14 at p99. The rules that came of this page are in [the protocol](../docs/host-protocol.md).

@@ -1,4 +1,5 @@
 # The host: receipts, late frames, and the cost of an idle actor
+<!-- topic: The protocol -->
 
 The rules are in [docs/host-protocol.md](../docs/host-protocol.md). This is why they have that shape. Only the chosen design
 was built; the others were rejected on paper.

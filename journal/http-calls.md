@@ -1,4 +1,5 @@
 # What a call over HTTP costs
+<!-- topic: Speed -->
 
 The target was 0.6 of the servers' CPU time for a call over HTTP. **It was missed: the figure is 0.72 to 0.79** for read-only calls at saturation, and 0.91 for the mixed workload at a small scale.
 

@@ -1,4 +1,5 @@
 # An idempotency key names one request of one subject
+<!-- topic: The protocol -->
 
 ## The problem
 

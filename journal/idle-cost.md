@@ -1,4 +1,5 @@
 # The cost of an idle cluster
+<!-- topic: Speed -->
 
 The target was that `berth dev`, with nobody calling, uses at most 0.2 of a core and writes at most 1 MB/s. It used 0.87 and 11.
 **The disk target is met. The CPU target is missed.** On a saturated machine it uses about two thirds of what it did, but on a quiet one we measured no gain.

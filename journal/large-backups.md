@@ -1,4 +1,5 @@
 # Backing up a large actor
+<!-- topic: Speed -->
 
 ## The problem
 

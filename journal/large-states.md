@@ -1,4 +1,5 @@
 # Waking megabytes
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Errors and changes that come after a handler has returned
+<!-- topic: What an actor can do, and how it is seen -->
 
 ## The problems
 

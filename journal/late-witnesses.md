@@ -1,4 +1,5 @@
 # Witnesses that come late
+<!-- topic: The protocol -->
 
 A shard may rejoin while a replica or a datacenter is away, serve, and only then be shown that it had lost writes. That had four faults, each of which now has a test that failed.
 

@@ -1,4 +1,5 @@
 # Where a call's latency goes
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A leader works ahead of its disks
+<!-- topic: The protocol -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # One tenant must not starve another
+<!-- topic: Exposing it, and operating it -->
 
 [The limits](../docs/operations/limits.md) are mostly plain. This is about those that were not.
 

@@ -1,4 +1,5 @@
 # Listing actors
+<!-- topic: What an actor can do, and how it is seen -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # One idea for lost disks and lost datacenters: lives
+<!-- topic: The protocol -->
 
 ## The problem
 

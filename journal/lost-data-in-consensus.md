@@ -1,4 +1,5 @@
 # Lost data in consensus
+<!-- topic: The protocol -->
 
 A datacenter can come back with an old or empty disk, and one with a single replica must suspect that at every start.
 It surveys the others and comes back through `consensus.Rejoin`, *unsure*. A ballot then needs a majority that is sure,

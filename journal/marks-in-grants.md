@@ -1,4 +1,5 @@
 # Marks live in the lease, not on disk
+<!-- topic: The protocol -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Adding and removing nodes
+<!-- topic: Exposing it, and operating it -->
 
 ## The problem
 

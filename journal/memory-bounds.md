@@ -1,4 +1,5 @@
 # What grows in a node and a host
+<!-- topic: Speed -->
 
 This list missed a leak, and many of its bounds have been replaced: see [the memory budget](memory-budget.md).
 

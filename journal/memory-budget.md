@@ -1,4 +1,5 @@
 # One memory budget for a node, and one for a host
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Only an operator leaves a voter out
+<!-- topic: The protocol -->
 
 This corrects [vouching.md](vouching.md), which let a shard go on without any one node. With one old disk, that lost acknowledged writes.
 

@@ -1,4 +1,5 @@
 # Actors that move between backups, and actors that fail in one
+<!-- topic: Exposing it, and operating it -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Metrics, traces and logs
+<!-- topic: Exposing it, and operating it -->
 
 The rule was that a call by key must not pay for being watched. All figures are from a busy 32-core machine, so they are counts where they can be.
 

@@ -1,4 +1,5 @@
 # Keeping older state
+<!-- topic: Exposing it, and operating it -->
 
 A shard that found that it had lost data erased the state of all its actors. That never served the past as the present, but the price was out of proportion.
 `TestAShortRollbackSparesASleeper` put the disks back by one second, in which nothing had been written, and an actor that had been asleep for 30 s lost everything.

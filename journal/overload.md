@@ -1,4 +1,5 @@
 # Overload, and a hot actor's neighbours
+<!-- topic: Speed -->
 
 [Admission control](admission-control.md) has since replaced the client's valve and brake, and the gateway's valves for transit and Saves.
 

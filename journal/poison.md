@@ -1,4 +1,5 @@
 # Calls and alarms that kill hosts
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Quotas: counting without reading
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Reading the core as a newcomer
+<!-- topic: Knowing that it is right -->
 
 We followed one call and one create from the socket to the disk, and read the packages on that way and beside it.
 

@@ -1,4 +1,5 @@
 # Faults on real processes, and real losses of power
+<!-- topic: Knowing that it is right -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Rejoining without every datacenter
+<!-- topic: The protocol -->
 
 ## The problem
 

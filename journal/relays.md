@@ -1,4 +1,5 @@
 # Believing a relayed frame
+<!-- topic: Exposing it, and operating it -->
 
 A node checked each link's certificate, and then believed whichever sender a frame named. It had to, for frames go round a dead link through other nodes. So one node's key could cast all five votes.
 

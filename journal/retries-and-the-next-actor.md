@@ -1,4 +1,5 @@
 # A retry must not reach the key's next actor
+<!-- topic: The protocol -->
 
 ## The problem
 

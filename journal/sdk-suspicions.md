@@ -1,4 +1,5 @@
 # Three suspicions about the SDKs
+<!-- topic: Knowing that it is right -->
 
 A review of the SDKs ended with three things that it had only read. All three were real.
 

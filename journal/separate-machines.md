@@ -1,4 +1,5 @@
 # One command on every machine
+<!-- topic: Speed -->
 
 [How to use it](../docs/benchmarks-on-machines.md).
 

@@ -1,4 +1,5 @@
 # Taking actors from a silent host
+<!-- topic: Speed -->
 
 A killed or frozen host cost its actors' callers 3 to 4 s, and up to 6 s if their shard changed its leader meanwhile. The target is 1.5 s.
 One timeout did two jobs: after 3 s without a heartbeat a host could no longer run anything, and it also lost all its actors.

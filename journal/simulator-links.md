@@ -1,4 +1,5 @@
 # What the simulator could not see
+<!-- topic: Knowing that it is right -->
 
 Reviews of 5f53012a found wrong answers and lost writes that 64,000 fresh seeds had missed. Each needed something that the simulator never did.
 

@@ -1,4 +1,5 @@
 # The real store in the simulator
+<!-- topic: Knowing that it is right -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The simulator
+<!-- topic: Knowing that it is right -->
 
 ## The problem
 

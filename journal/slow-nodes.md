@@ -1,4 +1,5 @@
 # Slow nodes and hosts
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The soak
+<!-- topic: Knowing that it is right -->
 
 `make soak` has not yet passed as one command. [Its one run](#as-one-command) had failures, and was stopped before its end. Its parts have run as far as this page says.
 

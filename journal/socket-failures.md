@@ -1,4 +1,5 @@
 # Failed messages, late sends and silent nodes
+<!-- topic: What an actor can do, and how it is seen -->
 
 Five ways in which a socket or an SDK told its user something false, or nothing at all.
 

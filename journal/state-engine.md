@@ -1,4 +1,5 @@
 # What it costs to apply a Save
+<!-- topic: Speed -->
 
 All figures are from a very busy 32-core machine (load average 100 to 350), with the data in memory, and most are from one run.
 Counts of bytes written differ by up to 10% between runs. CPU times are those of threads, and differences under 15% are noise.

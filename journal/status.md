@@ -1,4 +1,5 @@
 # The cluster's status
+<!-- topic: What an actor can do, and how it is seen -->
 
 It matters most when the cluster is broken, and must cost nothing while nobody looks. Times are from a busy 32-core machine.
 

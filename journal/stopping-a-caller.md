@@ -1,4 +1,5 @@
 # Finding and stopping a caller
+<!-- topic: Exposing it, and operating it -->
 
 A security review found that an operator could neither see whose load a node had, nor stop it, short of withdrawing a key on every node.
 It also found that a host could fail half of another tenant's calls with 8 KB/s. [The limits](../docs/operations/limits.md) describe the result.

@@ -1,4 +1,5 @@
 # The store: a log of its own, and what a batch costs
+<!-- topic: The protocol -->
 
 All figures are from a busy 32-core machine (load average up to 39) with one shared ext4 disk.
 Differences under 25% are noise.

@@ -1,4 +1,5 @@
 # The store: old and empty disks
+<!-- topic: The protocol -->
 
 [One rule](vouching.md) has since replaced the doubt and the override that this page describes.
 

@@ -1,4 +1,5 @@
 # Storms of calls on one key
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Streamed replies
+<!-- topic: What an actor can do, and how it is seen -->
 
 An agent's answer comes a token at a time, and takes longer than the 10 s that bound every request. The rules are in
 [docs/host-protocol.md](../docs/host-protocol.md#streams). Only the chosen design was built; the others were rejected on paper.

@@ -1,4 +1,5 @@
 # Suspicions about access and operations
+<!-- topic: Knowing that it is right -->
 
 The reviews of security and of operations ended with leads that came from reading alone. This is what became of each. None of the fixes costs speed.
 

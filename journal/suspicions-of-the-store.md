@@ -1,4 +1,5 @@
 # Suspicions about the store, and what the reviews did not reach
+<!-- topic: Knowing that it is right -->
 
 The review of the store ended with four leads. This is what became of each. None of the fixes costs speed.
 

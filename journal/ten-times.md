@@ -1,4 +1,5 @@
 # Ten times Tidewell
+<!-- topic: Speed -->
 
 Nobody has run this. It is arithmetic on runs of a tenth of the size and less, and on two measurements made for it.
 

@@ -1,4 +1,5 @@
 # Tests that failed by chance
+<!-- topic: Knowing that it is right -->
 
 The simulator is deterministic, but any change to Berth draws every seed anew. Before these mends such a change had about an even chance of failing `make test` with no new bug.
 Each entry says what was wrong with the test, and why its replacement is as strict. Seeds are those of 5f53012a.

@@ -1,4 +1,5 @@
 # Tests that could fail by chance
+<!-- topic: Knowing that it is right -->
 
 No seed, workload or limit was changed for any of these.
 

@@ -1,4 +1,5 @@
 # Why a create still waits for three commits
+<!-- topic: Speed -->
 
 ## The problem
 

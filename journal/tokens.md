@@ -1,4 +1,5 @@
 # Tokens and namespaces
+<!-- topic: Exposing it, and operating it -->
 
 Until now whoever reached a node could call, destroy or host anything. The aim was to let no one in where they do not belong, at no cost to a call,
 and with nothing that a cut-off datacenter would have to ask anyone for. [docs/security.md](../docs/security.md) has the result.

@@ -1,4 +1,5 @@
 # Both sides of two trade-offs
+<!-- topic: Speed -->
 
 The losers are patches in `experiments/variants`. Each build of f10f53a ran **once**, one after the other, on a 32-core machine that ran nothing else, with under 2 s of steal in all.
 No run had a failure or a violation. The third trade-off, the consensus itself, is in `consensus-rivals.md`.

@@ -1,4 +1,5 @@
 # Connections: batching, pings and the age of a frame
+<!-- topic: The protocol -->
 
 All figures are from a busy 32-core virtual machine, with the benchmark held to four cores, TLS on, and every end in one
 process. Variants ran alternately, three times each; the tables give the range.

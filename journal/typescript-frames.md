@@ -1,4 +1,5 @@
 # The TypeScript client on Node.js
+<!-- topic: Speed -->
 
 Over HTTP the client took 300 µs or more of CPU time for a call, and a connection for each call under way. It needed a second trip on its first call to a key, to find the ID that it pins retries to.
 It could not ask what became of a call whose actor had been destroyed. The Go client has none of these faults, because it speaks the framed protocol. Now Node.js does too. The target was 50 µs.

@@ -1,4 +1,5 @@
 # The TypeScript SDK
+<!-- topic: What an actor can do, and how it is seen -->
 
 ## A second host, from the page
 

@@ -1,4 +1,5 @@
 # Unkind traffic, and more nodes
+<!-- topic: Speed -->
 
 [The workloads](../workloads/README.md#unkind-traffic) each make one thing worse than the peak. They ran cut to about 10 s, with disks in memory, on a 32-core machine
 so busy that 80 to 330 threads were waiting for the 18 cores that we had. So waits here are worth little. Failures, repeats, memory and simulated time are what found the cliffs.

@@ -1,4 +1,5 @@
 # Numbers that are given out on an operator's word
+<!-- topic: The protocol -->
 
 ## The problem
 

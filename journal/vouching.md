@@ -1,4 +1,5 @@
 # One rule for old disks
+<!-- topic: The protocol -->
 
 This replaces the rules in [store-rejoin.md](store-rejoin.md), and rules 4 to 8 in [members.md](members.md).
 **Parts of it were wrong, and [missing-voters.md](missing-voters.md) replaces those:** a takeover without a voter, one replica vouching for two, and refused connections as evidence.

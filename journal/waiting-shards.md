@@ -1,4 +1,5 @@
 # What callers and operators see while a shard waits
+<!-- topic: Exposing it, and operating it -->
 
 **The problem.** A request for a shard with no leader waited at its gateway for 9.5 s, and then failed with "cannot be reached". That is right during an election, and wrong when the shard waits for
 a node or a heal: callers pile up, and nobody learns why. The only remedy, `berth override NODE`, had to be run for each waiting node, and during a partition it led to a shard that still did not serve.

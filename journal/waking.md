@@ -1,4 +1,5 @@
 # Waking without a commit
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The whiteboard
+<!-- topic: What an actor can do, and how it is seen -->
 
 It must show strokes as they are drawn, and lose or double none when a socket closes, which does not say what arrived.
 

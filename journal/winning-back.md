@@ -1,4 +1,5 @@
 # What the later features cost the main job
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"berth.dev/berth/test/ports"
 )
 
 // The suite's wall time is the sum of its clusters' lifetimes, divided by how many run at once.
@@ -14,11 +16,11 @@ import (
 const coresPerCluster = 8
 
 var (
-	firstPort = flag.Int("port", 14000, "the first of 500 ports for each cluster that runs at once")
+	firstPort = flag.Int("port", 0, "the first of 500 ports for each cluster that runs at once; by default, any that are free")
 	clusters  = flag.Int("clusters", max(1, runtime.NumCPU()/coresPerCluster), "how many clusters run at once")
 
-	// ports has the first port of each cluster that may start now.
-	ports chan int
+	// slots has the number of each cluster that may start now.
+	slots chan int
 
 	// longestTests get their ports first. If one started last, it would run alone for most of its time.
 	longestTests = []string{
@@ -30,11 +32,11 @@ var (
 
 // preparePorts must be called after the flags are parsed.
 func preparePorts() error {
-	ports = make(chan int, *clusters)
+	slots = make(chan int, *clusters)
 	for i := range *clusters {
-		ports <- *firstPort + 500*i
+		slots <- i
 	}
-	// Ports are what limits the tests. With a second limit, those that wait for the longest could keep these from running at all.
+	// Slots are what limits the tests. With a second limit, those that wait for the longest could keep these from running at all.
 	return flag.Set("test.parallel", "1000")
 }
 
@@ -54,9 +56,12 @@ func runInParallel(t *testing.T) (port int) {
 	return takePorts(t)
 }
 
-// takePorts waits for a range of ports, and holds it until the test's later cleanups have run.
+// takePorts waits for a slot and a range of ports, and holds them until the test's later cleanups have run.
 func takePorts(t *testing.T) (first int) {
-	first = <-ports
-	t.Cleanup(func() { ports <- first })
-	return first
+	slot := <-slots
+	t.Cleanup(func() { slots <- slot })
+	if *firstPort == 0 {
+		return ports.Take(t)
+	}
+	return *firstPort + ports.Size*slot
 }

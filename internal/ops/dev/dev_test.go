@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -20,6 +19,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/ops/provision"
+	"berth.dev/berth/test/ports"
 )
 
 func check(t *testing.T, err error) {
@@ -45,14 +45,7 @@ func read(t *testing.T, path ...string) string {
 
 // small describes ten processes in a new folder, on ports that are free.
 func small(t *testing.T) Options {
-	for range 100 {
-		l := layout{port: 21000 + 50*rand.IntN(40), nodesPerDC: 1, hostsPerDC: 1}
-		if l.checkPorts() == nil {
-			return Options{Dir: t.TempDir(), Port: l.port, NodesPerDC: 1, HostsPerDC: 1}
-		}
-	}
-	t.Fatal("no free ports")
-	return Options{}
+	return Options{Dir: t.TempDir(), Port: ports.Take(t), NodesPerDC: 1, HostsPerDC: 1}
 }
 
 func start(t *testing.T, o Options) (*Cluster, *Control) {
