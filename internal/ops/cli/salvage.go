@@ -12,6 +12,7 @@ import (
 
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/shard/home"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
@@ -74,7 +75,7 @@ func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to str
 	written := map[string]bool{} // by ID
 	if shard.LostKeys != nil {
 		lost = []string{}
-		if err := shard.LostKeys(func(key []byte) { written[home.ActorOfKey(key)] = true }); err != nil {
+		if err := shard.LostKeys(func(key []byte) { written[states.ActorOfKey(key)] = true }); err != nil {
 			return Salvaged{}, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (h *Home) startsAfresh(b *wire.Binding) bool {
 		if holds.Unreleased(b) || !holds.Decided.StartsAfresh(livesOfLosses(h.losses, b)) {
 			return false
 		}
-		note := h.restoration(b)
+		note := h.states.Note(states.Of(b))
 		return !unchanged(note) || holds.Decided.Releases(livesToAccept(note))
 	}
 	lives := wire.MergeLives(holds.Losses(b), livesOfLosses(h.losses, b))
@@ -75,7 +76,7 @@ func (h *Home) awaitsWaking(holds directory.Holds, b *wire.Binding) bool {
 
 // untold reports whether an actor of this home starts afresh, and has yet to be told of its loss.
 func (h *Home) untold(b *wire.Binding) bool {
-	return h.startsAfresh(b) && (h.blank(b) || h.olderTime(b) != 0 || unmarkedLoss(h.losses, b, h.t.Get) != nil)
+	return h.startsAfresh(b) && (h.states.Blank(states.Of(b)) || h.olderTime(b) != 0 || unmarkedLoss(h.losses, b, h.t.Get) != nil)
 }
 
 // startWaking begins a pass if one is due. It waits for a commit, since a pass sees only bindings that are durable.
@@ -188,7 +189,7 @@ func (h *Home) tellOfLoss(b *wire.Binding, k *waking) bool {
 	if err != nil {
 		return false
 	}
-	if a := h.awake[k.key]; !a.afresh && h.blank(b) { // it was woken before the release, and may be refusing its calls
+	if a := h.awake[k.key]; !a.afresh && h.states.Blank(states.Of(b)) { // it was woken before the release, and may be refusing its calls
 		h.order(wire.Order_STOP, a)
 		return true
 	}

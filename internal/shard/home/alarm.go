@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -22,11 +23,9 @@ func (l listing) key() string { return string(l[dueLength:]) }
 
 func (l listing) namespace() string { return wire.NamespaceOf(l.key()) }
 
-func dueKey(b *wire.Binding) string { return statePrefix(b.Id, b.Generation) + wire.DueKey }
-
 // listingOf returns where an actor belongs in the index, or "" if it has no alarms.
 func (h *Home) listingOf(b *wire.Binding) listing {
-	if due, _ := h.t.Read(lead.States, dueKey(b)); len(due) == dueLength {
+	if due, _ := h.states.Read(states.Of(b), wire.DueKey); len(due) == dueLength {
 		return listing(string(due) + b.Key)
 	}
 	return ""
@@ -41,9 +40,9 @@ func (h *Home) saveAlarm(b *wire.Binding, entries []*wire.Entry) {
 	h.unlistAlarm(b)
 	// Unlike the other entries, this one is read before it is durable.
 	if e := entries[i]; e.Deleted || len(e.Value) != dueLength {
-		h.t.Delete(lead.States, dueKey(b))
+		h.states.Delete(states.Of(b), wire.DueKey)
 	} else {
-		h.t.PutValue(lead.States, dueKey(b), e.Value)
+		h.states.Put(states.Of(b), wire.DueKey, e.Value)
 		h.listAlarm(b)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -42,13 +43,13 @@ func (h *Home) onCopy(from wire.DC, m *wire.Copy) {
 		// A home tries again only after giving up, and never gives up once it has proposed.
 		if earlier != nil {
 			h.t.Note("replaced an abandoned copy")
-			h.eraseState(earlier.Id, earlier.Generation)
+			h.states.Erase(states.Copy{ID: earlier.Id, Number: earlier.Generation})
 		}
 		h.arrivals[b.Key] = &wire.Arrival{Id: b.Id, Generation: m.Generation}
 	}
 	notePage(h.arrivals[b.Key], m)
 	h.t.Put(lead.Arrivals, b.Key, h.arrivals[b.Key])
-	h.writeEntries(b.Id, m.Generation, m.Entries)
+	h.states.Write(states.Copy{ID: b.Id, Number: m.Generation}, m.Entries...)
 	beat := h.dir.BeatFor(from)
 	copied := h.t.Frame(wire.LeaderAddr(from), &wire.Copied{
 		Key: b.Key, Id: b.Id, Generation: m.Generation, Page: m.Page, Beat: beat,
@@ -111,16 +112,13 @@ func (h *Home) settleArrival(b *wire.Binding) {
 	delete(h.arrivals, b.Key)
 	h.t.Delete(lead.Arrivals, b.Key)
 	if !h.dir.Owns(b) || !names(b, arrival) {
-		h.eraseState(arrival.Id, arrival.Generation)
+		h.states.Erase(states.Copy{ID: arrival.Id, Number: arrival.Generation})
 		return
 	}
 	if !whole(arrival) {
 		// The disks have gone back to the middle of the copy. Some of the pages are no state that the actor ever had.
 		h.t.Note("erased a copy that had lost pages")
-		prefix := statePrefix(b.Id, b.Generation)
-		h.eraseState(b.Id, b.Generation)
-		h.erasing[prefix] = true
-		h.t.Then(func() { delete(h.erasing, prefix) })
+		h.states.EraseNow(states.Of(b))
 		return
 	}
 	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})

@@ -7,6 +7,7 @@ import (
 
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -198,7 +199,7 @@ func (h *Home) auditPage() {
 	from, room := now.from, int(min(auditPageBytes+2*now.recent, maxAuditPage))
 	now.from, now.recent = nil, 0
 	var page wire.Size
-	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), from, func(key, value []byte) bool {
+	h.states.Scan(states.Of(b), "", from, func(key, value []byte) bool {
 		if room <= 0 {
 			now.from = bytes.Clone(key)
 			return false

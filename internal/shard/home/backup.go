@@ -8,6 +8,7 @@ import (
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -29,14 +30,13 @@ const (
 
 // reading is one actor's state on its way out. Readings are touched only aside.
 type reading struct {
-	number       uint64
-	cursor       kv.Cursor
-	prefixLength int
-	state        *wire.ActorState // the part that was read last, which a repeated request gets again
-	note         wire.Restoration // of the same moment as the state
-	next         []byte           // where the backup goes on after this actor
-	beat         uint64           // no earlier than that moment
-	idle         bool
+	number uint64
+	cursor kv.Cursor
+	state  *wire.ActorState // the part that was read last, which a repeated request gets again
+	note   wire.Restoration // of the same moment as the state
+	next   []byte           // where the backup goes on after this actor
+	beat   uint64           // no earlier than that moment
+	idle   bool
 }
 
 // Backup answers with a Bundle. It must follow a call of OnceDated that was made since the backup began.
@@ -109,7 +109,6 @@ func (r *reading) readPart(part uint32) {
 	state := &wire.ActorState{Key: r.state.Key, Id: r.state.Id, HostVersion: r.state.HostVersion, Awake: r.state.Awake, Part: part}
 	size := 0
 	open := r.cursor.Each(func(key, value []byte) bool {
-		key = key[r.prefixLength:]
 		if string(key) == wire.RestorationKey {
 			lead.Decode(value, &r.note)
 		}
@@ -297,10 +296,10 @@ func (r *bundleReader) add(b *wire.Binding) {
 // cursor's range, so it begins again if a Save has committed meanwhile. The state could otherwise pass for the one before it.
 func (r *bundleReader) open(read *reading, b *wire.Binding) *wire.Revision {
 	for tries := 1; ; tries++ {
-		last := r.h.storedLastSave(b.Id)
-		read.cursor, read.prefixLength = r.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
-		if tries == maxOpenings || r.h.storedLastSave(b.Id) == last {
-			return revisionOf(b, last) // at worst, it leaves out only Saves that came after the backup began
+		last := r.h.states.StoredLast(b.Id)
+		read.cursor = r.h.states.Cursor(states.Of(b))
+		if tries == maxOpenings || r.h.states.StoredLast(b.Id) == last {
+			return last.Revision(b) // at worst, it leaves out only Saves that came after the backup began
 		}
 		read.cursor.Close()
 	}

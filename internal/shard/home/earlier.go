@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func sinceCopy(lives []uint32, copied *wire.Location) []uint32 {
 // storedNote returns an actor's note, which is empty if it has none, and whether it has no state.
 func (r *bundleReader) storedNote(b *wire.Binding) (note *wire.Restoration, blank bool) {
 	note, blank = new(wire.Restoration), true
-	r.h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey), func(key, value []byte) bool {
+	r.h.states.Scan(states.Of(b), "", []byte(wire.RestorationKey), func(key, value []byte) bool {
 		if string(key) == wire.RestorationKey {
 			lead.Decode(value, note)
 		}

@@ -3,7 +3,7 @@ package home
 import (
 	"slices"
 
-	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -18,7 +18,7 @@ func withToken(tokens []uint64, token uint64) []uint64 {
 
 func (h *Home) history(b *wire.Binding) *wire.History {
 	history := new(wire.History)
-	h.t.Get(lead.States, statePrefix(b.Id, b.Generation), history)
+	h.states.Get(states.Of(b), "", history)
 	return history
 }
 
@@ -28,7 +28,7 @@ func (h *Home) historyAfter(c Change) *wire.History {
 }
 
 func (h *Home) remember(c Change) {
-	h.t.Put(lead.States, statePrefix(c.Binding.Id, c.Binding.Generation), h.historyAfter(c))
+	h.states.Put(states.Of(c.Binding), "", wire.Marshal(h.historyAfter(c)))
 }
 
 // reusesKey reports whether the idempotency key of a change is that of a different one which the actor remembers.

@@ -31,13 +31,15 @@ import (
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/outbox"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
 // Home places one shard's actors on this datacenter's hosts, and keeps their state.
 type Home struct {
-	t   *lead.Term
-	dir *directory.Directory
+	t      *lead.Term
+	dir    *directory.Directory
+	states *states.Table
 
 	sessions   map[uint64]*session
 	byHost     map[wire.Addr]*session
@@ -79,7 +81,6 @@ type Home struct {
 	losses  *wire.Losses // replaced and never changed, since other threads read it
 	stopper stopper
 	waker   waker
-	erasing map[string]bool // copies of state, by prefix, that the store has yet to show as erased
 
 	backedUp bool // in this term
 	readings []*reading
@@ -129,16 +130,16 @@ type Route struct {
 }
 
 // Open takes up the work of the shard's last leader. The caller makes OnBinding, OnRejoined and Newest the directory's hooks.
-func Open(t *lead.Term, dir *directory.Directory) *Home {
+func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 	h := &Home{
-		t: t, dir: dir, savedBeat: t.StoredBeat(),
+		t: t, dir: dir, states: table, savedBeat: t.StoredBeat(),
 		sessions: map[uint64]*session{}, byHost: map[wire.Addr]*session{}, byKind: map[string]hosts{},
 		mayReturn: map[string]time.Duration{},
 		awake:     map[string]*actor{}, changes: map[string]*change{}, arrivals: map[string]*wire.Arrival{},
-		remains: map[string]*remains{}, erasing: map[string]bool{}, overrun: map[string]int64{},
+		remains: map[string]*remains{}, overrun: map[string]int64{},
 		budgets: map[string]*budgets{}, withdrawals: map[string]*session{},
 	}
-	h.outboxes = outbox.Open(t, dir, h.awaitsMark, h.onceWitnessed)
+	h.outboxes = outbox.Open(t, dir, table, h.awaitsMark, h.onceWitnessed)
 	h.copier.timer.Fire, h.loader.timer.Fire = h.pump, h.sendLoads
 	h.auditor.tenants, h.auditor.timer.Fire = map[string]*audited{}, h.auditPage
 	h.horizon = horizon{long: t.Progress.LongHorizon, neededAt: t.Now}
@@ -247,7 +248,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		}
 		h.acceptIfReleased(b)
 		a = &actor{binding: b, generation: last.generation + 1, session: s, size: last.size}
-		a.afresh = h.startsAfresh(b) && h.blank(b)
+		a.afresh = h.startsAfresh(b) && h.states.Blank(states.Of(b))
 		h.start(a, s == last.reserved && h.wakesPlainly(b))
 		blank := last.generation == 0 && !h.stateLost(b) // neither a generation nor a restore has had the chance to write anything
 		h.sendFirstPage(a, gateway, blank)
@@ -418,7 +419,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		}
 		h.reportSecondCopy(old, next)
 		h.t.Delete(lead.Placements, old.Key)
-		h.t.Delete(lead.LastSaves, old.Id)
+		h.states.ForgetLast(old.Id)
 		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
 		h.forgetSuspect(old.Key)
@@ -426,7 +427,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)
 		} else {
-			h.eraseState(old.Id, old.Generation)
+			h.states.Erase(states.Of(old))
 		}
 	}
 	if !stays {

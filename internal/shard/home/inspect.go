@@ -3,7 +3,7 @@ package home
 import (
 	"bytes"
 
-	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -42,7 +42,7 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 	}
 	m := &wire.Inspected{
 		Id: b.Id, Home: h.t.Cluster.Datacenters[b.Home].Name, Generation: p.Generation,
-		StateLost: h.stateLost(b) && h.blank(b),
+		StateLost: h.stateLost(b) && h.states.Blank(states.Of(b)),
 	}
 	if s := h.sessions[p.Session]; s != nil {
 		m.Awake, m.Host = true, s.name
@@ -55,7 +55,7 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 		m.StateAsOf = markFor(loss, m.StateAsOf)
 	}
 	room := wire.PageBytes
-	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation)+string(wire.UserPrefix), from, func(key, value []byte) bool {
+	h.states.Scan(states.Of(b), string(wire.UserPrefix), from, func(key, value []byte) bool {
 		if len(key) > 0 { // the typed state is not one of the entries that were asked for
 			if room <= 0 || limit == 0 {
 				m.Next = bytes.Clone(key)
@@ -69,14 +69,4 @@ func (h *Home) Inspect(b *wire.Binding, from []byte, limit uint32) *wire.Inspect
 		return true
 	})
 	return m
-}
-
-// blank reports whether an actor has no durable state, from a host or from a whole restore.
-func (h *Home) blank(b *wire.Binding) bool {
-	blank := true
-	h.t.Scan(lead.States, statePrefix(b.Id, b.Generation), []byte{0}, func(key, value []byte) bool {
-		blank = isPartial(key, value)
-		return false
-	})
-	return blank || h.erasing[statePrefix(b.Id, b.Generation)]
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/timer"
-	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -153,14 +153,14 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	}
 	m.Beat, m.Seal = h.savedBeat, h.t.Seal(h.savedBeat) // this host may show writes whose own host never heard of their commit
 	if m.Lost {
-		note := h.restoration(a.binding)
+		note := h.states.Note(states.Of(a.binding))
 		m.Restored, m.Accepted = note.Token != 0, note.Accepted || a.afresh
 	}
-	var last []byte
+	var last states.SaveNumber
 	if !blank {
-		last, _ = h.t.StoredValue(lead.LastSaves, a.binding.Id)
-		m.Entries, m.Next = h.readPage(a.binding, wire.RestorationKey[0]+1, from)
+		last = h.states.StoredLast(a.binding.Id)
+		m.Entries, m.Next = readPage(h.states, a.binding, wire.RestorationKey[0]+1, from)
 	}
-	m.LastSave = h.nameSave(m.Id, m.Generation, parseSaveNumber(last))
+	m.LastSave = h.nameSave(m.Id, m.Generation, last)
 	return m
 }

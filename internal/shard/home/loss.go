@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -214,23 +215,23 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 		}
 	}
 	h.putPlacement(b.Key, p, p.Size())
-	if h.blank(b) { // a host tells an actor that has nothing without any mark
+	if h.states.Blank(states.Of(b)) { // a host tells an actor that has nothing without any mark
 		return
 	}
 	h.t.Note("marked state as older")
-	prefix, mark := statePrefix(b.Id, b.Generation), markFor(loss, h.olderTime(b))
-	h.t.PutValue(lead.States, prefix+wire.OlderKey, []byte(lead.Number(mark)))
+	mark := markFor(loss, h.olderTime(b))
+	h.states.Put(states.Of(b), wire.OlderKey, []byte(lead.Number(mark)))
 	// Even state from a backup is now what a loss left, since the actor may have gone on from it in the time that was lost.
 	note := &wire.Restoration{WrittenUntil: writtenUntil, AsOf: mark, LostLives: livesOfLosses(h.losses, b)}
-	note.Revision = revisionOf(b, h.readLastSave(b.Id))
-	if was := h.restoration(b); unchanged(was) { // it is as old as it was
+	note.Revision = h.states.Last(b.Id).Revision(b)
+	if was := h.states.Note(states.Of(b)); unchanged(was) { // it is as old as it was
 		note.Revision = was.Revision
 		note.WrittenUntil, note.AsOf, note.Afresh = was.WrittenUntil, min(mark, was.AsOf), was.Afresh
 		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
 	}
-	h.t.Put(lead.States, restorationKey(b), note)
+	h.states.PutNote(states.Of(b), note)
 	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
-	h.t.Erase(lead.States, prefix+string(wire.ConnectionPrefix), prefix+string(wire.ConnectionPrefix+1))
+	h.states.ErasePrefix(states.Of(b), wire.ConnectionPrefix)
 	h.outboxes.Erase(b)
 }
 
@@ -274,22 +275,22 @@ func (h *Home) newlyAccepted(b *wire.Binding) bool {
 	if !h.stateLost(b) || !h.leftByLoss(b) {
 		return false
 	}
-	note := h.restoration(b)
+	note := h.states.Note(states.Of(b))
 	return unchanged(note) && !note.Accepted && h.dir.Holds().Decided.Releases(note.LostLives)
 }
 
 // acceptIfReleased comes before an actor is placed on a host. With no hook for lost state, it serves only state that is accepted.
 func (h *Home) acceptIfReleased(b *wire.Binding) {
 	if h.newlyAccepted(b) {
-		note := h.restoration(b)
+		note := h.states.Note(states.Of(b))
 		note.Accepted = true
-		h.t.Put(lead.States, restorationKey(b), note)
+		h.states.PutNote(states.Of(b), note)
 	}
 }
 
 // olderTime returns the time in the mark of an actor's state, or 0 if it has none.
 func (h *Home) olderTime(b *wire.Binding) uint64 {
-	value, _ := h.t.Read(lead.States, statePrefix(b.Id, b.Generation)+wire.OlderKey)
+	value, _ := h.states.Read(states.Of(b), wire.OlderKey)
 	if len(value) != timeLength {
 		return 0
 	}
@@ -298,7 +299,7 @@ func (h *Home) olderTime(b *wire.Binding) uint64 {
 
 // leftByLoss reports whether an actor's state is what a loss left, and the actor has yet to be told. It follows markIfOlder.
 func (h *Home) leftByLoss(b *wire.Binding) bool {
-	return h.olderTime(b) != 0 && h.restoration(b).Token == 0
+	return h.olderTime(b) != 0 && h.states.Note(states.Of(b)).Token == 0
 }
 
 // awaitsMark reports whether the store still shows an actor's state as a loss left it.

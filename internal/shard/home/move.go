@@ -52,7 +52,7 @@ func (h *Home) startCopy(c *change, generation uint64) {
 	h.erasePartial(c.Binding)
 	c.copy = outgoing{generation: generation, life: h.t.Life(c.Target), stays: staysAfterLeaving(c.Binding, h.t.Life(h.t.DC()), h.losses)}
 	c.copy.secondCopies, c.copy.beganAt = secondCopiesAfterLeaving(c.Binding, h.losses), wire.Millis(h.t.Wall())
-	h.forgetVouchedSave(c.Binding.Id)
+	h.states.ForgetVouch(c.Binding.Id)
 	_, last := h.placement(c.Binding)
 	h.putPlacement(c.Binding.Key, &wire.Placement{Generation: generation, HostVersion: c.hostVersion}, last.size)
 	h.t.Then(func() {
@@ -95,7 +95,7 @@ func (h *Home) sendPage(c *change) {
 	if page.Page == 1 {
 		page.Origin = &wire.CopyOrigin{BeganAt: out.beganAt, HostVersion: c.hostVersion, Stays: out.stays, SecondCopies: out.secondCopies}
 	}
-	if page.Entries, out.next = h.readPage(c.Binding, wire.PostsPrefix, out.next); out.next != nil {
+	if page.Entries, out.next = readPage(h.states, c.Binding, wire.PostsPrefix, out.next); out.next != nil {
 		k.queue = append(k.queue, c)
 	} else { // in one page only, so that a late duplicate of another cannot undo it
 		page.Entries = append(page.Entries, &wire.Entry{Value: wire.Marshal(h.historyAfter(c.Change))})

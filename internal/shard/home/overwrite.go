@@ -1,7 +1,7 @@
 package home
 
 import (
-	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -14,7 +14,7 @@ func (h *Home) mayOverwrite(r *Restore) bool {
 	if r == nil || !r.Overwrite {
 		return false
 	}
-	note := h.restoration(r.Binding)
+	note := h.states.Note(states.Of(r.Binding))
 	return note.Token != r.Token || note.Partial
 }
 
@@ -33,6 +33,6 @@ func (h *Home) overwritten(b *wire.Binding) bool {
 	if !h.losses.AnyOverwritten {
 		return false
 	}
-	_, noted := h.t.Read(lead.States, restorationKey(b))
+	_, noted := h.states.Read(states.Of(b), wire.RestorationKey)
 	return noted
 }

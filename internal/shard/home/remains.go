@@ -6,6 +6,7 @@ import (
 
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -45,8 +46,7 @@ func (h *Home) keepRemains(b *wire.Binding, generation, vacatedAt uint64) {
 	h.watchRemains(b.Key, stored)
 	// Only the receipts are still needed. A second erasure is worth its cost only if writes may be waiting for the space.
 	if space := h.t.DiskSpace(); space != nil && space.GrowRoom <= space.Reserve {
-		prefix := statePrefix(b.Id, b.Generation)
-		h.t.Erase(lead.States, prefix+string(wire.UserPrefix), prefix+string(wire.UserPrefix+1))
+		h.states.ErasePrefix(states.Of(b), wire.UserPrefix)
 	}
 }
 
@@ -63,7 +63,7 @@ func (h *Home) eraseRemains(key string) {
 		delete(h.remains, key)
 		h.t.Timers.Stop(&r.expiry)
 		h.t.Delete(lead.Remains, key)
-		h.eraseState(r.Id, r.Copy)
+		h.states.Erase(states.Copy{ID: r.Id, Number: r.Copy})
 	}
 }
 
@@ -79,7 +79,7 @@ func (h *Home) OutcomeQuery(b *wire.Binding, idempotencyKey string) (receipt *wi
 		return nil, 0
 	}
 	size, whole := 0, true
-	h.t.Scan(lead.States, statePrefix(r.Id, r.Copy)+string(wire.ReceiptPrefix), nil, func(_, slot []byte) bool {
+	h.states.Scan(states.Copy{ID: r.Id, Number: r.Copy}, string(wire.ReceiptPrefix), nil, func(_, slot []byte) bool {
 		err := wire.EachReceipt(slot, func(key, reply []byte) {
 			if string(key) == idempotencyKey {
 				// No host sends it, so it has a generation that no host had.

@@ -3,8 +3,8 @@ package home
 import (
 	"slices"
 
-	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -110,17 +110,17 @@ func (in *incoming) answer(verdict wire.Verdict_Kind) {
 
 // restorable reports whether the offered state may replace all that an actor has.
 func (h *Home) restorable(b *wire.Binding, offered dated) bool {
-	note := h.restoration(b)
+	note := h.states.Note(states.Of(b))
 	order := compare(offered, dated{note.Revision, note.WrittenUntil})
 	if note.Replacing {
 		return order == after || order == same // the state that was erased may come back
 	}
 	newer := Supersedes(offered.revision, offered.time, note.Revision, note.WrittenUntil)
-	return h.blank(b) || unchanged(note) && newer
+	return h.states.Blank(states.Of(b)) || unchanged(note) && newer
 }
 
 func (h *Home) whyNotRestorable(b *wire.Binding, token uint64, offered dated) wire.Verdict_Kind {
-	note := h.restoration(b)
+	note := h.states.Note(states.Of(b))
 	order := compare(offered, dated{note.Revision, note.WrittenUntil})
 	toChange := compare(offered, dated{note.ChangedIn, note.ChangedAt})
 	switch {
@@ -149,16 +149,16 @@ func (h *Home) noteSave(a *actor, entries []*wire.Entry) {
 	if a.changed || !h.stateLost(b) {
 		return
 	}
-	note, blank := h.restoration(b), h.blank(b)
+	note, blank := h.states.Note(states.Of(b)), h.states.Blank(states.Of(b))
 	if blank {
 		note = &wire.Restoration{AsOf: 1, Afresh: true}
 	}
 	changes := unchanged(note) && slices.ContainsFunc(entries, isWrite)
 	if changes {
-		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), revisionOf(b, h.lastSave(a))
+		note.AsOf, note.ChangedAt, note.ChangedIn = 0, wire.Millis(h.t.Wall()), h.lastSave(a).Revision(b)
 	}
 	if blank || changes {
-		h.t.Put(lead.States, restorationKey(b), note)
+		h.states.PutNote(states.Of(b), note)
 	}
 	a.changed = !unchanged(note)
 }
@@ -206,7 +206,7 @@ func (h *Home) fill(c *change) {
 		return
 	case r.Page == 0:
 		in.partial = &wire.Restoration{Token: r.Token, Partial: true}
-		if was := h.restoration(b); was.Replacing || !h.blank(b) && !was.Afresh {
+		if was := h.states.Note(states.Of(b)); was.Replacing || !h.states.Blank(states.Of(b)) && !was.Afresh {
 			h.t.Note("let a restore replace older state")
 			in.partial.Replacing = true
 			in.partial.WrittenUntil, in.partial.Revision = was.WrittenUntil, was.Revision // or an older backup could finish the job
@@ -214,7 +214,7 @@ func (h *Home) fill(c *change) {
 		if r.Overwrite {
 			h.beginOverwrite(b, in)
 		}
-		if !h.blank(b) {
+		if !h.states.Blank(states.Of(b)) {
 			h.outboxes.Erase(b) // it may have been serving, and have sockets
 		}
 		h.eraseForRestore(b)
@@ -231,10 +231,10 @@ func (h *Home) fill(c *change) {
 			note.LostLives = wire.MergeLives(livesOfLosses(h.losses, b), livesOfStays(b))
 		}
 	}
-	h.t.Put(lead.States, restorationKey(b), note)
-	h.writeEntries(b.Id, b.Generation, r.Entries)
+	h.states.PutNote(states.Of(b), note)
+	h.states.Write(states.Of(b), r.Entries...)
 	if r.Page == 0 { // after the entries, which may have a later mark
-		h.t.Write(kv.Put, lead.States, statePrefix(b.Id, b.Generation), []byte(wire.OlderKey), []byte(lead.Number(in.asOf)))
+		h.states.Write(states.Of(b), &wire.Entry{Key: []byte(wire.OlderKey), Value: []byte(lead.Number(in.asOf))})
 	}
 	h.auditor.allow(b.Key, weigh(r.Entries))
 	in.size = in.size.Plus(wire.SizeOf(r.Entries))
@@ -255,29 +255,9 @@ func (h *Home) fill(c *change) {
 	h.afterWrites(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
 }
 
-func restorationKey(b *wire.Binding) string {
-	return statePrefix(b.Id, b.Generation) + wire.RestorationKey
-}
-
-// restoration returns an actor's note, which is empty if it has none.
-func (h *Home) restoration(b *wire.Binding) *wire.Restoration {
-	note := new(wire.Restoration)
-	h.t.Get(lead.States, restorationKey(b), note)
-	return note
-}
-
-// isPartial reports whether an entry of an actor's state says that the rest count for nothing.
-func isPartial(key, value []byte) bool {
-	var note wire.Restoration
-	if string(key) == wire.RestorationKey {
-		lead.Decode(value, &note)
-	}
-	return note.Partial
-}
-
 // erasePartial must come before anything reads an actor's state to run it or to move it. It reports whether it erased any.
 func (h *Home) erasePartial(b *wire.Binding) bool {
-	partial := h.stateLost(b) && h.restoration(b).Partial
+	partial := h.stateLost(b) && h.states.Note(states.Of(b)).Partial
 	if partial {
 		h.t.Note("erased a partial restore")
 		h.eraseForRestore(b)
@@ -288,14 +268,13 @@ func (h *Home) erasePartial(b *wire.Binding) bool {
 // eraseForRestore erases all that a restore can write.
 func (h *Home) eraseForRestore(b *wire.Binding) {
 	h.unlistAlarm(b)
-	h.t.Erase(lead.States, restorationKey(b), statePrefix(b.Id, b.Generation+1))
-	h.t.Delete(lead.States, restorationKey(b))
+	h.states.EraseRestorable(states.Of(b))
 	h.resizeAsleep(b.Key, wire.Size{})
 }
 
 // halfReplaced reports whether a restore has erased an actor's older state, and has not finished.
 func (h *Home) halfReplaced(b *wire.Binding) bool {
-	return h.stateLost(b) && h.restoration(b).Replacing
+	return h.stateLost(b) && h.states.Note(states.Of(b)).Replacing
 }
 
 // heldForRestore reports whether an actor must not go on before a restore has reached it.
@@ -307,7 +286,7 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 		return false
 	}
 	holds := h.dir.Holds()
-	return holds.Cover(b) && h.blank(b) || holds.CoverOlder(b) && h.leftByLoss(b)
+	return holds.Cover(b) && h.states.Blank(states.Of(b)) || holds.CoverOlder(b) && h.leftByLoss(b)
 }
 
 func (h *Home) errHeld(b *wire.Binding) *wire.Error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -12,9 +13,6 @@ import (
 // those numbers do too. State that a loss has left or a restore has given keeps its revision, in its note, until the actor changes it.
 //
 // Times still order the files and notes of older builds, which have no revision.
-
-// overwriteSeq is above the number of any Save within a generation.
-const overwriteSeq = 1 << 62
 
 // dated is what is known of the age of a state. The revision may be nil.
 type dated struct {
@@ -32,16 +30,11 @@ const (
 	unordered
 )
 
-// revisionOf returns the revision of state that an actor has saved here, or has come with.
-func revisionOf(b *wire.Binding, last saveNumber) *wire.Revision {
-	return &wire.Revision{Arrival: b.Generation, Generation: max(b.Generation, last.generation), Seq: last.seq}
-}
-
 // overwriteRevision is above that of every state that a stopped actor has had, and below that of its next Save.
 // It follows countSave, so the beat tells apart two overwrites between which the actor has not run.
 func (h *Home) overwriteRevision(b *wire.Binding) *wire.Revision {
 	_, last := h.placement(b)
-	return revisionOf(b, saveNumber{last.generation, overwriteSeq + h.t.Progress.Seats[h.t.DC()].Beat})
+	return states.SaveNumber{Generation: last.generation, Seq: states.AfterSaves + h.t.Progress.Seats[h.t.DC()].Beat}.Revision(b)
 }
 
 // Supersedes reports whether a state, given by its revision and its time, may replace another that the actor has not changed.

@@ -5,6 +5,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -19,21 +20,14 @@ type Salvage struct {
 
 // NewSalvage is given the copy, the ranges of keys in which that may be wrong, and the datacenter that it is from.
 func NewSalvage(data kv.Reader, doubtful func(from, to []byte) bool, dc wire.DC, shard wire.Shard) *Salvage {
-	s := &Salvage{h: &Home{t: &lead.Term{Config: lead.Config{Reader: data, Shard: shard}}}, dc: dc, doubtful: doubtful}
+	t := &lead.Term{Config: lead.Config{Reader: data, Shard: shard}}
+	s := &Salvage{h: &Home{t: t, states: states.Open(t)}, dc: dc, doubtful: doubtful}
 	s.h.t.Stored(lead.Progress, "", &s.progress)
 	return s
 }
 
 // WrittenUntil returns the last date on the copy, in milliseconds since 1970.
 func (s *Salvage) WrittenUntil() uint64 { return s.progress.WrittenUntil }
-
-// ActorOfKey returns the ID of the actor whose state a key of the store is in, or nothing.
-func ActorOfKey(key []byte) (id string) {
-	if len(key) <= wire.IDLength || lead.Table(key[0]) != lead.States {
-		return ""
-	}
-	return string(key[1 : 1+wire.IDLength])
-}
 
 // Each gives add a Bundle for each part of the state of each actor that the copy has as homed in its datacenter, or as arriving.
 // Whether an actor still exists, and where, is for the restore to find out. So a binding that is out of date does no harm.
@@ -69,7 +63,7 @@ func (s *Salvage) readArrival(b *wire.Binding, add func(*wire.Bundle) error) err
 		return add(s.omission(b.Key, "it was arriving from a datacenter with an older build, which did not say how old the copy is"))
 	}
 	// It ranks as the old home's last state, since a move that is given up begins no new stay.
-	revision := revisionOf(b, saveNumber{generation: arrival.Generation})
+	revision := states.SaveNumber{Generation: arrival.Generation}.Revision(b)
 	return s.read(&wire.Binding{Key: b.Key, Id: arrival.Id, Generation: arrival.Generation}, revision, arrival.Origin, add)
 }
 
@@ -79,11 +73,11 @@ func (s *Salvage) doubts(table lead.Table) bool {
 
 // revision returns nil if the record of the actor's last Save may be missing, or out of date.
 func (s *Salvage) revision(b *wire.Binding) *wire.Revision {
-	key := append([]byte{byte(lead.LastSaves)}, b.Id...)
+	key := states.LastKey(b.Id)
 	if s.doubtful(key, kv.PrefixEnd(key)) {
 		return nil
 	}
-	return revisionOf(b, s.h.storedLastSave(b.Id))
+	return s.h.states.StoredLast(b.Id).Revision(b)
 }
 
 func (s *Salvage) omission(key, reason string) *wire.Bundle {
@@ -92,16 +86,13 @@ func (s *Salvage) omission(key, reason string) *wire.Bundle {
 
 // read is given an origin only for an actor that was arriving.
 func (s *Salvage) read(b *wire.Binding, revision *wire.Revision, origin *wire.CopyOrigin, add func(*wire.Bundle) error) error {
-	start := func(generation uint64) []byte {
-		return append([]byte{byte(lead.States)}, statePrefix(b.Id, generation)...)
-	}
-	if s.doubtful(start(b.Generation), start(b.Generation+1)) { // what is left may be a state that no handler made
+	if s.doubtful(states.Of(b).Span()) { // what is left may be a state that no handler made
 		return add(s.omission(b.Key, "some of its state may be in a file that is missing"))
 	}
 	r := &reading{state: &wire.ActorState{Key: b.Key, Id: b.Id}}
 	r.state.HostVersion, r.state.Awake = s.h.writerOf(b)
 	r.state.HostVersion = max(r.state.HostVersion, origin.GetHostVersion())
-	r.cursor, r.prefixLength = s.h.t.Cursor(lead.States, statePrefix(b.Id, b.Generation), []byte(wire.RestorationKey))
+	r.cursor = s.h.states.Cursor(states.Of(b))
 	defer r.cursor.Close()
 	r.readPart(0)
 	if r.state.Entries == nil {

@@ -3,7 +3,6 @@ package home
 import (
 	"slices"
 
-	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -14,36 +13,14 @@ import (
 // the home reports a late loss that names it.
 
 const (
-	// vouchedSave follows the number of such a Save.
-	vouchedSave = 'v'
 	// maxSecondCopies is how many actors the late losses name, since every Grant lists them. Beyond that, one covers allThatLeft.
 	maxSecondCopies = 256
 	allThatLeft     = "*"
 )
 
-func (h *Home) putLastSave(id string, n saveNumber) {
-	value := n.encode()
-	if !h.dir.Serving() {
-		value = append(value, vouchedSave)
-	}
-	h.t.PutValue(lead.LastSaves, id, value)
-}
-
-func (h *Home) savedOnAVouch(id string) bool {
-	value, _ := h.t.Read(lead.LastSaves, id)
-	return len(value) > saveNumberLength
-}
-
-// forgetVouchedSave is for an actor that is about to move, and takes its writes along.
-func (h *Home) forgetVouchedSave(id string) {
-	if h.savedOnAVouch(id) {
-		h.t.PutValue(lead.LastSaves, id, h.readLastSave(id).encode())
-	}
-}
-
 // reportSecondCopy comes before this home drops its copy of an actor whose next binding is not here.
 func (h *Home) reportSecondCopy(old, next *wire.Binding) {
-	if !next.Live() || next.Id != old.Id || next.Home == old.Home || !h.savedOnAVouch(old.Id) {
+	if !next.Live() || next.Id != old.Id || next.Home == old.Home || !h.states.SavedOnAVouch(old.Id) {
 		return
 	}
 	loss := &wire.Loss{

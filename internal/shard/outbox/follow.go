@@ -154,7 +154,7 @@ func (o *Outboxes) refill(c *channel) {
 
 // catchUp reads a page of the posts that a follower lacks, if the window has room. If it lacks more, it waits for a turn.
 func (o *Outboxes) catchUp(f *follower) *wire.Push {
-	answer, head := new(wire.Push), o.head(f.box.prefix)
+	answer, head := new(wire.Push), o.head(f.box.state)
 	if answer.Gone = head.Epoch != f.epoch || f.next > head.Next; answer.Gone {
 		return answer
 	}
@@ -162,7 +162,7 @@ func (o *Outboxes) catchUp(f *follower) *wire.Push {
 	if f.channel.full() {
 		room = 0
 	} else if f.next < end {
-		o.t.Scan(lead.States, f.box.prefix+string(rune(wire.PostsPrefix)), []byte(lead.Number(f.next+1)), func(_, value []byte) bool {
+		o.states.Scan(f.box.state, string(rune(wire.PostsPrefix)), []byte(lead.Number(f.next+1)), func(_, value []byte) bool {
 			var saved wire.Outbox
 			if lead.Decode(value, &saved); saved.Posts[0].Number > f.next {
 				return false
@@ -209,7 +209,7 @@ func (o *Outboxes) vet(x *box) {
 	if x.vetted = true; len(x.followers) == 0 {
 		return
 	}
-	end := min(o.head(x.prefix).Next, x.firstWithheld())
+	end := min(o.head(x.state).Next, x.firstWithheld())
 	for _, f := range slices.Clone(x.followers) {
 		if f.live && f.next < end {
 			f.live, f.channel.behind = false, append(f.channel.behind, f)

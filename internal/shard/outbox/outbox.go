@@ -14,10 +14,10 @@ import (
 	"slices"
 	"time"
 
-	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -48,6 +48,7 @@ const (
 type Outboxes struct {
 	t        *lead.Term
 	dir      *directory.Directory
+	states   *states.Table
 	boxes    map[string]*box // by key
 	channels map[channelID]*channel
 	// abandoned is the memory of the outboxes that have absent parties, by namespace. See HasRoomFor.
@@ -65,7 +66,7 @@ type box struct {
 	key       string
 	stored    *wire.Audience
 	listed    bool        // the table Audiences has it, so that a later leader sweeps its parties and trims its posts
-	prefix    string      // of the actor's state
+	state     states.Copy // which has the posts
 	followers []*follower // in the order of their parties
 
 	// withheld has the posts that are yet to be published, by Save. Whoever follows meanwhile must find this box, or would miss them.
@@ -91,9 +92,9 @@ type box struct {
 }
 
 // Open takes up the work of the shard's last leader.
-func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) bool, onceWitnessed func(key string, fn func())) *Outboxes {
+func Open(t *lead.Term, dir *directory.Directory, table *states.Table, outdated func(*wire.Binding) bool, onceWitnessed func(key string, fn func())) *Outboxes {
 	o := &Outboxes{
-		t: t, dir: dir, outdated: outdated, onceWitnessed: onceWitnessed,
+		t: t, dir: dir, states: table, outdated: outdated, onceWitnessed: onceWitnessed,
 		boxes: map[string]*box{}, channels: map[channelID]*channel{},
 		abandoned: map[string]int{}, posted: map[string]int{},
 	}
@@ -113,7 +114,7 @@ func Open(t *lead.Term, dir *directory.Directory, outdated func(*wire.Binding) b
 func (o *Outboxes) Pending() int { return len(o.boxes) + len(o.channels) }
 
 func (o *Outboxes) add(key string, stored *wire.Audience) *box {
-	x := &box{key: key, stored: stored, prefix: stored.Id + lead.Number(stored.Copy)}
+	x := &box{key: key, stored: stored, state: states.Copy{ID: stored.Id, Number: stored.Copy}}
 	x.sweeping.Fire = func() { o.sweep(x) }
 	x.trimming.Fire = func() { o.trim(x) }
 	o.boxes[key] = x
@@ -133,9 +134,9 @@ func postsKey(next uint64) string { return string(rune(wire.PostsPrefix)) + lead
 
 // head reads where the committed posts end, and their epoch: the generation that began the outbox, which tells it from one
 // that was lost. With no outbox both are 0.
-func (o *Outboxes) head(prefix string) *wire.Outbox {
+func (o *Outboxes) head(state states.Copy) *wire.Outbox {
 	head := new(wire.Outbox)
-	o.t.Stored(lead.States, prefix+string(wire.OutboxKey), head)
+	o.states.Stored(state, string(wire.OutboxKey), head)
 	return head
 }
 
@@ -230,16 +231,16 @@ func (o *Outboxes) charge(x *box, absent int) {
 func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	x := o.box(b)
 	if !x.knowsNext {
-		x.next, x.knowsNext = o.head(x.prefix).Next, true
+		x.next, x.knowsNext = o.head(x.state).Next, true
 	}
 	// A trim goes only as far as the numbers do, so posts beyond them would stay for ever. An honest host goes back only
 	// when it repeats a Save to a new leader, and then writes the same posts again.
 	if first := m.Next - uint64(len(m.Posts)); first < x.next {
-		o.t.Erase(lead.States, x.prefix+postsKey(first+1), x.prefix+postsKey(x.next+1))
+		o.states.EraseRange(x.state, postsKey(first+1), postsKey(x.next+1))
 	}
 	x.next = m.Next
 	head := &wire.Outbox{Epoch: m.Epoch, Next: m.Next, Parties: m.Parties}
-	o.t.Write(kv.Put, lead.States, x.prefix, []byte{wire.OutboxKey}, wire.Marshal(head))
+	o.states.Write(x.state, &wire.Entry{Key: []byte{wire.OutboxKey}, Value: wire.Marshal(head)})
 	if len(m.Posts) > 0 {
 		x.withheld = append(x.withheld, m)
 	}
@@ -249,7 +250,7 @@ func (o *Outboxes) Save(b *wire.Binding, m *wire.Outbox) {
 	stored := 0
 	if o.mayStorePosts(x.key) {
 		value := wire.Marshal(&wire.Outbox{Posts: m.Posts})
-		o.t.Write(kv.Put, lead.States, x.prefix, []byte(postsKey(m.Next)), value)
+		o.states.Write(x.state, &wire.Entry{Key: []byte(postsKey(m.Next)), Value: value})
 		stored = len(value)
 	}
 	if x.saving += stored; !x.listed || x.misstated() {
@@ -278,15 +279,15 @@ func (o *Outboxes) fill(x *box) {
 // trim erases the posts that were there at the last trim.
 func (o *Outboxes) trim(x *box) {
 	older := false
-	o.t.Scan(lead.States, x.prefix+string(rune(wire.PostsPrefix)), nil, func(key, _ []byte) bool {
+	o.states.Scan(x.state, string(rune(wire.PostsPrefix)), nil, func(key, _ []byte) bool {
 		older = lead.ParseNumber(key) <= x.mark
 		return false
 	})
 	if older {
 		o.t.Note("trimmed an outbox")
-		o.t.Erase(lead.States, x.prefix+postsKey(0), x.prefix+postsKey(x.mark+1))
+		o.states.EraseRange(x.state, postsKey(0), postsKey(x.mark+1))
 	}
-	next := o.head(x.prefix).Next
+	next := o.head(x.state).Next
 	newer, left := next > x.mark, x.bytes
 	if x.mark == 0 { // the posts that it came with are still there
 		left += x.older
@@ -398,11 +399,11 @@ func (o *Outboxes) remove(x *box) {
 // Arrive takes on the connections and the posts of an actor that has just moved here.
 // Its posts are dropped if the namespace has no room for them, as those of a Save would be.
 func (o *Outboxes) Arrive(b *wire.Binding, postBytes int) {
-	if head := o.head(b.Id + lead.Number(b.Generation)); head.Epoch != 0 || head.Next != 0 {
+	if head := o.head(states.Of(b)); head.Epoch != 0 || head.Next != 0 {
 		x := o.box(b)
 		x.stored.Parties = head.Parties
 		if postBytes > 0 && !o.mayStorePosts(x.key) {
-			o.erasePosts(x.prefix)
+			o.erasePosts(x.state)
 		} else {
 			o.countPosts(x, postBytes, 0)
 		}
@@ -417,7 +418,7 @@ func (o *Outboxes) Depart(next *wire.Binding) {
 		// The posts of earlier leaders must leave while the store still has them. See end for who witnesses them.
 		o.vet(x)
 		if next.Destroyed && x.postBytes() > 0 { // nobody reads them again, and its remains are charged to nobody
-			o.erasePosts(x.prefix)
+			o.erasePosts(x.state)
 		}
 		o.end(x, next)
 	}
@@ -429,14 +430,11 @@ func (o *Outboxes) Erase(b *wire.Binding) {
 	if x := o.boxes[b.Key]; x != nil {
 		o.end(x, nil)
 	}
-	prefix := b.Id + lead.Number(b.Generation)
-	o.erasePosts(prefix)
-	o.t.Write(kv.Delete, lead.States, prefix, []byte{wire.OutboxKey}, nil)
+	o.erasePosts(states.Of(b))
+	o.states.Write(states.Of(b), &wire.Entry{Key: []byte{wire.OutboxKey}, Deleted: true})
 }
 
-func (o *Outboxes) erasePosts(prefix string) {
-	o.t.Erase(lead.States, prefix+string(rune(wire.PostsPrefix)), prefix+string(rune(wire.PostsPrefix+1)))
-}
+func (o *Outboxes) erasePosts(state states.Copy) { o.states.ErasePrefix(state, wire.PostsPrefix) }
 
 // Clear ends every actor's sockets, after a loss of data that affects them all.
 func (o *Outboxes) Clear() {

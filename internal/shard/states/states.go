@@ -1,0 +1,195 @@
+// Package states owns the two tables that hold actors' state: their entries, and the number of each actor's last Save.
+// It is pure, and lives for one leader's term. No other package may name those tables, which test/layers checks.
+//
+// It exists so that a copy in another datacenter can catch every writer. The entries that are copied (see Copied) of a
+// state that an actor runs from change in only two ways: by Save, or by any other writer followed by Renumber in the same
+// batch. Both give the state a new revision, and tell the Observer.
+package states
+
+import (
+	"bytes"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Copy names one copy of an actor's state. A binding names the copy that its home runs from, so a copy made for a move
+// that was given up can never be mistaken for it.
+type Copy struct {
+	ID     string
+	Number uint64
+}
+
+// PrefixLength is what a Copy adds to each key in the store.
+const PrefixLength = wire.IDLength + 8
+
+// Of returns the copy that a binding's home runs from.
+func Of(b *wire.Binding) Copy { return Copy{b.Id, b.Generation} }
+
+func (c Copy) prefix() string { return c.ID + lead.Number(c.Number) }
+
+func (c Copy) end() string { return Copy{c.ID, c.Number + 1}.prefix() }
+
+// Span returns the range of the store's keys that a copy takes.
+func (c Copy) Span() (from, to []byte) {
+	return append([]byte{byte(lead.States)}, c.prefix()...), append([]byte{byte(lead.States)}, c.end()...)
+}
+
+// ActorOfKey returns the ID of the actor whose state a key of the store is in, or nothing.
+func ActorOfKey(key []byte) (id string) {
+	if len(key) <= wire.IDLength || lead.Table(key[0]) != lead.States {
+		return ""
+	}
+	return string(key[1 : 1+wire.IDLength])
+}
+
+// Copied reports whether an entry's key is among those that another datacenter keeps. They are the ones that a backup has.
+func Copied(key []byte) bool { return wire.BackedUpEntry(key) }
+
+// Observer hears of each new revision of a state that this home runs from, when that is written and before it is durable.
+type Observer interface {
+	// Saved says that the entries took a state from one number to the next. Nobody changes them afterwards.
+	Saved(b *wire.Binding, from, to SaveNumber, entries []*wire.Entry)
+	// Renumbered says that a state has changed in some other way.
+	Renumbered(b *wire.Binding)
+}
+
+// Table is one shard's states.
+type Table struct {
+	// Observer is optional.
+	Observer Observer
+
+	t       *lead.Term
+	erasing map[Copy]bool // see EraseNow
+}
+
+// Open begins a term's use of the table.
+func Open(t *lead.Term) *Table { return &Table{t: t, erasing: map[Copy]bool{}} }
+
+// Read returns one entry, which must not be changed. Of the writes that are not yet durable it sees only Put and Delete.
+func (s *Table) Read(c Copy, key string) ([]byte, bool) { return s.t.Read(lead.States, c.prefix()+key) }
+
+// Get is Read for an entry that is a message.
+func (s *Table) Get(c Copy, key string, m wire.Message) bool {
+	return s.t.Get(lead.States, c.prefix()+key, m)
+}
+
+// Stored is Get without the writes that are not yet durable. It may be called aside.
+func (s *Table) Stored(c Copy, key string, m wire.Message) bool {
+	return s.t.Stored(lead.States, c.prefix()+key, m)
+}
+
+// Scan visits the durable entries whose keys start with prefix, from prefix+from on, until visit returns false.
+// Keys come without the prefix, and the slices are valid only during the visit. It may be called aside.
+func (s *Table) Scan(c Copy, prefix string, from []byte, visit func(key, value []byte) bool) {
+	s.t.Scan(lead.States, c.prefix()+prefix, from, visit)
+}
+
+// Page reads about so many bytes of durable entries from a key on, and returns the key at which the next page starts, or nil.
+func (s *Table) Page(c Copy, from []byte, room int) (entries []*wire.Entry, next []byte) {
+	s.Scan(c, "", from, func(key, value []byte) bool {
+		if room <= 0 {
+			next = bytes.Clone(key)
+			return false
+		}
+		entry := &wire.Entry{Key: bytes.Clone(key), Value: bytes.Clone(value)}
+		entries = append(entries, entry)
+		room -= entry.SizeVT()
+		return true
+	})
+	return entries, next
+}
+
+// Cursor is a Scan that can be paused. It starts at the note, and its keys are the entries' own. It may be called aside.
+func (s *Table) Cursor(c Copy) kv.Cursor {
+	inner, prefixLength := s.t.Cursor(lead.States, c.prefix(), []byte(wire.RestorationKey))
+	return cursor{inner, prefixLength}
+}
+
+type cursor struct {
+	kv.Cursor
+	prefixLength int
+}
+
+func (c cursor) Each(visit func(key, value []byte) bool) bool {
+	return c.Cursor.Each(func(key, value []byte) bool { return visit(key[c.prefixLength:], value) })
+}
+
+// Note returns what a loss or a restore has recorded about a copy, which is empty if neither has touched it.
+func (s *Table) Note(c Copy) *wire.Restoration {
+	note := new(wire.Restoration)
+	s.Get(c, wire.RestorationKey, note)
+	return note
+}
+
+// PutNote replaces the note.
+func (s *Table) PutNote(c Copy, note *wire.Restoration) {
+	s.t.Put(lead.States, c.prefix()+wire.RestorationKey, note)
+}
+
+// Blank reports whether a copy has no durable state, from a host or from a whole restore.
+func (s *Table) Blank(c Copy) bool {
+	blank := true
+	s.Scan(c, "", []byte{0}, func(key, value []byte) bool {
+		blank = IsPartial(key, value)
+		return false
+	})
+	return blank || s.erasing[c]
+}
+
+// IsPartial reports whether an entry says that the rest of its copy count for nothing.
+func IsPartial(key, value []byte) bool {
+	var note wire.Restoration
+	if string(key) == wire.RestorationKey {
+		lead.Decode(value, &note)
+	}
+	return note.Partial
+}
+
+// Put writes an entry that is read before it is durable. The value must not be nil, nor be changed afterwards.
+func (s *Table) Put(c Copy, key string, value []byte) {
+	s.t.PutValue(lead.States, c.prefix()+key, value)
+}
+
+// Delete removes an entry that is read before it is durable.
+func (s *Table) Delete(c Copy, key string) { s.t.Delete(lead.States, c.prefix()+key) }
+
+// Write writes or deletes entries, which show only once they are durable.
+func (s *Table) Write(c Copy, entries ...*wire.Entry) {
+	prefix := c.prefix()
+	for _, e := range entries {
+		if e.Deleted {
+			s.t.Write(kv.Delete, lead.States, prefix, e.Key, nil)
+		} else {
+			s.t.Write(kv.Put, lead.States, prefix, e.Key, e.Value)
+		}
+	}
+}
+
+// Erase removes a whole copy.
+func (s *Table) Erase(c Copy) { s.t.Erase(lead.States, c.prefix(), c.end()) }
+
+// EraseNow is Erase for a copy that must count as Blank before that is durable.
+func (s *Table) EraseNow(c Copy) {
+	s.Erase(c)
+	s.erasing[c] = true
+	s.t.Then(func() { delete(s.erasing, c) })
+}
+
+// EraseRestorable removes all that a restore can write, which leaves the history and the posts.
+func (s *Table) EraseRestorable(c Copy) {
+	s.t.Erase(lead.States, c.prefix()+wire.RestorationKey, c.end())
+	s.Delete(c, wire.RestorationKey)
+}
+
+// EraseRange removes the entries from one key up to, and not including, another.
+func (s *Table) EraseRange(c Copy, from, to string) {
+	prefix := c.prefix()
+	s.t.Erase(lead.States, prefix+from, prefix+to)
+}
+
+// ErasePrefix removes the entries whose keys start with a byte.
+func (s *Table) ErasePrefix(c Copy, first byte) {
+	s.EraseRange(c, string([]byte{first}), string([]byte{first + 1}))
+}
