@@ -16,6 +16,10 @@ type Space struct {
 // RefusesGrowth reports whether creates, and writes that grow an actor, are refused. A nil Space has room.
 func (s *Space) RefusesGrowth() bool { return s != nil && s.GrowRoom <= 0 }
 
+// RefusesCopies reports whether other datacenters' copies are refused, so that they cannot take the room that this one's own
+// actors need. The reserve grows with the store, so this keeps free about a fifth of what the store may use, and 1.5 GiB.
+func (s *Space) RefusesCopies() bool { return s != nil && s.GrowRoom <= 3*s.Reserve }
+
 // RefusesWrites reports whether overwrites are refused too.
 func (s *Space) RefusesWrites() bool { return s != nil && s.WriteRoom <= 0 }
 

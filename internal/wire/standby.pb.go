@@ -558,8 +558,14 @@ type CopyRecord struct {
 	// The generation of the latest binding that the holder knows. It takes nothing from the home of an earlier one.
 	Arrival uint64 `protobuf:"varint,11,opt,name=arrival,proto3" json:"arrival,omitempty"`
 	// The version of the namespace's setting under which it was last matched.
-	Setting       uint64    `protobuf:"varint,12,opt,name=setting,proto3" json:"setting,omitempty"`
-	Transfer      *Transfer `protobuf:"bytes,13,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Setting  uint64    `protobuf:"varint,12,opt,name=setting,proto3" json:"setting,omitempty"`
+	Transfer *Transfer `protobuf:"bytes,13,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// The home in that binding.
+	Home uint32 `protobuf:"varint,14,opt,name=home,proto3" json:"home,omitempty"`
+	// The highest number that has been given to a copy or a transfer of this actor here, or 0.
+	LastCopy uint64 `protobuf:"varint,15,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
+	// Oldest first.
+	SetAside      []*CopySetAside `protobuf:"bytes,16,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +691,204 @@ func (x *CopyRecord) GetTransfer() *Transfer {
 	return nil
 }
 
+func (x *CopyRecord) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetLastCopy() uint64 {
+	if x != nil {
+		return x.LastCopy
+	}
+	return 0
+}
+
+func (x *CopyRecord) GetSetAside() []*CopySetAside {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+// CopySetAside is a copy that gave way to a state which may lack some of its writes. Only `berth backup salvage` reads it.
+type CopySetAside struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the CopyRecord that it had.
+	Copy          uint64      `protobuf:"varint,1,opt,name=copy,proto3" json:"copy,omitempty"`
+	Revision      *Revision   `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	CompleteUntil uint64      `protobuf:"varint,3,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	Traits        *CopyTraits `protobuf:"bytes,4,opt,name=traits,proto3" json:"traits,omitempty"`
+	// The holder's age in milliseconds at which to erase it.
+	Expires       uint64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopySetAside) Reset() {
+	*x = CopySetAside{}
+	mi := &file_berth_v1_standby_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopySetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopySetAside) ProtoMessage() {}
+
+func (x *CopySetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopySetAside.ProtoReflect.Descriptor instead.
+func (*CopySetAside) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopySetAside) GetCopy() uint64 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
+func (x *CopySetAside) GetRevision() *Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *CopySetAside) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
+func (x *CopySetAside) GetTraits() *CopyTraits {
+	if x != nil {
+		return x.Traits
+	}
+	return nil
+}
+
+func (x *CopySetAside) GetExpires() uint64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+// Coverage has a holder's latest watermarks of one namespace from one seat: one for each datacenter that has had it, oldest first.
+type Coverage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Watermarks    []*SeatWatermark       `protobuf:"bytes,1,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_berth_v1_standby_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Coverage) GetWatermarks() []*SeatWatermark {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+type SeatWatermark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Deltas.
+	FirstLife     uint32     `protobuf:"varint,1,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	Watermark     *Watermark `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatWatermark) Reset() {
+	*x = SeatWatermark{}
+	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatWatermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatWatermark) ProtoMessage() {}
+
+func (x *SeatWatermark) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatWatermark.ProtoReflect.Descriptor instead.
+func (*SeatWatermark) Descriptor() ([]byte, []int) {
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SeatWatermark) GetFirstLife() uint32 {
+	if x != nil {
+		return x.FirstLife
+	}
+	return 0
+}
+
+func (x *SeatWatermark) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
 // Transfer is a holder's note of a delta or a whole state that comes in pages.
 type Transfer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -697,14 +901,16 @@ type Transfer struct {
 	// As in CopyRecord, if a page has had that entry.
 	Due *uint64 `protobuf:"varint,5,opt,name=due,proto3,oneof" json:"due,omitempty"`
 	// All of a delta's pages have come, and the record has its revision. They are yet to be written over the copy.
-	Applying      bool `protobuf:"varint,6,opt,name=applying,proto3" json:"applying,omitempty"`
+	Applying bool `protobuf:"varint,6,opt,name=applying,proto3" json:"applying,omitempty"`
+	// The holder's age in milliseconds when the last page came.
+	HeardAt       uint64 `protobuf:"varint,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_berth_v1_standby_proto_msgTypes[7]
+	mi := &file_berth_v1_standby_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +922,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[7]
+	mi := &file_berth_v1_standby_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +935,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetNumber() uint64 {
@@ -774,6 +980,13 @@ func (x *Transfer) GetApplying() bool {
 	return false
 }
 
+func (x *Transfer) GetHeardAt() uint64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
 // FindCopy asks a datacenter what it has of some actors that await recovery. It learns their bindings before it answers, and
 // so acknowledges nothing more to their former homes.
 type FindCopy struct {
@@ -788,7 +1001,7 @@ type FindCopy struct {
 
 func (x *FindCopy) Reset() {
 	*x = FindCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[8]
+	mi := &file_berth_v1_standby_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1013,7 @@ func (x *FindCopy) String() string {
 func (*FindCopy) ProtoMessage() {}
 
 func (x *FindCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[8]
+	mi := &file_berth_v1_standby_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1026,7 @@ func (x *FindCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopy.ProtoReflect.Descriptor instead.
 func (*FindCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindCopy) GetNonce() uint64 {
@@ -841,16 +1054,18 @@ type CopyQuery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Binding *Binding               `protobuf:"bytes,1,opt,name=binding,proto3" json:"binding,omitempty"`
 	// The binding whose state is wanted: its home, home_life and generation. Only that home's watermarks date the answer.
-	Home          uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
-	HomeLife      uint32 `protobuf:"varint,3,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
-	Arrival       uint64 `protobuf:"varint,4,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	Home     uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	HomeLife uint32 `protobuf:"varint,3,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
+	Arrival  uint64 `protobuf:"varint,4,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	// The version of the namespace's setting, as the asker knows it.
+	Setting       uint64 `protobuf:"varint,5,opt,name=setting,proto3" json:"setting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyQuery) Reset() {
 	*x = CopyQuery{}
-	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	mi := &file_berth_v1_standby_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1077,7 @@ func (x *CopyQuery) String() string {
 func (*CopyQuery) ProtoMessage() {}
 
 func (x *CopyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[9]
+	mi := &file_berth_v1_standby_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1090,7 @@ func (x *CopyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyQuery.ProtoReflect.Descriptor instead.
 func (*CopyQuery) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyQuery) GetBinding() *Binding {
@@ -906,6 +1121,13 @@ func (x *CopyQuery) GetArrival() uint64 {
 	return 0
 }
 
+func (x *CopyQuery) GetSetting() uint64 {
+	if x != nil {
+		return x.Setting
+	}
+	return 0
+}
+
 // FoundCopy answers some of a FindCopy's queries. One that is left out may be answered in another frame, or must be repeated.
 type FoundCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -917,7 +1139,7 @@ type FoundCopy struct {
 
 func (x *FoundCopy) Reset() {
 	*x = FoundCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[10]
+	mi := &file_berth_v1_standby_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1151,7 @@ func (x *FoundCopy) String() string {
 func (*FoundCopy) ProtoMessage() {}
 
 func (x *FoundCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[10]
+	mi := &file_berth_v1_standby_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1164,7 @@ func (x *FoundCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundCopy.ProtoReflect.Descriptor instead.
 func (*FoundCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{10}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FoundCopy) GetNonce() uint64 {
@@ -968,7 +1190,7 @@ type Found struct {
 	Record *CopyRecord `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// At least so long ago the revision last changed.
 	UnchangedMs uint64 `protobuf:"varint,4,opt,name=unchanged_ms,json=unchangedMs,proto3" json:"unchanged_ms,omitempty"`
-	// The time of the latest watermark that the holder has from that home for the namespace's present setting, or 0.
+	// The time of the latest watermark that the holder has from that home under the query's setting, or 0.
 	SeededUntil uint64 `protobuf:"varint,5,opt,name=seeded_until,json=seededUntil,proto3" json:"seeded_until,omitempty"`
 	// The entries are the whole copy. Otherwise ask with FetchCopy.
 	Inline        bool     `protobuf:"varint,6,opt,name=inline,proto3" json:"inline,omitempty"`
@@ -979,7 +1201,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_berth_v1_standby_proto_msgTypes[11]
+	mi := &file_berth_v1_standby_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1213,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[11]
+	mi := &file_berth_v1_standby_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1226,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{11}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Found) GetKey() string {
@@ -1073,7 +1295,7 @@ type FetchCopy struct {
 
 func (x *FetchCopy) Reset() {
 	*x = FetchCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[12]
+	mi := &file_berth_v1_standby_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1307,7 @@ func (x *FetchCopy) String() string {
 func (*FetchCopy) ProtoMessage() {}
 
 func (x *FetchCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[12]
+	mi := &file_berth_v1_standby_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1320,7 @@ func (x *FetchCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCopy.ProtoReflect.Descriptor instead.
 func (*FetchCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{12}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchCopy) GetNonce() uint64 {
@@ -1159,7 +1381,7 @@ type FetchedCopy struct {
 
 func (x *FetchedCopy) Reset() {
 	*x = FetchedCopy{}
-	mi := &file_berth_v1_standby_proto_msgTypes[13]
+	mi := &file_berth_v1_standby_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1393,7 @@ func (x *FetchedCopy) String() string {
 func (*FetchedCopy) ProtoMessage() {}
 
 func (x *FetchedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[13]
+	mi := &file_berth_v1_standby_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1406,7 @@ func (x *FetchedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchedCopy.ProtoReflect.Descriptor instead.
 func (*FetchedCopy) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{13}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchedCopy) GetNonce() uint64 {
@@ -1239,7 +1461,7 @@ type SpareCopies struct {
 
 func (x *SpareCopies) Reset() {
 	*x = SpareCopies{}
-	mi := &file_berth_v1_standby_proto_msgTypes[14]
+	mi := &file_berth_v1_standby_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1473,7 @@ func (x *SpareCopies) String() string {
 func (*SpareCopies) ProtoMessage() {}
 
 func (x *SpareCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[14]
+	mi := &file_berth_v1_standby_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1486,7 @@ func (x *SpareCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpareCopies.ProtoReflect.Descriptor instead.
 func (*SpareCopies) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpareCopies) GetCopies() []*CopyVersion {
@@ -1286,7 +1508,7 @@ type ReleaseCopies struct {
 
 func (x *ReleaseCopies) Reset() {
 	*x = ReleaseCopies{}
-	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	mi := &file_berth_v1_standby_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1520,7 @@ func (x *ReleaseCopies) String() string {
 func (*ReleaseCopies) ProtoMessage() {}
 
 func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[15]
+	mi := &file_berth_v1_standby_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1533,7 @@ func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCopies.ProtoReflect.Descriptor instead.
 func (*ReleaseCopies) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseCopies) GetBeat() uint64 {
@@ -1340,7 +1562,7 @@ type CopyVersion struct {
 
 func (x *CopyVersion) Reset() {
 	*x = CopyVersion{}
-	mi := &file_berth_v1_standby_proto_msgTypes[16]
+	mi := &file_berth_v1_standby_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1574,7 @@ func (x *CopyVersion) String() string {
 func (*CopyVersion) ProtoMessage() {}
 
 func (x *CopyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_standby_proto_msgTypes[16]
+	mi := &file_berth_v1_standby_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1587,7 @@ func (x *CopyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyVersion.ProtoReflect.Descriptor instead.
 func (*CopyVersion) Descriptor() ([]byte, []int) {
-	return file_berth_v1_standby_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_standby_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyVersion) GetKey() string {
@@ -1445,7 +1667,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\x92\x03\n" +
+	"\rPAGES_MISSING\x10\x05\"\xf8\x03\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -1462,24 +1684,43 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	" \x01(\x04R\x04copy\x12\x18\n" +
 	"\aarrival\x18\v \x01(\x04R\aarrival\x12\x18\n" +
 	"\asetting\x18\f \x01(\x04R\asetting\x12.\n" +
-	"\btransfer\x18\r \x01(\v2\x12.berth.v1.TransferR\btransfer\"\xb3\x01\n" +
+	"\btransfer\x18\r \x01(\v2\x12.berth.v1.TransferR\btransfer\x12\x12\n" +
+	"\x04home\x18\x0e \x01(\rR\x04home\x12\x1b\n" +
+	"\tlast_copy\x18\x0f \x01(\x04R\blastCopy\x123\n" +
+	"\tset_aside\x18\x10 \x03(\v2\x16.berth.v1.CopySetAsideR\bsetAside\"\xc1\x01\n" +
+	"\fCopySetAside\x12\x12\n" +
+	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
+	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +
+	"\x0ecomplete_until\x18\x03 \x01(\x04R\rcompleteUntil\x12,\n" +
+	"\x06traits\x18\x04 \x01(\v2\x14.berth.v1.CopyTraitsR\x06traits\x12\x18\n" +
+	"\aexpires\x18\x05 \x01(\x04R\aexpires\"C\n" +
+	"\bCoverage\x127\n" +
+	"\n" +
+	"watermarks\x18\x01 \x03(\v2\x17.berth.v1.SeatWatermarkR\n" +
+	"watermarks\"a\n" +
+	"\rSeatWatermark\x12\x1d\n" +
+	"\n" +
+	"first_life\x18\x01 \x01(\rR\tfirstLife\x121\n" +
+	"\twatermark\x18\x02 \x01(\v2\x13.berth.v1.WatermarkR\twatermark\"\xce\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04copy\x18\x02 \x01(\x04R\x04copy\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\rR\bnextPage\x12#\n" +
 	"\rmissing_pages\x18\x04 \x03(\rR\fmissingPages\x12\x15\n" +
 	"\x03due\x18\x05 \x01(\x04H\x00R\x03due\x88\x01\x01\x12\x1a\n" +
-	"\bapplying\x18\x06 \x01(\bR\bapplyingB\x06\n" +
+	"\bapplying\x18\x06 \x01(\bR\bapplying\x12\x19\n" +
+	"\bheard_at\x18\a \x01(\x04R\aheardAtB\x06\n" +
 	"\x04_due\"r\n" +
 	"\bFindCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12-\n" +
 	"\aqueries\x18\x02 \x03(\v2\x13.berth.v1.CopyQueryR\aqueries\x12!\n" +
-	"\finline_bytes\x18\x03 \x01(\rR\vinlineBytes\"\x83\x01\n" +
+	"\finline_bytes\x18\x03 \x01(\rR\vinlineBytes\"\x9d\x01\n" +
 	"\tCopyQuery\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x03 \x01(\rR\bhomeLife\x12\x18\n" +
-	"\aarrival\x18\x04 \x01(\x04R\aarrival\"H\n" +
+	"\aarrival\x18\x04 \x01(\x04R\aarrival\x12\x18\n" +
+	"\asetting\x18\x05 \x01(\x04R\asetting\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
 	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xea\x01\n" +
@@ -1529,7 +1770,7 @@ func file_berth_v1_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_berth_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_berth_v1_standby_proto_goTypes = []any{
 	(DeltaRefusal_Reason)(0), // 0: berth.v1.DeltaRefusal.Reason
 	(*Deltas)(nil),           // 1: berth.v1.Deltas
@@ -1539,51 +1780,59 @@ var file_berth_v1_standby_proto_goTypes = []any{
 	(*DeltasAck)(nil),        // 5: berth.v1.DeltasAck
 	(*DeltaRefusal)(nil),     // 6: berth.v1.DeltaRefusal
 	(*CopyRecord)(nil),       // 7: berth.v1.CopyRecord
-	(*Transfer)(nil),         // 8: berth.v1.Transfer
-	(*FindCopy)(nil),         // 9: berth.v1.FindCopy
-	(*CopyQuery)(nil),        // 10: berth.v1.CopyQuery
-	(*FoundCopy)(nil),        // 11: berth.v1.FoundCopy
-	(*Found)(nil),            // 12: berth.v1.Found
-	(*FetchCopy)(nil),        // 13: berth.v1.FetchCopy
-	(*FetchedCopy)(nil),      // 14: berth.v1.FetchedCopy
-	(*SpareCopies)(nil),      // 15: berth.v1.SpareCopies
-	(*ReleaseCopies)(nil),    // 16: berth.v1.ReleaseCopies
-	(*CopyVersion)(nil),      // 17: berth.v1.CopyVersion
-	(*Watermark)(nil),        // 18: berth.v1.Watermark
-	(*Revision)(nil),         // 19: berth.v1.Revision
-	(*Entry)(nil),            // 20: berth.v1.Entry
-	(*Binding)(nil),          // 21: berth.v1.Binding
+	(*CopySetAside)(nil),     // 8: berth.v1.CopySetAside
+	(*Coverage)(nil),         // 9: berth.v1.Coverage
+	(*SeatWatermark)(nil),    // 10: berth.v1.SeatWatermark
+	(*Transfer)(nil),         // 11: berth.v1.Transfer
+	(*FindCopy)(nil),         // 12: berth.v1.FindCopy
+	(*CopyQuery)(nil),        // 13: berth.v1.CopyQuery
+	(*FoundCopy)(nil),        // 14: berth.v1.FoundCopy
+	(*Found)(nil),            // 15: berth.v1.Found
+	(*FetchCopy)(nil),        // 16: berth.v1.FetchCopy
+	(*FetchedCopy)(nil),      // 17: berth.v1.FetchedCopy
+	(*SpareCopies)(nil),      // 18: berth.v1.SpareCopies
+	(*ReleaseCopies)(nil),    // 19: berth.v1.ReleaseCopies
+	(*CopyVersion)(nil),      // 20: berth.v1.CopyVersion
+	(*Watermark)(nil),        // 21: berth.v1.Watermark
+	(*Revision)(nil),         // 22: berth.v1.Revision
+	(*Entry)(nil),            // 23: berth.v1.Entry
+	(*Binding)(nil),          // 24: berth.v1.Binding
 }
 var file_berth_v1_standby_proto_depIdxs = []int32{
 	2,  // 0: berth.v1.Deltas.settings:type_name -> berth.v1.SettingVersion
 	3,  // 1: berth.v1.Deltas.deltas:type_name -> berth.v1.Delta
-	18, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
-	19, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
-	19, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
-	20, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
-	21, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
+	21, // 2: berth.v1.Deltas.watermarks:type_name -> berth.v1.Watermark
+	22, // 3: berth.v1.Delta.base:type_name -> berth.v1.Revision
+	22, // 4: berth.v1.Delta.revision:type_name -> berth.v1.Revision
+	23, // 5: berth.v1.Delta.entries:type_name -> berth.v1.Entry
+	24, // 6: berth.v1.Delta.binding:type_name -> berth.v1.Binding
 	4,  // 7: berth.v1.Delta.traits:type_name -> berth.v1.CopyTraits
 	6,  // 8: berth.v1.DeltasAck.refusals:type_name -> berth.v1.DeltaRefusal
 	0,  // 9: berth.v1.DeltaRefusal.reason:type_name -> berth.v1.DeltaRefusal.Reason
-	19, // 10: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
-	19, // 11: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
+	22, // 10: berth.v1.DeltaRefusal.has:type_name -> berth.v1.Revision
+	22, // 11: berth.v1.CopyRecord.revision:type_name -> berth.v1.Revision
 	4,  // 12: berth.v1.CopyRecord.traits:type_name -> berth.v1.CopyTraits
-	8,  // 13: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
-	10, // 14: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
-	21, // 15: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	12, // 16: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 17: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	20, // 18: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	19, // 19: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	20, // 20: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	17, // 21: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	17, // 22: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	19, // 23: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 13: berth.v1.CopyRecord.transfer:type_name -> berth.v1.Transfer
+	8,  // 14: berth.v1.CopyRecord.set_aside:type_name -> berth.v1.CopySetAside
+	22, // 15: berth.v1.CopySetAside.revision:type_name -> berth.v1.Revision
+	4,  // 16: berth.v1.CopySetAside.traits:type_name -> berth.v1.CopyTraits
+	10, // 17: berth.v1.Coverage.watermarks:type_name -> berth.v1.SeatWatermark
+	21, // 18: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
+	13, // 19: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
+	24, // 20: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
+	15, // 21: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 22: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	23, // 23: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	22, // 24: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	23, // 25: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	20, // 26: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	20, // 27: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 28: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }
@@ -1595,14 +1844,14 @@ func file_berth_v1_standby_proto_init() {
 	file_berth_v1_binding_proto_init()
 	file_berth_v1_host_proto_init()
 	file_berth_v1_record_proto_init()
-	file_berth_v1_standby_proto_msgTypes[7].OneofWrappers = []any{}
+	file_berth_v1_standby_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_standby_proto_rawDesc), len(file_berth_v1_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

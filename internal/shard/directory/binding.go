@@ -26,17 +26,17 @@ func (d *Directory) record(key string) *wire.Record {
 
 // Cold reports whether Binding would have to read the store.
 func (d *Directory) Cold(key string) bool {
-	return d.open[key] == nil && d.cache.get(key) == nil && !d.filter.rulesOut(key)
+	return d.open[key] == nil && d.cache.Get(key) == nil && !d.filter.rulesOut(key)
 }
 
 // stored returns a key's encoded record, or nil, from the cheapest place that knows.
 func (d *Directory) stored(key string) []byte {
-	if value := d.cache.get(key); value != nil || d.filter.rulesOut(key) {
+	if value := d.cache.Get(key); value != nil || d.filter.rulesOut(key) {
 		return value
 	}
 	value, ok := d.t.Read(lead.Bindings, key)
 	if ok {
-		d.cache.put(key, value)
+		d.cache.Put(key, value)
 	} else {
 		d.filter.extend(d.t)
 	}
@@ -69,8 +69,8 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	d.t.PutValue(lead.Bindings, b.Key, value)
 	d.countBinding(old, b)
 	d.logChange(b)
-	d.cache.drop(b.Key)       // put ignores a record that is too long, and the old one must not outlive it
-	d.cache.put(b.Key, value) // a key that has just been created or moved is likely to be used soon
+	d.cache.Drop(b.Key)       // Put ignores a record that is too long, and the old one must not outlive it
+	d.cache.Put(b.Key, value) // a key that has just been created or moved is likely to be used soon
 	if old == nil {
 		d.filter.add(wire.HashKey(b.Key))
 	}

@@ -5,7 +5,7 @@
 // which is the key's binding. It guarantees that its copy of a binding only ever goes forward, that an answer is as fresh as
 // its query needs, and that a shard which may have forgotten its votes casts none until it has made up for that.
 //
-//   - binding.go reads and writes the local copy. cache.go and filter.go spare the store most of those reads.
+//   - binding.go reads and writes the local copy. A lead.Cache and filter.go spare the store most of those reads.
 //   - query.go answers questions, from the local copy where that is fresh enough. read.go asks a majority where it is not.
 //   - version.go runs the consensus on the next version, and finishes one that hangs. undecided.go bounds how many are in flight.
 //   - peer.go is what is known of each other datacenter.
@@ -54,7 +54,7 @@ type Directory struct {
 	peers          []*peer       // the other datacenters
 	listeningSince time.Duration // when the term began, or its rejoin ended
 
-	cache     cache
+	cache     lead.Cache
 	filter    filter
 	open      map[string]*version // those in flight, by key
 	undecided undecided           // their bytes
@@ -85,7 +85,7 @@ type Directory struct {
 func Open(t *lead.Term) *Directory {
 	d := &Directory{t: t, listeningSince: t.Now, open: map[string]*version{}, reads: map[uint64]*read{}}
 	d.undecided.byNamespace = map[string]int{}
-	d.cache = newCache(t.CacheBytes)
+	d.cache = lead.NewCache(t.CacheBytes)
 	d.consensus.Self = t.DC()
 	for i, datacenter := range t.Cluster.Datacenters {
 		d.consensus.Ranks = append(d.consensus.Ranks, datacenter.Rank)

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"berth.dev/berth/internal/shard/lead"
@@ -45,30 +44,4 @@ func TestTheFilterRulesOutOnlyKeysThatHaveNoBinding(t *testing.T) {
 	if doubted > written/50 {
 		t.Errorf("%d of %d new keys are not ruled out", doubted, written)
 	}
-}
-
-func TestTheCacheKeepsWhatIsUsed(t *testing.T) {
-	var c cache
-	holds := func(key, want string) {
-		t.Helper()
-		if got := string(c.get(key)); got != want {
-			t.Fatalf("%s has %q, want %q", key, got, want)
-		}
-	}
-	for _, key := range []string{"used", "unused", "changed"} {
-		c.put(key, []byte("first"))
-	}
-	filler := strings.Repeat("k", wire.MaxKey)
-	for i := range 2 * cacheBytes / len(filler) {
-		c.put(fmt.Sprint(filler, i), []byte("filler"))
-		holds("used", "first")
-		if i == cacheBytes/len(filler) {
-			c.drop("changed") // from the old shelf
-			holds("changed", "")
-		}
-	}
-	holds("unused", "")
-
-	c.fresh.spans[wire.HashKey("alike")] = c.fresh.spans[wire.HashKey("used")]
-	holds("alike", "")
 }

@@ -1,4 +1,4 @@
-package directory
+package lead
 
 import (
 	"cmp"
@@ -10,15 +10,15 @@ import (
 // cacheBytes is the default size of a shelf, which holds about 100,000 keys and records.
 const cacheBytes = 8 << 20
 
-// cache holds the records that were recently read or written, since a read of the store costs as much as a whole call.
+// Cache holds the records that were recently read or written, since a read of the store costs as much as a whole call.
 // It keeps them encoded, with no pointer for the garbage collector to follow.
-type cache struct {
+type Cache struct {
 	fresh, old shelf
 	shelfBytes int // 0 picks the default
 }
 
-// newCache returns one that takes about so many bytes: two shelves, and half as much again for their maps.
-func newCache(bytes int) cache { return cache{shelfBytes: min(bytes/3, 1<<30)} }
+// NewCache returns one that takes about so many bytes: two shelves, and half as much again for their maps.
+func NewCache(bytes int) Cache { return Cache{shelfBytes: min(bytes/3, 1<<30)} }
 
 // A shelf is filled once, and then thrown away whole.
 type shelf struct {
@@ -32,13 +32,13 @@ type span struct {
 	key, record uint16
 }
 
-// get returns a key's encoded record, or nil. It must not be changed.
-func (c *cache) get(key string) []byte {
+// Get returns a key's encoded record, or nil. It must not be changed.
+func (c *Cache) Get(key string) []byte {
 	hash := wire.HashKey(key)
 	record := c.fresh.get(hash, key)
 	if record == nil {
 		if record = c.old.get(hash, key); record != nil {
-			c.put(key, record)
+			c.Put(key, record)
 		}
 	}
 	return record
@@ -55,7 +55,8 @@ func (s *shelf) get(hash uint64, key string) []byte {
 	return nil
 }
 
-func (c *cache) put(key string, record []byte) {
+// Put keeps a copy of a record. It ignores one that is too long, so Drop the key first if that may be.
+func (c *Cache) Put(key string, record []byte) {
 	if len(key)+len(record) > math.MaxUint16 { // too long for a span, as a namespace's record can be
 		return
 	}
@@ -67,7 +68,8 @@ func (c *cache) put(key string, record []byte) {
 	s.bytes = append(append(s.bytes, key...), record...)
 }
 
-func (c *cache) drop(key string) {
+// Drop forgets a key's record.
+func (c *Cache) Drop(key string) {
 	hash := wire.HashKey(key)
 	delete(c.fresh.spans, hash)
 	delete(c.old.spans, hash)
