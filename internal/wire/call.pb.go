@@ -45,6 +45,9 @@ const (
 	Op_TICKET Op = 10
 	// A page of actors. The body is a List, and the reply's a Listed. The node serves it without a gateway.
 	Op_LIST Op = 60
+	// Only in an Ask. The answer is `done` once the state that Ask.last_save names is on disk in a second datacenter too,
+	// or "stale_route" if that is not the actor's state here any more.
+	Op_AWAIT_COPY Op = 61
 )
 
 // Enum value maps for Op.
@@ -62,6 +65,7 @@ var (
 		9:  "INQUEST",
 		10: "TICKET",
 		60: "LIST",
+		61: "AWAIT_COPY",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED":       0,
@@ -76,6 +80,7 @@ var (
 		"INQUEST":              9,
 		"TICKET":               10,
 		"LIST":                 60,
+		"AWAIT_COPY":           61,
 	}
 )
 
@@ -125,9 +130,12 @@ type Request struct {
 	// zero byte and a fingerprint of the method and body. So an inquest must repeat the method and body of its call.
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The caller chose the idempotency key and may repeat it much later, so its receipt is kept longer.
-	KeepReceipt bool   `protobuf:"varint,9,opt,name=keep_receipt,json=keepReceipt,proto3" json:"keep_receipt,omitempty"`
-	NoCreate    bool   `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
-	TimeoutMs   uint32 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	KeepReceipt bool `protobuf:"varint,9,opt,name=keep_receipt,json=keepReceipt,proto3" json:"keep_receipt,omitempty"`
+	NoCreate    bool `protobuf:"varint,10,opt,name=no_create,json=noCreate,proto3" json:"no_create,omitempty"`
+	// Of a call: it is answered only once the state that its answer shows is in two datacenters, or fails with "not_replicated".
+	// A host passes it on to the handler's own calls, and sets Reply.last_save. An older node ignores it, so check Reply.replicated.
+	Replicated bool   `protobuf:"varint,18,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	TimeoutMs  uint32 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The time from which timeout_ms counts, on the clock of the sender's pings. The receiving connection translates it
 	// to the receiver's clock. If it is 0, the timeout counts from when the request is read.
 	TimeoutFrom int64 `protobuf:"varint,17,opt,name=timeout_from,json=timeoutFrom,proto3" json:"timeout_from,omitempty"`
@@ -272,6 +280,13 @@ func (x *Request) GetKeepReceipt() bool {
 func (x *Request) GetNoCreate() bool {
 	if x != nil {
 		return x.NoCreate
+	}
+	return false
+}
+
+func (x *Request) GetReplicated() bool {
+	if x != nil {
+		return x.Replicated
 	}
 	return false
 }
@@ -492,7 +507,11 @@ type Reply struct {
 	Opened bool `protobuf:"varint,40,opt,name=opened,proto3" json:"opened,omitempty"`
 	// The call succeeded with no receipt or fence, so another attempt at it could still write.
 	// Such a reply does not count once its attempt has been repeated.
-	Unsaved       bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved bool `protobuf:"varint,147,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// The state that this shows is in two datacenters. Only the gateway that has waited for that sets it, and never a host.
+	Replicated bool `protobuf:"varint,17,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	// Host to gateway, for a call with `replicated`: the home's name for the last Save of the state that this shows.
+	LastSave      []byte `protobuf:"bytes,18,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +656,20 @@ func (x *Reply) GetUnsaved() bool {
 		return x.Unsaved
 	}
 	return false
+}
+
+func (x *Reply) GetReplicated() bool {
+	if x != nil {
+		return x.Replicated
+	}
+	return false
+}
+
+func (x *Reply) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
 }
 
 type Error struct {
@@ -856,7 +889,9 @@ type Ask struct {
 	// Of a get-or-create: as in Request.
 	Fence uint64 `protobuf:"varint,147,opt,name=fence,proto3" json:"fence,omitempty"`
 	// With TICKET: the one to use up, if any.
-	Ticket        *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,162,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// With AWAIT_COPY: as in Reply.
+	LastSave      []byte `protobuf:"bytes,14,opt,name=last_save,json=lastSave,proto3" json:"last_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1066,13 @@ func (x *Ask) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *Ask) GetLastSave() []byte {
+	if x != nil {
+		return x.LastSave
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if nobody is waiting for it. Then routes are out of date: those to the host, which has been declared dead, or else that to the binding's key.
@@ -1042,7 +1084,7 @@ type Answer struct {
 	// Where the actor runs, if this datacenter is its home.
 	Host       uint64 `protobuf:"fixed64,6,opt,name=host,proto3" json:"host,omitempty"`
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The move or reschedule that was asked for has been made, and needed no new version.
+	// The move or reschedule that was asked for has been made, and needed no new version. Or the copy that was awaited has.
 	Done bool `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
 	// The reply that an inquest found.
 	Receipt *Reply `protobuf:"bytes,9,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1193,7 +1235,7 @@ var File_berth_v1_call_proto protoreflect.FileDescriptor
 
 const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xc2\x06\n" +
+	"\x13berth/v1/call.proto\x12\bberth.v1\x1a\x16berth/v1/binding.proto\"\xe2\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1205,7 +1247,10 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fkeep_receipt\x18\t \x01(\bR\vkeepReceipt\x12\x1b\n" +
 	"\tno_create\x18\n" +
-	" \x01(\bR\bnoCreate\x12\x1d\n" +
+	" \x01(\bR\bnoCreate\x12\x1e\n" +
+	"\n" +
+	"replicated\x18\x12 \x01(\bR\n" +
+	"replicated\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12!\n" +
 	"\ftimeout_from\x18\x11 \x01(\x03R\vtimeoutFrom\x12\x1d\n" +
@@ -1234,7 +1279,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"first_life\x18n \x01(\rR\tfirstLife\"5\n" +
 	"\x05Trace\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\"\xbe\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\"\xfb\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12\x0e\n" +
@@ -1256,7 +1301,11 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12\x16\n" +
 	"\x06opened\x18( \x01(\bR\x06opened\x12\x19\n" +
-	"\aunsaved\x18\x93\x01 \x01(\bR\aunsavedJ\x04\b\x10\x10\x11\"\xd2\x01\n" +
+	"\aunsaved\x18\x93\x01 \x01(\bR\aunsaved\x12\x1e\n" +
+	"\n" +
+	"replicated\x18\x11 \x01(\bR\n" +
+	"replicated\x12\x1b\n" +
+	"\tlast_save\x18\x12 \x01(\fR\blastSaveJ\x04\b\x10\x10\x11\"\xd2\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1273,7 +1322,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"datacenter\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\x06R\x06issuer\x12\x1b\n" +
 	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\"\xc9\x04\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\"\xe6\x04\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\x02op\x18\x02 \x01(\x0e2\f.berth.v1.OpR\x02op\x12\x10\n" +
@@ -1297,7 +1346,8 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"first_life\x18n \x01(\rR\tfirstLife\x12\x17\n" +
 	"\x06repeat\x18\xa0\x01 \x01(\bR\x06repeat\x12\x15\n" +
 	"\x05fence\x18\x93\x01 \x01(\x04R\x05fence\x12)\n" +
-	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\"\xc8\x03\n" +
+	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket\x12\x1b\n" +
+	"\tlast_save\x18\x0e \x01(\fR\blastSave\"\xc8\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.berth.v1.ErrorR\x05error\x12+\n" +
@@ -1317,7 +1367,7 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\tcandidate\x18Z \x01(\v2\x11.berth.v1.BindingR\tcandidate\x12\x1d\n" +
 	"\n" +
 	"first_life\x18o \x01(\rR\tfirstLife\x12)\n" +
-	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket*\xb7\x01\n" +
+	"\x06ticket\x18\xa2\x01 \x01(\v2\x10.berth.v1.TicketR\x06ticket*\xc7\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04CALL\x10\x01\x12\x11\n" +
@@ -1334,7 +1384,9 @@ const file_berth_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"\x06TICKET\x10\n" +
 	"\x12\b\n" +
-	"\x04LIST\x10<B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\x04LIST\x10<\x12\x0e\n" +
+	"\n" +
+	"AWAIT_COPY\x10=B\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_call_proto_rawDescOnce sync.Once

@@ -34,6 +34,7 @@ func (m *Request) CloneVT() *Request {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.KeepReceipt = m.KeepReceipt
 	r.NoCreate = m.NoCreate
+	r.Replicated = m.Replicated
 	r.TimeoutMs = m.TimeoutMs
 	r.TimeoutFrom = m.TimeoutFrom
 	r.FailsOver = m.FailsOver
@@ -111,10 +112,16 @@ func (m *Reply) CloneVT() *Reply {
 	r.FirstLife = m.FirstLife
 	r.Opened = m.Opened
 	r.Unsaved = m.Unsaved
+	r.Replicated = m.Replicated
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Body = tmpBytes
+	}
+	if rhs := m.LastSave; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LastSave = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -196,6 +203,11 @@ func (m *Ask) CloneVT() *Ask {
 	r.Repeat = m.Repeat
 	r.Fence = m.Fence
 	r.Ticket = m.Ticket.CloneVT()
+	if rhs := m.LastSave; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LastSave = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -396,6 +408,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Replicated {
+		i--
+		if m.Replicated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.TimeoutFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutFrom))
@@ -635,6 +659,27 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.LastSave) > 0 {
+		i -= len(m.LastSave)
+		copy(dAtA[i:], m.LastSave)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastSave)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.Replicated {
+		i--
+		if m.Replicated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.SavingUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavingUs))
@@ -983,6 +1028,13 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.LastSave) > 0 {
+		i -= len(m.LastSave)
+		copy(dAtA[i:], m.LastSave)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastSave)))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.Deadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deadline))
 		i--
@@ -1292,6 +1344,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.TimeoutFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutFrom))
 	}
+	if m.Replicated {
+		n += 3
+	}
 	if m.Stream {
 		n += 3
 	}
@@ -1402,6 +1457,13 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.SavingUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavingUs))
+	}
+	if m.Replicated {
+		n += 3
+	}
+	l = len(m.LastSave)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Opened {
 		n += 3
@@ -1526,6 +1588,10 @@ func (m *Ask) SizeVT() (n int) {
 	}
 	if m.Deadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deadline))
+	}
+	l = len(m.LastSave)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Unreachable != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreachable))
@@ -2045,6 +2111,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replicated = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
@@ -2806,6 +2892,60 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replicated = bool(v != 0)
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSave", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastSave = append(m.LastSave[:0], dAtA[iNdEx:postIndex]...)
+			if m.LastSave == nil {
+				m.LastSave = []byte{}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
@@ -3588,6 +3728,40 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSave", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastSave = append(m.LastSave[:0], dAtA[iNdEx:postIndex]...)
+			if m.LastSave == nil {
+				m.LastSave = []byte{}
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)

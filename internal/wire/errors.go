@@ -52,6 +52,8 @@ const (
 	CodeTimeout     = "timeout"
 	CodeHeld        = "held_for_restore"
 	CodeDiskFull    = "disk_full" // see Space
+	// The call asked for its state to be in two datacenters, and that could not be shown. Its write may be saved at home.
+	CodeNotReplicated = "not_replicated"
 )
 
 // Berth's own processes act on these. Users see only confirm_actor, and only over HTTP, if they ask for it.
@@ -71,7 +73,7 @@ func Errorf(code, format string, args ...any) *Error {
 func (e *Error) Retryable() bool {
 	switch e.GetCode() {
 	case CodeStaleActor, CodeUnavailable, CodeNoMajority, CodeNoHost, CodeOverloaded, CodeTimeout, CodeHeld, CodeDiskFull,
-		CodeStaleRoute, CodeConfirmActor, CodeStreamBroken:
+		CodeStaleRoute, CodeConfirmActor, CodeStreamBroken, CodeNotReplicated:
 		return true
 	}
 	return false
