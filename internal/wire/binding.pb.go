@@ -76,7 +76,7 @@ type Binding struct {
 	SecondCopies []uint64 `protobuf:"varint,160,rep,packed,name=second_copies,json=secondCopies,proto3" json:"second_copies,omitempty"`
 	// The earlier homes that had to rejoin while the actor was there. One of them may yet find that it lost writes then.
 	Stays []*Stay `protobuf:"bytes,45,rep,name=stays,proto3" json:"stays,omitempty"`
-	// Set by an adoption of an actor whose state is copied to a standby, and cleared by the next move.
+	// Set by an adoption, and cleared by the next move. Read it with directory.Adoption, since an older release leaves it set.
 	Adoption      *Adoption `protobuf:"bytes,170,opt,name=adoption,proto3" json:"adoption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -288,6 +288,7 @@ type Adoption struct {
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The first life of that home that had not been declared lost.
 	FirstLife     uint32 `protobuf:"varint,4,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
+	StateLost     bool   `protobuf:"varint,5,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +349,13 @@ func (x *Adoption) GetFirstLife() uint32 {
 		return x.FirstLife
 	}
 	return 0
+}
+
+func (x *Adoption) GetStateLost() bool {
+	if x != nil {
+		return x.StateLost
+	}
+	return false
 }
 
 // Destroy says which actor a destroy ended.
@@ -541,7 +549,7 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"\aleft_at\x18o \x03(\x04R\x06leftAt\x12$\n" +
 	"\rsecond_copies\x18\xa0\x01 \x03(\x04R\fsecondCopies\x12$\n" +
 	"\x05stays\x18- \x03(\v2\x0e.berth.v1.StayR\x05stays\x12/\n" +
-	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\"z\n" +
+	"\badoption\x18\xaa\x01 \x01(\v2\x12.berth.v1.AdoptionR\badoption\"\x99\x01\n" +
 	"\bAdoption\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x02 \x01(\rR\bhomeLife\x12\x1e\n" +
@@ -549,7 +557,9 @@ const file_berth_v1_binding_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"first_life\x18\x04 \x01(\rR\tfirstLife\"\x98\x01\n" +
+	"first_life\x18\x04 \x01(\rR\tfirstLife\x12\x1d\n" +
+	"\n" +
+	"state_lost\x18\x05 \x01(\bR\tstateLost\"\x98\x01\n" +
 	"\aDestroy\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +

@@ -109,6 +109,7 @@ func (m *Adoption) CloneVT() *Adoption {
 	r.HomeLife = m.HomeLife
 	r.Generation = m.Generation
 	r.FirstLife = m.FirstLife
+	r.StateLost = m.StateLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -516,6 +517,16 @@ func (m *Adoption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateLost {
+		i--
+		if m.StateLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FirstLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLife))
 		i--
@@ -791,6 +802,9 @@ func (m *Adoption) SizeVT() (n int) {
 	}
 	if m.FirstLife != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLife))
+	}
+	if m.StateLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1919,6 +1933,26 @@ func (m *Adoption) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
