@@ -27,6 +27,9 @@ type Cluster struct {
 	Datacenters []Datacenter `json:"datacenters"`
 	// Standby says that Namespaces were founded with their state copied to a second datacenter. Their records say what holds now.
 	Standby bool `json:"standby,omitempty"`
+	// FoundedAtVersion is the version that the cluster began at, and is absent if that was 1. The version that it has reached
+	// since is in the nodes' folders. See wire.NewestVersion.
+	FoundedAtVersion uint32 `json:"founded_at_version,omitempty"`
 	// RebuildAfterS is how long a node may be silent before its replicas are rebuilt on others. 0 picks a default.
 	RebuildAfterS float64 `json:"rebuild_after_s,omitempty"`
 }

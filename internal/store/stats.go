@@ -57,6 +57,12 @@ func (n *node) lags() map[wire.Addr]Lag {
 // FreeBytes says how much room the disk has, if it can tell.
 func (s *Store) FreeBytes() (free uint64, known bool) { return s.node.disk.Free() }
 
+// Versions returns those in the disk's label.
+func (s *Store) Versions() *wire.Versions { return s.node.disk.Versions() }
+
+// RaiseVersions durably raises those in the disk's label. It may be called from any goroutine, but from one at a time.
+func (s *Store) RaiseVersions(v *wire.Versions) error { return s.node.disk.RaiseVersions(v) }
+
 // raftLogger passes on Raft's lines. Its running commentary on elections is only for debugging.
 type raftLogger struct {
 	log   *slog.Logger

@@ -567,9 +567,12 @@ type Report struct {
 	// The busiest namespaces.
 	Traffic []*NamespaceTraffic `protobuf:"bytes,80,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// By shard, for the reporter's datacenter.
-	Members       []*Members    `protobuf:"bytes,90,rep,name=members,proto3" json:"members,omitempty"`
-	Omens         *Omens        `protobuf:"bytes,120,opt,name=omens,proto3" json:"omens,omitempty"`
-	Memory        *MemoryReport `protobuf:"bytes,60,opt,name=memory,proto3" json:"memory,omitempty"`
+	Members  []*Members    `protobuf:"bytes,90,rep,name=members,proto3" json:"members,omitempty"`
+	Omens    *Omens        `protobuf:"bytes,120,opt,name=omens,proto3" json:"omens,omitempty"`
+	Memory   *MemoryReport `protobuf:"bytes,60,opt,name=memory,proto3" json:"memory,omitempty"`
+	Versions *Versions     `protobuf:"bytes,130,opt,name=versions,proto3" json:"versions,omitempty"`
+	// The nodes that it has lately refused because their release is too old.
+	Outdated      []uint32 `protobuf:"varint,131,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +743,20 @@ func (x *Report) GetOmens() *Omens {
 func (x *Report) GetMemory() *MemoryReport {
 	if x != nil {
 		return x.Memory
+	}
+	return nil
+}
+
+func (x *Report) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Report) GetOutdated() []uint32 {
+	if x != nil {
+		return x.Outdated
 	}
 	return nil
 }
@@ -1485,7 +1502,7 @@ var File_berth_v1_admin_proto protoreflect.FileDescriptor
 
 const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\"Z\n" +
+	"\x14berth/v1/admin.proto\x12\bberth.v1\x1a\x13berth/v1/call.proto\x1a\x13berth/v1/host.proto\x1a\x13berth/v1/link.proto\x1a\x15berth/v1/record.proto\x1a\x15berth/v1/roster.proto\"Z\n" +
 	"\x04List\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1527,7 +1544,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\x05Vouch\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03off\x18\x02 \x03(\rR\x03off\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xf1\x05\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xbf\x06\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12&\n" +
@@ -1551,7 +1568,9 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\atraffic\x18P \x03(\v2\x1a.berth.v1.NamespaceTrafficR\atraffic\x12+\n" +
 	"\amembers\x18Z \x03(\v2\x11.berth.v1.MembersR\amembers\x12%\n" +
 	"\x05omens\x18x \x01(\v2\x0f.berth.v1.OmensR\x05omens\x12.\n" +
-	"\x06memory\x18< \x01(\v2\x16.berth.v1.MemoryReportR\x06memory\"\x8d\x01\n" +
+	"\x06memory\x18< \x01(\v2\x16.berth.v1.MemoryReportR\x06memory\x12/\n" +
+	"\bversions\x18\x82\x01 \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x1b\n" +
+	"\boutdated\x18\x83\x01 \x03(\rR\boutdated\"\x8d\x01\n" +
 	"\fMemoryReport\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x03R\x06budget\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\x03R\bresident\x12\x1a\n" +
@@ -1648,9 +1667,10 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*Error)(nil),            // 17: berth.v1.Error
 	(*Entry)(nil),            // 18: berth.v1.Entry
 	(*Members)(nil),          // 19: berth.v1.Members
-	(*Loss)(nil),             // 20: berth.v1.Loss
-	(*Suspect)(nil),          // 21: berth.v1.Suspect
-	(Op)(0),                  // 22: berth.v1.Op
+	(*Versions)(nil),         // 20: berth.v1.Versions
+	(*Loss)(nil),             // 21: berth.v1.Loss
+	(*Suspect)(nil),          // 22: berth.v1.Suspect
+	(Op)(0),                  // 23: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
 	17, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
@@ -1665,17 +1685,18 @@ var file_berth_v1_admin_proto_depIdxs = []int32{
 	19, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
 	16, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	8,  // 11: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	9,  // 12: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
-	10, // 13: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
-	10, // 14: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	20, // 15: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	21, // 16: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	22, // 17: berth.v1.Tally.op:type_name -> berth.v1.Op
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 12: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	9,  // 13: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
+	10, // 14: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
+	10, // 15: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
+	21, // 16: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	22, // 17: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	23, // 18: berth.v1.Tally.op:type_name -> berth.v1.Op
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1685,6 +1706,7 @@ func file_berth_v1_admin_proto_init() {
 	}
 	file_berth_v1_call_proto_init()
 	file_berth_v1_host_proto_init()
+	file_berth_v1_link_proto_init()
 	file_berth_v1_record_proto_init()
 	file_berth_v1_roster_proto_init()
 	type x struct{}

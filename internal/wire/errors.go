@@ -11,6 +11,7 @@ const (
 	CodeUnknownMethod    = "unknown_method"
 	CodeUnknownHome      = "unknown_home"
 	CodeNotFound         = "not_found"
+	CodeNotUpgraded      = "not_upgraded"    // it needs a later version of the cluster, or a later release on some node
 	CodeStillHeard       = "still_heard"     // the datacenter cannot be declared lost
 	CodeUnauthenticated  = "unauthenticated" // there is no token, or it is bad, expired or withdrawn
 	CodeForbidden        = "forbidden"       // the token does not allow it, or the web page is foreign

@@ -95,6 +95,8 @@ type Hello struct {
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Nodes only: a number that the dialler drew when its process started. See internal/node/occupant.go.
 	Process uint64 `protobuf:"fixed64,91,opt,name=process,proto3" json:"process,omitempty"`
+	// Nodes only.
+	Versions *Versions `protobuf:"bytes,92,opt,name=versions,proto3" json:"versions,omitempty"`
 	// Clients and hosts: see docs/security.md. Without one, only open namespaces can be used.
 	Token string `protobuf:"bytes,70,opt,name=token,proto3" json:"token,omitempty"`
 	// As in Ping, so that the deadlines in the first frames can be translated.
@@ -189,6 +191,13 @@ func (x *Hello) GetProcess() uint64 {
 	return 0
 }
 
+func (x *Hello) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 func (x *Hello) GetToken() string {
 	if x != nil {
 		return x.Token
@@ -216,7 +225,8 @@ type Welcome struct {
 	// In answer to a Hello with one.
 	Roster *Roster `protobuf:"bytes,90,opt,name=roster,proto3" json:"roster,omitempty"`
 	// To a node: as in Hello.
-	Process uint64 `protobuf:"fixed64,91,opt,name=process,proto3" json:"process,omitempty"`
+	Process  uint64    `protobuf:"fixed64,91,opt,name=process,proto3" json:"process,omitempty"`
+	Versions *Versions `protobuf:"bytes,92,opt,name=versions,proto3" json:"versions,omitempty"`
 	// With an error that is about a token: one of the codes in internal/wire/errors.go.
 	Code string `protobuf:"bytes,70,opt,name=code,proto3" json:"code,omitempty"`
 	// The newest protocol that both speak. Neither sends anything of a later one.
@@ -306,6 +316,13 @@ func (x *Welcome) GetProcess() uint64 {
 	return 0
 }
 
+func (x *Welcome) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 func (x *Welcome) GetCode() string {
 	if x != nil {
 		return x.Code
@@ -327,6 +344,70 @@ func (x *Welcome) GetSentAt() int64 {
 	return 0
 }
 
+// Versions says how far a node is with an upgrade. See internal/wire/version.go. The first release sends none.
+type Versions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest version of the cluster that its binary can run.
+	Newest uint32 `protobuf:"varint,1,opt,name=newest,proto3" json:"newest,omitempty"`
+	// It has given up going back: its folder refuses a binary whose newest is lower, and it links with no such node.
+	Floor uint32 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Every node has had this floor, so what this version adds may be used.
+	Active        uint32 `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_berth_v1_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Versions) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Versions) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Versions) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
 // Origins says which life of each shard a node's disk is from. It is the first frame each way between nodes of one datacenter.
 type Origins struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +423,7 @@ type Origins struct {
 
 func (x *Origins) Reset() {
 	*x = Origins{}
-	mi := &file_berth_v1_link_proto_msgTypes[2]
+	mi := &file_berth_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +435,7 @@ func (x *Origins) String() string {
 func (*Origins) ProtoMessage() {}
 
 func (x *Origins) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[2]
+	mi := &file_berth_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +448,7 @@ func (x *Origins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origins.ProtoReflect.Descriptor instead.
 func (*Origins) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Origins) GetShards() map[uint32]*Origin {
@@ -404,7 +485,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_berth_v1_link_proto_msgTypes[3]
+	mi := &file_berth_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +497,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[3]
+	mi := &file_berth_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +510,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Process) GetNode() uint32 {
@@ -465,7 +546,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_berth_v1_link_proto_msgTypes[4]
+	mi := &file_berth_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +558,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[4]
+	mi := &file_berth_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +571,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Origin) GetLife() uint32 {
@@ -520,7 +601,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_berth_v1_link_proto_msgTypes[5]
+	mi := &file_berth_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +613,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[5]
+	mi := &file_berth_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +626,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -588,14 +669,15 @@ type Status struct {
 	// If it leads the first shard: a bit for each datacenter that has been declared lost.
 	Lost uint32 `protobuf:"varint,93,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Absent until it has caught up after starting.
-	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Health        *Health   `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Versions      *Versions `protobuf:"bytes,95,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_berth_v1_link_proto_msgTypes[6]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +689,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[6]
+	mi := &file_berth_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +702,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Status) GetHears() []uint32 {
@@ -679,6 +761,13 @@ func (x *Status) GetHealth() *Health {
 	return nil
 }
 
+func (x *Status) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // Health is how well a node has been running in the last few seconds. See internal/cluster/health.
 type Health struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -693,7 +782,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_berth_v1_link_proto_msgTypes[7]
+	mi := &file_berth_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +794,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[7]
+	mi := &file_berth_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +807,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Health) GetSlow() bool {
@@ -759,7 +848,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +860,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[8]
+	mi := &file_berth_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +873,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sealed) GetFrame() []byte {
@@ -835,7 +924,7 @@ type Replication struct {
 
 func (x *Replication) Reset() {
 	*x = Replication{}
-	mi := &file_berth_v1_link_proto_msgTypes[9]
+	mi := &file_berth_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +936,7 @@ func (x *Replication) String() string {
 func (*Replication) ProtoMessage() {}
 
 func (x *Replication) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_link_proto_msgTypes[9]
+	mi := &file_berth_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +949,7 @@ func (x *Replication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replication.ProtoReflect.Descriptor instead.
 func (*Replication) Descriptor() ([]byte, []int) {
-	return file_berth_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_berth_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replication) GetData() []byte {
@@ -888,7 +977,7 @@ var File_berth_v1_link_proto protoreflect.FileDescriptor
 
 const file_berth_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xf2\x02\n" +
+	"\x13berth/v1/link.proto\x12\bberth.v1\x1a\x15berth/v1/roster.proto\"\xa2\x03\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12'\n" +
 	"\x0foldest_protocol\x18P \x01(\rR\x0eoldestProtocol\x12(\n" +
@@ -897,7 +986,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x12\n" +
 	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
-	"\aprocess\x18[ \x01(\x06R\aprocess\x12\x14\n" +
+	"\aprocess\x18[ \x01(\x06R\aprocess\x12.\n" +
+	"\bversions\x18\\ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x14\n" +
 	"\x05token\x18F \x01(\tR\x05token\x12\x17\n" +
 	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"E\n" +
 	"\x04Role\x12\x14\n" +
@@ -906,7 +996,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x01\x12\b\n" +
 	"\x04HOST\x10\x02\x12\b\n" +
 	"\x04NODE\x10\x03\x12\a\n" +
-	"\x03WEB\x10\x1e\"\x8e\x02\n" +
+	"\x03WEB\x10\x1e\"\xbe\x02\n" +
 	"\aWelcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\x06R\x04addr\x12\x1e\n" +
@@ -916,10 +1006,15 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12(\n" +
 	"\x06roster\x18Z \x01(\v2\x10.berth.v1.RosterR\x06roster\x12\x18\n" +
-	"\aprocess\x18[ \x01(\x06R\aprocess\x12\x12\n" +
+	"\aprocess\x18[ \x01(\x06R\aprocess\x12.\n" +
+	"\bversions\x18\\ \x01(\v2\x12.berth.v1.VersionsR\bversions\x12\x12\n" +
 	"\x04code\x18F \x01(\tR\x04code\x12\x1a\n" +
 	"\bprotocol\x18P \x01(\rR\bprotocol\x12\x17\n" +
-	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"\xeb\x01\n" +
+	"\asent_at\x18\x06 \x01(\x03R\x06sentAt\"P\n" +
+	"\bVersions\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\rR\x06newest\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\rR\x06active\"\xeb\x01\n" +
 	"\aOrigins\x125\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1d.berth.v1.Origins.ShardsEntryR\x06shards\x121\n" +
 	"\n" +
@@ -939,7 +1034,7 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\bR\x04echo\x12\x12\n" +
-	"\x04held\x18< \x01(\x03R\x04held\"\xcb\x01\n" +
+	"\x04held\x18< \x01(\x03R\x04held\"\xfb\x01\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05hears\x18\x01 \x03(\rR\x05hears\x12\x14\n" +
 	"\x05leads\x18\x02 \x03(\x04R\x05leads\x12\x14\n" +
@@ -948,7 +1043,8 @@ const file_berth_v1_link_proto_rawDesc = "" +
 	"\ano_room\x18^ \x01(\bR\x06noRoom\x12\x16\n" +
 	"\x06roster\x18\\ \x01(\aR\x06roster\x12\x12\n" +
 	"\x04lost\x18] \x01(\rR\x04lost\x12(\n" +
-	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\"J\n" +
+	"\x06health\x182 \x01(\v2\x10.berth.v1.HealthR\x06health\x12.\n" +
+	"\bversions\x18_ \x01(\v2\x12.berth.v1.VersionsR\bversions\"J\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x12\n" +
@@ -977,36 +1073,40 @@ func file_berth_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_berth_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_berth_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_berth_v1_link_proto_goTypes = []any{
 	(Hello_Role)(0),     // 0: berth.v1.Hello.Role
 	(*Hello)(nil),       // 1: berth.v1.Hello
 	(*Welcome)(nil),     // 2: berth.v1.Welcome
-	(*Origins)(nil),     // 3: berth.v1.Origins
-	(*Process)(nil),     // 4: berth.v1.Process
-	(*Origin)(nil),      // 5: berth.v1.Origin
-	(*Ping)(nil),        // 6: berth.v1.Ping
-	(*Status)(nil),      // 7: berth.v1.Status
-	(*Health)(nil),      // 8: berth.v1.Health
-	(*Sealed)(nil),      // 9: berth.v1.Sealed
-	(*Replication)(nil), // 10: berth.v1.Replication
-	nil,                 // 11: berth.v1.Origins.ShardsEntry
-	(*Roster)(nil),      // 12: berth.v1.Roster
+	(*Versions)(nil),    // 3: berth.v1.Versions
+	(*Origins)(nil),     // 4: berth.v1.Origins
+	(*Process)(nil),     // 5: berth.v1.Process
+	(*Origin)(nil),      // 6: berth.v1.Origin
+	(*Ping)(nil),        // 7: berth.v1.Ping
+	(*Status)(nil),      // 8: berth.v1.Status
+	(*Health)(nil),      // 9: berth.v1.Health
+	(*Sealed)(nil),      // 10: berth.v1.Sealed
+	(*Replication)(nil), // 11: berth.v1.Replication
+	nil,                 // 12: berth.v1.Origins.ShardsEntry
+	(*Roster)(nil),      // 13: berth.v1.Roster
 }
 var file_berth_v1_link_proto_depIdxs = []int32{
 	0,  // 0: berth.v1.Hello.role:type_name -> berth.v1.Hello.Role
-	12, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
-	12, // 2: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
-	11, // 3: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
-	4,  // 4: berth.v1.Origins.superseded:type_name -> berth.v1.Process
-	4,  // 5: berth.v1.Origins.linked:type_name -> berth.v1.Process
-	8,  // 6: berth.v1.Status.health:type_name -> berth.v1.Health
-	5,  // 7: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 1: berth.v1.Hello.roster:type_name -> berth.v1.Roster
+	3,  // 2: berth.v1.Hello.versions:type_name -> berth.v1.Versions
+	13, // 3: berth.v1.Welcome.roster:type_name -> berth.v1.Roster
+	3,  // 4: berth.v1.Welcome.versions:type_name -> berth.v1.Versions
+	12, // 5: berth.v1.Origins.shards:type_name -> berth.v1.Origins.ShardsEntry
+	5,  // 6: berth.v1.Origins.superseded:type_name -> berth.v1.Process
+	5,  // 7: berth.v1.Origins.linked:type_name -> berth.v1.Process
+	9,  // 8: berth.v1.Status.health:type_name -> berth.v1.Health
+	3,  // 9: berth.v1.Status.versions:type_name -> berth.v1.Versions
+	6,  // 10: berth.v1.Origins.ShardsEntry.value:type_name -> berth.v1.Origin
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_link_proto_init() }
@@ -1021,7 +1121,7 @@ func file_berth_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_link_proto_rawDesc), len(file_berth_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 // Anything else raises Protocol, and is sent only where Welcome has agreed on that. A release speaks its
 // predecessor's protocol too, so that a cluster can be upgraded one process at a time.
 const (
-	Protocol       = 7
+	Protocol       = 8
 	OldestProtocol = 7
 )
 

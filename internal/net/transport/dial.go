@@ -39,7 +39,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello *wire.H
 		return nil, nil, err
 	}
 	hello = proto.CloneOf(hello) // one Hello may serve many dials at once
-	hello.Protocol, hello.OldestProtocol = wire.Protocol, wire.OldestProtocol
+	hello.Protocol, hello.OldestProtocol = wire.Protocol, max(hello.OldestProtocol, wire.OldestProtocol)
 
 	c := newConn(raw, tls.Client, config)
 	var welcome *wire.Welcome

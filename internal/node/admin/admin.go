@@ -49,6 +49,9 @@ type Config struct {
 	Sweep func()
 	// Vouch gives the node's store and leaders an operator's word. It does not block.
 	Vouch func(*wire.Vouch)
+	// Versions returns the node's. RaiseVersions durably raises them, and the other nodes then follow.
+	Versions      func() *wire.Versions
+	RaiseVersions func(*wire.Versions) error
 }
 
 // Admin is safe for concurrent use.

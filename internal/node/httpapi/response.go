@@ -28,6 +28,7 @@ var statuses = map[string]int{
 	wire.CodeConflict:         http.StatusConflict,
 	wire.CodeQuotaExceeded:    http.StatusForbidden,
 	wire.CodeKeyReused:        http.StatusConflict,
+	wire.CodeNotUpgraded:      http.StatusConflict,
 	wire.CodeStillHeard:       http.StatusConflict,
 	wire.CodeBadRequest:       http.StatusBadRequest,
 	wire.CodeTooLarge:         http.StatusRequestEntityTooLarge,

@@ -14,6 +14,7 @@ import (
 
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/tenant/namespace"
+	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/internal/tenant/auth"
 )
 
@@ -85,7 +86,7 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster.Cluster{ID: rand.Text(), Namespaces: p.Namespaces, Standby: namespace.StandbyByDefault}
+	c := &cluster.Cluster{ID: rand.Text(), FoundedAtVersion: wire.NewestVersion, Namespaces: p.Namespaces, Standby: namespace.StandbyByDefault}
 	if len(c.Namespaces) == 0 {
 		c.Namespaces = []string{"default"}
 	}

@@ -47,7 +47,7 @@ type Copy struct {
 // CopyShard makes a store for a copy of one replica, lets fill write it, and returns its folder. A crash leaves all of it or nothing.
 // Calls must not overlap.
 func (d *Disk) CopyShard(of Copy, fill func(*Disk) error) (folder string, err error) {
-	to := &Disk{Label: d.Label, FS: d.FS, dir: d.dir, root: d.scratch()}
+	to := &Disk{Label: d.label(), FS: d.FS, dir: d.dir, root: d.scratch()}
 	to.Copy = &of
 	// Pebble makes the folder State itself.
 	if err := to.layOut(Log); err != nil {

@@ -21,15 +21,19 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"berth.dev/berth/internal/wire"
 )
 
-// format rises with every change that an older Berth could not read, and oldestFormat is the oldest that this one can.
-// A release reads its predecessor's, and must raise the label before it writes anything that is new.
-const format, oldestFormat = 5, 5
+// Each version of the cluster has a format, so that a release refuses a folder whose floor is above it. format is the newest
+// that this release reads. An empty folder gets the oldest, which every release reads, until RaiseVersions says otherwise.
+const (
+	oldestFormat = 5
+	format       = oldestFormat + wire.NewestVersion - wire.Version1
+)
 
 // The folders of a store.
 const (
@@ -51,6 +55,8 @@ type Owner struct {
 // Label is what is written on a disk when it is formatted.
 type Label struct {
 	Format int `json:"format"`
+	// Active is that of wire.Versions. Only it and Format ever change.
+	Active uint32 `json:"active_version,omitempty"`
 	Owner
 	// Founder is true of a disk that has been there since its cluster was created, and false of a replacement.
 	Founder bool `json:"founder"`
@@ -67,6 +73,8 @@ type Disk struct {
 	dir  string
 	root string // of the store
 	lock io.Closer
+
+	relabelling sync.Mutex // guards Format and Active
 }
 
 // Create formats a founder's disk.
@@ -145,7 +153,7 @@ func lock(fsys vfs.FS, dir string) (d *Disk, used bool, err error) {
 }
 
 func (d *Disk) format(owner Owner, founder bool) error {
-	d.Label = Label{Format: format, Owner: owner, Founder: founder, Salt: rand.Uint32()}
+	d.Label = Label{Format: oldestFormat, Owner: owner, Founder: founder, Salt: rand.Uint32()}
 	if err := d.layOut(Log, State, Incoming); err != nil {
 		return err
 	}

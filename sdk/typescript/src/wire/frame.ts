@@ -4,7 +4,7 @@ import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufb
 import * as wire from "./messages.js";
 
 /** The newest and the oldest that this SDK speaks. */
-export const PROTOCOL = 7;
+export const PROTOCOL = 8;
 export const OLDEST_PROTOCOL = 7;
 /** Bounds what follows a frame's length. */
 export const MAX_FRAME = 16 << 20;

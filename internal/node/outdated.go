@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/net/transport"
+	"berth.dev/berth/internal/wire"
+)
+
+// A node is outdated if its release cannot run the version that is this node's floor. It gets no link.
+//
+// A datacenter that has been declared lost is the exception. An upgrade does not wait for it, and it may only have been cut off.
+// It stops its actors when it hears the declaration, so with no link they would run beside the adopted ones for ever.
+// Its nodes get a connection on which they are sent only Renew, which carries the declaration, and nothing of theirs is read.
+
+// outdatedFor is how long a refusal is reported. A node with no link greets every greetEvery.
+const outdatedFor = 3 * greetEvery
+
+// protocolOfVersions is the first protocol whose greetings have wire.Versions.
+const protocolOfVersions = 8
+
+// outdatedPeer is the part of a link that is used while the other node is outdated.
+type outdatedPeer struct {
+	conn         atomic.Pointer[transport.Conn]
+	refusedUntil atomic.Int64 // on clock.Now
+}
+
+// serve holds a connection open until it ends.
+func (o *outdatedPeer) serve(conn *transport.Conn, bulk bool) {
+	if !bulk {
+		o.conn.Store(conn)
+		defer o.conn.CompareAndSwap(conn, nil)
+	}
+	_ = conn.Run(func(wire.Frame) {}) // it is dialled again
+}
+
+// knowsLost goes by the shards that this node leads, since only a leader has a declaration to tell of.
+func (n *node) knowsLost(dc wire.DC) bool {
+	for _, l := range n.leaders {
+		if l.lost.Load()&(1<<dc) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// stateVersions puts this node's versions in a greeting. The first release reads none, and is made to refuse by the protocol.
+func (n *node) stateVersions(hello *wire.Hello, to wire.Addr) {
+	hello.Versions, hello.OldestProtocol = n.versions.get(), 0
+	if hello.Versions.Floor > wire.Version1 && !n.knowsLost(to.DC()) {
+		hello.OldestProtocol = protocolOfVersions
+	}
+}
+
+// refuseOutdated returns an error if a node that greets this one is to get no connection.
+func (n *node) refuseOutdated(other wire.Addr, theirs *wire.Versions) error {
+	if n.versions.allow(theirs) || n.knowsLost(other.DC()) {
+		return nil
+	}
+	if l := n.links()[other]; l != nil {
+		l.outdated.refusedUntil.Store(int64(clock.Now() + outdatedFor))
+	}
+	return fmt.Errorf("the cluster has been upgraded to version %d, and the node that dials runs only up to %d: start it with the release that the others run",
+		n.versions.get().Floor, theirs.OrFirst().Newest)
+}
+
+// refusedAsOutdated is for the status.
+func (n *node) refusedAsOutdated() (nodes []uint32) {
+	for other, l := range n.links() {
+		if l.main.Load() == nil && clock.Now() < time.Duration(l.outdated.refusedUntil.Load()) {
+			nodes = append(nodes, uint32(other))
+		}
+	}
+	return nodes
+}
+
+// tellOutdated is given each frame for which there is no way. Any node of the lost datacenter passes a Renew to its leader.
+func (n *node) tellOutdated(f wire.Frame) {
+	if _, ok := f.Body.(*wire.Renew); !ok || f.From.DC() != n.self.DC() {
+		return
+	}
+	for other, l := range n.links() {
+		if conn := l.outdated.conn.Load(); conn != nil && other.DC() == f.To.DC() {
+			conn.Send(f)
+		}
+	}
+}
