@@ -61,7 +61,7 @@ func newThirdNode(t *testing.T) *thirdNode {
 			return nil, errors.New("out of reach")
 		}
 		admitted.Store(hello, linkEnds{neighbour, process})
-		return &wire.Welcome{Addr: uint64(wire.NodeAddr(0, 2)), Process: process}, nil
+		return &wire.Welcome{Addr: uint64(wire.NodeAddr(0, 2)), Process: process, Versions: hello.Versions}, nil
 	}
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
