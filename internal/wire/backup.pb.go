@@ -1307,8 +1307,10 @@ type Restoration struct {
 	// A host has been told that an operator accepts the state.
 	Accepted bool `protobuf:"varint,46,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// The revisions that go with written_until and changed_at, if they are known. They count for more than those times.
-	Revision      *Revision `protobuf:"bytes,47,opt,name=revision,proto3" json:"revision,omitempty"`
-	ChangedIn     *Revision `protobuf:"bytes,48,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"`
+	Revision  *Revision `protobuf:"bytes,47,opt,name=revision,proto3" json:"revision,omitempty"`
+	ChangedIn *Revision `protobuf:"bytes,48,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"`
+	// Another datacenter had a copy of the state that the loss left, and none had a newer one.
+	NewestCopy    bool `protobuf:"varint,49,opt,name=newest_copy,json=newestCopy,proto3" json:"newest_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1420,13 @@ func (x *Restoration) GetChangedIn() *Revision {
 		return x.ChangedIn
 	}
 	return nil
+}
+
+func (x *Restoration) GetNewestCopy() bool {
+	if x != nil {
+		return x.NewestCopy
+	}
+	return false
 }
 
 // Hold asks a leader to have the datacenters decide on a hold, or on a release.
@@ -1716,7 +1725,7 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\x05NEWER\x10\x06\x12\r\n" +
 	"\tDESTROYED\x10\a\x12\x11\n" +
 	"\rWRITTEN_SINCE\x10\b\x12\r\n" +
-	"\tUNORDERED\x10\t\"\xea\x02\n" +
+	"\tUNORDERED\x10\t\"\x8b\x03\n" +
 	"\vRestoration\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12#\n" +
@@ -1731,7 +1740,9 @@ const file_berth_v1_backup_proto_rawDesc = "" +
 	"\baccepted\x18. \x01(\bR\baccepted\x12.\n" +
 	"\brevision\x18/ \x01(\v2\x12.berth.v1.RevisionR\brevision\x121\n" +
 	"\n" +
-	"changed_in\x180 \x01(\v2\x12.berth.v1.RevisionR\tchangedIn\"\x9d\x01\n" +
+	"changed_in\x180 \x01(\v2\x12.berth.v1.RevisionR\tchangedIn\x12\x1f\n" +
+	"\vnewest_copy\x181 \x01(\bR\n" +
+	"newestCopy\"\x9d\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02on\x18\x02 \x01(\bR\x02on\x12\x18\n" +

@@ -422,6 +422,7 @@ func (m *Restoration) CloneVT() *Restoration {
 	r.Accepted = m.Accepted
 	r.Revision = m.Revision.CloneVT()
 	r.ChangedIn = m.ChangedIn.CloneVT()
+	r.NewestCopy = m.NewestCopy
 	if rhs := m.LostLives; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1604,6 +1605,18 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestCopy {
+		i--
+		if m.NewestCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ChangedIn != nil {
 		size, err := m.ChangedIn.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2406,6 +2419,9 @@ func (m *Restoration) SizeVT() (n int) {
 	if m.ChangedIn != nil {
 		l = m.ChangedIn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NewestCopy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5765,6 +5781,26 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewestCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1058,7 +1058,9 @@ type CopyQuery struct {
 	HomeLife uint32 `protobuf:"varint,3,opt,name=home_life,json=homeLife,proto3" json:"home_life,omitempty"`
 	Arrival  uint64 `protobuf:"varint,4,opt,name=arrival,proto3" json:"arrival,omitempty"`
 	// The version of the namespace's setting, as the asker knows it.
-	Setting       uint64 `protobuf:"varint,5,opt,name=setting,proto3" json:"setting,omitempty"`
+	Setting uint64 `protobuf:"varint,5,opt,name=setting,proto3" json:"setting,omitempty"`
+	// The revision of the asker's own state, if it has any. Only a higher one is worth sending with the answer.
+	Has           *Revision `protobuf:"bytes,6,opt,name=has,proto3" json:"has,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1128,13 @@ func (x *CopyQuery) GetSetting() uint64 {
 		return x.Setting
 	}
 	return 0
+}
+
+func (x *CopyQuery) GetHas() *Revision {
+	if x != nil {
+		return x.Has
+	}
+	return nil
 }
 
 // FoundCopy answers some of a FindCopy's queries. One that is left out may be answered in another frame, or must be repeated.
@@ -1714,13 +1723,14 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\bFindCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12-\n" +
 	"\aqueries\x18\x02 \x03(\v2\x13.berth.v1.CopyQueryR\aqueries\x12!\n" +
-	"\finline_bytes\x18\x03 \x01(\rR\vinlineBytes\"\x9d\x01\n" +
+	"\finline_bytes\x18\x03 \x01(\rR\vinlineBytes\"\xc3\x01\n" +
 	"\tCopyQuery\x12+\n" +
 	"\abinding\x18\x01 \x01(\v2\x11.berth.v1.BindingR\abinding\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12\x1b\n" +
 	"\thome_life\x18\x03 \x01(\rR\bhomeLife\x12\x18\n" +
 	"\aarrival\x18\x04 \x01(\x04R\aarrival\x12\x18\n" +
-	"\asetting\x18\x05 \x01(\x04R\asetting\"H\n" +
+	"\asetting\x18\x05 \x01(\x04R\asetting\x12$\n" +
+	"\x03has\x18\x06 \x01(\v2\x12.berth.v1.RevisionR\x03has\"H\n" +
 	"\tFoundCopy\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
 	"\x05found\x18\x02 \x03(\v2\x0f.berth.v1.FoundR\x05found\"\xea\x01\n" +
@@ -1820,19 +1830,20 @@ var file_berth_v1_standby_proto_depIdxs = []int32{
 	21, // 18: berth.v1.SeatWatermark.watermark:type_name -> berth.v1.Watermark
 	13, // 19: berth.v1.FindCopy.queries:type_name -> berth.v1.CopyQuery
 	24, // 20: berth.v1.CopyQuery.binding:type_name -> berth.v1.Binding
-	15, // 21: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
-	7,  // 22: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
-	23, // 23: berth.v1.Found.entries:type_name -> berth.v1.Entry
-	22, // 24: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
-	23, // 25: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
-	20, // 26: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
-	20, // 27: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
-	22, // 28: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 21: berth.v1.CopyQuery.has:type_name -> berth.v1.Revision
+	15, // 22: berth.v1.FoundCopy.found:type_name -> berth.v1.Found
+	7,  // 23: berth.v1.Found.record:type_name -> berth.v1.CopyRecord
+	23, // 24: berth.v1.Found.entries:type_name -> berth.v1.Entry
+	22, // 25: berth.v1.FetchCopy.revision:type_name -> berth.v1.Revision
+	23, // 26: berth.v1.FetchedCopy.entries:type_name -> berth.v1.Entry
+	20, // 27: berth.v1.SpareCopies.copies:type_name -> berth.v1.CopyVersion
+	20, // 28: berth.v1.ReleaseCopies.copies:type_name -> berth.v1.CopyVersion
+	22, // 29: berth.v1.CopyVersion.revision:type_name -> berth.v1.Revision
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_standby_proto_init() }

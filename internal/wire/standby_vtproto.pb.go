@@ -337,6 +337,7 @@ func (m *CopyQuery) CloneVT() *CopyQuery {
 	r.HomeLife = m.HomeLife
 	r.Arrival = m.Arrival
 	r.Setting = m.Setting
+	r.Has = m.Has.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1408,6 +1409,16 @@ func (m *CopyQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Has != nil {
+		size, err := m.Has.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Setting != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Setting))
 		i--
@@ -2257,6 +2268,10 @@ func (m *CopyQuery) SizeVT() (n int) {
 	}
 	if m.Setting != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Setting))
+	}
+	if m.Has != nil {
+		l = m.Has.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4747,6 +4762,42 @@ func (m *CopyQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Has", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Has == nil {
+				m.Has = &Revision{}
+			}
+			if err := m.Has.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
