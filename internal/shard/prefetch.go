@@ -12,6 +12,8 @@ func (l *Leader) Expect(f wire.Frame) {
 		l.expectKey(m.Key, false)
 	case *wire.Ask:
 		l.expectKey(m.Key, m.Op == wire.Op_CALL)
+	default:
+		l.holder.Expect(m)
 	}
 }
 

@@ -6,6 +6,7 @@ import "berth.dev/berth/internal/wire"
 func (l *Leader) onStandbyFrame(from wire.DC, body wire.Message) {
 	switch body.(type) {
 	case *wire.Deltas, *wire.FindCopy, *wire.FetchCopy, *wire.ReleaseCopies:
+		l.holder.Receive(from, body)
 	case *wire.DeltasAck:
 	case *wire.SpareCopies:
 	case *wire.FoundCopy, *wire.FetchedCopy:

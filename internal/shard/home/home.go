@@ -37,6 +37,9 @@ import (
 
 // Home places one shard's actors on this datacenter's hosts, and keeps their state.
 type Home struct {
+	// Keep is offered the state of an actor that has left, and reports whether it has taken it over. See standby.Holder.Keep.
+	Keep func(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool
+
 	t      *lead.Term
 	dir    *directory.Directory
 	states *states.Table
@@ -419,16 +422,16 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 		}
 		h.reportSecondCopy(old, next)
 		h.t.Delete(lead.Placements, old.Key)
-		h.states.ForgetLast(old.Id)
 		h.charge(old.Key, last.size, wire.Size{})
 		h.unlistAlarm(old)
 		h.forgetSuspect(old.Key)
 		h.forgetLateMarks(old)
 		if next.Destroyed && next.Version == old.Version+1 && !h.stateLost(old) {
 			h.keepRemains(old, last.generation, was.VacatedAt)
-		} else {
+		} else if !h.Keep(old, next, last.generation, last.hostVersion) {
 			h.states.Erase(states.Of(old))
 		}
+		h.states.ForgetLast(old.Id)
 	}
 	if !stays {
 		h.outboxes.Depart(next)

@@ -183,6 +183,13 @@ func (s *Table) EraseRestorable(c Copy) {
 	s.Delete(c, wire.RestorationKey)
 }
 
+// EraseUncopied removes the entries that are not Copied.
+func (s *Table) EraseUncopied(c Copy) {
+	s.EraseRange(c, "", string([]byte{wire.RestorationKey[0] + 1}))
+	s.ErasePrefix(c, wire.ConnectionPrefix)
+	s.Delete(c, string(rune(wire.OutboxKey)))
+}
+
 // EraseRange removes the entries from one key up to, and not including, another.
 func (s *Table) EraseRange(c Copy, from, to string) {
 	prefix := c.prefix()

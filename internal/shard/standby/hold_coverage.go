@@ -1,0 +1,66 @@
+package standby
+
+import (
+	"cmp"
+	"slices"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// maxSeatHolders is how many successive datacenters in one seat keep their watermarks. An orphan of an earlier one is dated
+// only by its own record.
+const maxSeatHolders = 4
+
+// coverage is the watermarks that homes have sent. A record dates its copy by the last frame that matched it, which for an actor
+// that sleeps is long ago. A watermark of the same stream brings that date up to the present.
+//
+// A replacement's watermark says nothing of the actors of the datacenter that it replaced, so the two are kept apart.
+type coverage struct {
+	t     *lead.Term
+	known map[string]*wire.Coverage // by the key in the table; at most one for each datacenter and namespace
+}
+
+func newCoverage(t *lead.Term) *coverage { return &coverage{t: t, known: map[string]*wire.Coverage{}} }
+
+func (c *coverage) of(home wire.DC, namespace string) (key string, _ *wire.Coverage) {
+	key = lead.Number(uint64(home)) + namespace
+	if c.known[key] == nil {
+		c.known[key] = new(wire.Coverage)
+		c.t.Get(lead.Coverage, key, c.known[key])
+	}
+	return key, c.known[key]
+}
+
+func (c *coverage) advance(home wire.DC, firstLife uint32, mark *wire.Watermark) {
+	key, all := c.of(home, mark.Namespace)
+	i, found := slices.BinarySearchFunc(all.Watermarks, firstLife, func(w *wire.SeatWatermark, life uint32) int { return cmp.Compare(w.FirstLife, life) })
+	if !found {
+		all.Watermarks = slices.Insert(all.Watermarks, i, &wire.SeatWatermark{FirstLife: firstLife})
+	} else if old := all.Watermarks[i].Watermark; cmp.Or(cmp.Compare(mark.Beat, old.Beat), cmp.Compare(mark.CompleteUntil, old.CompleteUntil)) <= 0 {
+		return
+	}
+	all.Watermarks[i].Watermark = mark
+	all.Watermarks = all.Watermarks[max(0, len(all.Watermarks)-maxSeatHolders):]
+	c.t.Put(lead.Coverage, key, all)
+}
+
+// latest returns the last watermark of the datacenter that had a seat in the given life, or else of an earlier one, or nil.
+func (c *coverage) latest(home wire.DC, life uint32, namespace string) *wire.Watermark {
+	_, all := c.of(home, namespace)
+	for _, w := range slices.Backward(all.Watermarks) {
+		if w.FirstLife <= life {
+			return w.Watermark
+		}
+	}
+	return nil
+}
+
+// CompleteUntil returns a time before which the copies here have every answered write of a namespace's actors that came to
+// a home in the given life. It is 0 if that home never finished seeding the namespace here under that version of its setting.
+func (h *Holder) CompleteUntil(home wire.DC, life uint32, namespace string, setting uint64) uint64 {
+	if mark := h.coverage.latest(home, life, namespace); mark != nil && mark.Setting == setting {
+		return mark.CompleteUntil
+	}
+	return 0
+}

@@ -1,0 +1,140 @@
+package standby
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// A copy is spare if its holder is not the standby of the actor's home. It may still be the only one outside that home, so
+// the holder asks, and keeps it until the home says that its standby has a higher one. Asking in error does no harm.
+
+const (
+	// streamSilence is how long a home may send no frame of its stream before this datacenter doubts that it is the standby.
+	streamSilence = 5 * time.Second
+	// maxSuspects bounds the keys that wait to be asked about. The sweep finds any others.
+	maxSuspects = 1 << 14
+	// MaxSpares is how many copies a shard asks about at each tick.
+	MaxSpares = 256
+)
+
+// Keep turns the state of an actor that has left this home into a copy, and reports whether it has. Otherwise the caller
+// erases it. If the actor has moved to this home's own standby, no other copy is outside its new home.
+//
+// It is given the last generation that the actor had here, and the highest version of any host that ran it.
+func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool {
+	setting := h.t.StandbyOf(wire.NamespaceOf(old.Key))
+	mayBeOn := setting.On || !setting.Known && len(h.t.Progress.Streams) > 0
+	if !mayBeOn || !next.Live() || next.Id != old.Id {
+		return false
+	}
+	own, last := states.Of(old), h.states.Last(old.Id)
+	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Blank(own) {
+		return false
+	}
+	revision := last.Revision(old)
+	r := h.records.get(old.Key)
+	if r == nil {
+		r = newRecord(next)
+	}
+	// A released record may have the very revision that this home last sent.
+	if order := r.Revision.Compare(revision); order > 0 || order == 0 && !r.Released {
+		return false
+	}
+	h.t.Note("kept a copy of an actor that had left")
+	h.records.retire(r, revision)
+	h.records.dropTransfer(r)
+	h.states.EraseUncopied(own)
+	due, has := h.states.Read(own, wire.DueKey)
+	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
+	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion}, h.records.age(), max(r.Setting, setting.Version)
+	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
+	if next.Version == old.Version+1 && next.Generation == lastGeneration && int(old.Home) < len(next.LeftAt) {
+		r.CompleteUntil = next.LeftAt[old.Home]
+	}
+	h.records.put(old.Key, r)
+	h.spares.suspect(old.Key)
+	return true
+}
+
+// Release gives up each copy that is below what its home's standby has acknowledged.
+func (h *Holder) Release(acknowledged []*wire.CopyVersion) {
+	for _, v := range acknowledged {
+		r := h.records.get(v.Key)
+		if !r.HasState() || r.Id != v.Id || r.Transfer.GetApplying() || !below(r, v.Revision, v.Beat) {
+			continue
+		}
+		h.t.Note("released a spare copy")
+		h.records.retire(r, v.Revision)
+		// The record stays, or a late whole state would bring back an older copy that nobody knows of.
+		r.Revision, r.Beat, r.Released, r.Traits = v.Revision, v.Beat, true, nil
+		h.records.put(v.Key, r)
+		h.t.FlushIfFull()
+	}
+}
+
+// OnSpare sets what to call with the spare copies of actors that are now homed in this very datacenter.
+func (h *Holder) OnSpare(local func(*wire.SpareCopies)) { h.spares.local = local }
+
+// spares asks homes about the copies that seem to be spare.
+type spares struct {
+	t       *lead.Term
+	dir     *directory.Directory
+	records *records
+	local   func(*wire.SpareCopies)
+
+	streamedAt []time.Duration // by home
+	suspects   []string
+	suspected  map[string]bool
+}
+
+func newSpares(t *lead.Term, dir *directory.Directory, records *records) *spares {
+	s := &spares{t: t, dir: dir, records: records, local: func(*wire.SpareCopies) {}, suspected: map[string]bool{}}
+	for range t.Cluster.Datacenters {
+		s.streamedAt = append(s.streamedAt, t.Now) // a new leader has had no time to hear
+	}
+	return s
+}
+
+// streaming notes that a home takes this datacenter for its standby.
+func (s *spares) streaming(home wire.DC) { s.streamedAt[home] = s.t.Now }
+
+// spare reports whether a copy seems to be spare, and its home can be asked.
+func (s *spares) spare(r *wire.CopyRecord) bool {
+	return r.HasState() && (r.Home == s.t.DC() || s.t.Now-s.streamedAt[r.Home] >= streamSilence && s.dir.Hears(r.Home))
+}
+
+// suspect has a copy looked at soon.
+func (s *spares) suspect(key string) {
+	if !s.suspected[key] && len(s.suspects) < maxSuspects {
+		s.suspects, s.suspected[key] = append(s.suspects, key), true
+	}
+}
+
+// ask asks once about some of the suspects. If an answer is lost, the sweep finds the copy again.
+func (s *spares) ask() {
+	if len(s.suspects) == 0 {
+		return
+	}
+	byHome := make([]wire.SpareCopies, len(s.streamedAt))
+	n := min(len(s.suspects), MaxSpares)
+	for _, key := range s.suspects[:n] {
+		delete(s.suspected, key)
+		if r := s.records.get(key); s.spare(r) {
+			byHome[r.Home].Copies = append(byHome[r.Home].Copies, &wire.CopyVersion{Key: key, Id: r.Id, Revision: r.Revision, Beat: r.Beat})
+		}
+	}
+	s.suspects = s.suspects[n:]
+	for i := range byHome {
+		switch home, m := wire.DC(i), &byHome[i]; {
+		case len(m.Copies) == 0:
+		case home == s.t.DC():
+			s.local(m)
+		default:
+			s.t.SendNow(wire.LeaderAddr(home), m)
+		}
+	}
+}
