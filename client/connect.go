@@ -165,12 +165,14 @@ func (k *connect) attempt(ctx context.Context) (*Socket, *wire.Reply) {
 		header.Set("Authorization", "Bearer "+token)
 	}
 	shake := &handshake{conn: wire.SocketConn{Conn: way.Stream()}}
+	controls := newControls(shake.conn)
 	//nolint:bodyclose // it is in memory
 	conn, response, err := websocket.Dial(ctx, k.address(), &websocket.DialOptions{
 		HTTPClient: &http.Client{Transport: shake}, HTTPHeader: header, Subprotocols: []string{wire.MarkCloses},
+		OnPingReceived: controls.onPing,
 	})
 	if err == nil {
-		return c.newSocket(ctx, conn, shake.conn, present, response.Header, token), nil
+		return c.newSocket(ctx, conn, controls, present, response.Header, token), nil
 	}
 	_ = shake.conn.Close() // it may be closed already
 	if shake.refusal == nil {

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -33,9 +31,9 @@ type Socket struct {
 	// Actor says who accepted it.
 	Actor Result
 
-	conn  *websocket.Conn
-	raw   net.Conn           // beneath that
-	ended context.CancelFunc // stops the refreshing of its token, and the watch on its node
+	conn     *websocket.Conn
+	controls *controls
+	ended    context.CancelFunc // stops the refreshing of its token, and the watch on its node
 
 	reading chan struct{} // a lock that can be waited for under a context
 
@@ -77,12 +75,12 @@ func (e *CloseError) Error() string {
 }
 
 // newSocket takes a connection that has been accepted, with the headers of that answer and the token that it was opened with.
-func (c *Client) newSocket(ctx context.Context, conn *websocket.Conn, raw net.Conn, node *presence, header http.Header, token string) *Socket {
+func (c *Client) newSocket(ctx context.Context, conn *websocket.Conn, controls *controls, node *presence, header http.Header, token string) *Socket {
 	conn.SetReadLimit(wire.MaxMessage)
 	actor := Result{ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host")}
 	actor.Generation, _ = strconv.ParseUint(header.Get("Berth-Generation"), 10, 64) // a node wrote it
 	open, ended := context.WithCancel(context.WithoutCancel(ctx))
-	s := &Socket{Actor: actor, conn: conn, raw: raw, ended: ended, reading: make(chan struct{}, 1)}
+	s := &Socket{Actor: actor, conn: conn, controls: controls, ended: ended, reading: make(chan struct{}, 1)}
 	go c.tokens.Follow(open, token, func(next string) {
 		err := s.write(open, websocket.MessageText, []byte(wire.RefreshPrefix+next))
 		if err != nil && !errors.Is(err, errClosing) { // Close still needs the watch
@@ -122,6 +120,12 @@ func (s *Socket) write(ctx context.Context, kind websocket.MessageType, data []b
 	s.writes.Add(1)
 	s.mu.Unlock()
 	defer s.writes.Done()
+	select {
+	case s.controls.turn <- struct{}{}:
+		defer func() { <-s.controls.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	return s.conn.Write(ctx, kind, data)
 }
 
@@ -188,16 +192,9 @@ func (s *Socket) Close() error {
 	return closeError(context.Background(), end)
 }
 
-// writeClose goes round the library, whose own Close hangs up after five seconds, and can return nil with no answer.
-// The frame cannot land inside another: no message is being written, and a pong is one write.
 func (s *Socket) writeClose() {
 	s.writes.Wait()
-	const finalClose, maskedTwoBytes = 0x88, 0x82 // from RFC 6455
-	var mask [4]byte
-	rand.Read(mask[:])
-	frame := append([]byte{finalClose, maskedTwoBytes}, mask[:]...)
-	frame = binary.BigEndian.AppendUint16(frame, uint16(websocket.StatusNormalClosure)^binary.BigEndian.Uint16(mask[:]))
-	_, _ = s.raw.Write(frame) // the reader sees a failure too
+	s.controls.write(opcodeClose, binary.BigEndian.AppendUint16(nil, uint16(websocket.StatusNormalClosure)))
 }
 
 func closeError(ctx context.Context, err error) error {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -189,6 +190,40 @@ func TestASendWhoseContextEndsClosesItsSocket(t *testing.T) {
 			t.Fatal("the socket is still open, and sent a message after one that it dropped")
 		}
 		_ = socket.Close() // it has closed already, unless the message was quick
+	}
+}
+
+func TestAPingThatFindsTheClientStuckInASendDoesNotEndItsSocket(t *testing.T) {
+	t.Parallel()
+	d, stuck, answered := newDatacenter(t, 1, exists), make(chan struct{}), make(chan error, 1)
+	d.door = func(k knock) {
+		conn, err := websocket.Accept(k.w, k.Request, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.CloseNow() }()
+		conn.SetReadLimit(-1)
+		<-stuck
+		go func() { answered <- conn.Ping(t.Context()) }()
+		time.Sleep(6 * time.Second) // longer than the WebSocket library waits to write a pong
+		for err == nil {
+			_, _, err = conn.Read(t.Context())
+		}
+	}
+	socket, err := counter(d.dial(t)).Connect(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _, _ = socket.Receive(t.Context()) }() // which answers pings
+	watchdog := time.AfterFunc(time.Second, sync.OnceFunc(func() { close(stuck) }))
+	for len(answered) == 0 {
+		watchdog.Reset(time.Second)
+		if err := socket.Send(t.Context(), client.Message{Data: make([]byte, 1<<20)}); err != nil {
+			t.Fatalf("the socket has ended: %v", err)
+		}
+	}
+	if err := <-answered; err != nil {
+		t.Fatalf("the socket has ended: %v", err)
 	}
 }
 

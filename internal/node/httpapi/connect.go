@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"encoding/base64"
 	"net/http"
 	"net/url"
@@ -10,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/coder/websocket"
 
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/tenant/auth"
@@ -47,6 +44,7 @@ func SocketHandler(c Connector) http.Handler {
 func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) {
 	if !wantsSocket(r) {
 		setHeader(w, "Upgrade", "websocket")
+		setHeader(w, "Sec-WebSocket-Version", "13")
 		refuse(w, wire.Errorf(codeUpgradeRequired, "this route takes only a WebSocket, of version 13 and with all the headers that RFC 6455 asks for"))
 		return
 	}
@@ -78,7 +76,7 @@ func (h *handler) serveSocket(w http.ResponseWriter, r *http.Request, t target) 
 	}
 	if setActorHeaders(w, reply); reply.Error != nil {
 		refuseSocket(w, r, reply.Error)
-	} else if conn, err := accept(holdingWriter{w, client}, r, protocolAccepted); err != nil {
+	} else if conn, err := accept(w, r, protocolAccepted); err != nil {
 		actor.Close(wire.CloseAbnormal, "")
 	} else {
 		client.awaitCurrent = h.gate.AwaitCurrent
@@ -172,29 +170,24 @@ func (s *refreshable) Say(data []byte, text bool) {
 	}
 }
 
-// accept leaves the origin alone, since the handler has judged it. If it fails, it has answered.
-func accept(w http.ResponseWriter, r *http.Request, protocol string) (*websocket.Conn, error) {
-	m := meterOf(r)
-	return websocket.Accept(w, r, &websocket.AcceptOptions{
-		InsecureSkipVerify: true, Subprotocols: []string{protocol},
-		OnPingReceived: func(context.Context, []byte) bool {
-			m.wasted(pingWaste)
-			return true
-		},
-	})
-}
+// refusalTime is how long a client that is refused has to answer the close. It may be a stranger, and no message precedes the close.
+const refusalTime = 5 * time.Second
 
 func refuseSocket(w http.ResponseWriter, r *http.Request, why *wire.Error) {
 	if r.URL.Query().Get(ownPrefix+"refusal") != "close" {
 		refuse(w, why)
 		return
 	}
-	code := websocket.StatusCode(wire.CloseRefused)
+	code := uint32(wire.CloseRefused)
 	if why.Retryable() && why.Code != wire.CodeStaleActor { // the same URL has the same pin
 		code = wire.CloseTryLater
 	}
 	if conn, err := accept(w, r, protocolRefused); err == nil {
-		_ = conn.Close(code, wire.CloseReason(why)) // a failure means that the caller has gone
+		defer conn.Close()
+		defer time.AfterFunc(refusalTime, func() { _ = conn.Close() }).Stop()
+		if sendClose(conn, code, wire.CloseReason(why)) == nil {
+			drain(conn)
+		}
 	}
 }
 

@@ -1,11 +1,12 @@
 package httpapi
 
 import (
-	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 
-	"github.com/coder/websocket"
+	"github.com/gorilla/websocket"
 
 	"berth.dev/berth/internal/wire"
 )
@@ -22,6 +23,7 @@ type Framer interface {
 func (h *handler) serveFrames(w http.ResponseWriter, r *http.Request, _ target) {
 	if !wantsSocket(r) {
 		setHeader(w, "Upgrade", "websocket")
+		setHeader(w, "Sec-WebSocket-Version", "13")
 		refuse(w, wire.Errorf(codeUpgradeRequired, "this route takes only a WebSocket"))
 		return
 	}
@@ -30,29 +32,60 @@ func (h *handler) serveFrames(w http.ResponseWriter, r *http.Request, _ target) 
 	if err != nil {
 		return
 	}
-	defer func() { _ = socket.CloseNow() }() // it may be closed already
+	defer socket.Close()
 	c := connOf(r)
-	stream := tunnel{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), meter: c.meter}
-	h.backend.ServeFrames(stream, token, c.stopCounting)
+	h.backend.ServeFrames(newTunnel(socket, c.meter), token, c.stopCounting)
 }
 
 // tunnel is the bytes of a WebSocket's messages. The transport charges for those, and the meter for the rest of what is read.
 type tunnel struct {
-	net.Conn
-	meter *meter
+	net.Conn // beneath the WebSocket, for its addresses
+	socket   *websocket.Conn
+	meter    *meter
+	message  io.Reader // what is left of the one being read, if any
 }
 
-// Read drops what comes with an error, since the WebSocket library has not unmasked that. It could be the end of a request's body.
-func (t tunnel) Read(p []byte) (int, error) {
-	n, err := payload{t.Conn, t.meter}.Read(p)
-	if err != nil {
+func newTunnel(socket *websocket.Conn, m *meter) *tunnel {
+	return &tunnel{Conn: socket.NetConn(), socket: socket, meter: m}
+}
+
+var errTextInTunnel = errors.New("a tunnel takes only binary messages")
+
+func (t *tunnel) Read(p []byte) (int, error) {
+	for {
+		if t.message == nil {
+			kind, message, err := t.socket.NextReader()
+			if closed, ok := errors.AsType[*websocket.CloseError](err); ok && closed.Code != wire.CloseAbnormal {
+				_ = sendClose(t.socket, uint32(closed.Code), "") // a failure means that the client has gone
+				return 0, io.EOF
+			}
+			if err != nil {
+				return 0, err
+			}
+			if kind != websocket.BinaryMessage {
+				return 0, errTextInTunnel
+			}
+			t.message = message
+		}
+		n, err := payload{t.message, t.meter}.Read(p)
+		if err == io.EOF { //nolint:errorlint // a reader returns it unwrapped
+			t.message, err = nil, nil
+		}
+		if n > 0 || err != nil {
+			return n, err
+		}
+	}
+}
+
+func (t *tunnel) Write(p []byte) (int, error) {
+	if err := t.socket.WriteMessage(websocket.BinaryMessage, p); err != nil {
 		return 0, err
 	}
-	return n, nil
+	return len(p), nil
 }
 
-// Close drops the socket, since the WebSocket's own close would wait for the peer.
-func (t tunnel) Close() error {
+// Close drops the socket, since TLS's own close could wait for the peer.
+func (t *tunnel) Close() error {
 	t.meter.closed()
 	return t.meter.Close()
 }

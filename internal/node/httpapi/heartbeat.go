@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/gorilla/websocket"
 )
 
 // A browser cannot see a WebSocket's pings, so it cannot tell a quiet actor from a node that has vanished.
@@ -23,12 +23,12 @@ const (
 // heartbeats writes one socket's messages, and heartbeats among them.
 type heartbeats struct {
 	mu      sync.Mutex // keeps a heartbeat from coming between a message and its announcement
-	write   func(websocket.MessageType, []byte) error
+	write   func(kind int, data []byte) error
 	idle    *time.Timer
 	stopped bool
 }
 
-func startHeartbeats(write func(websocket.MessageType, []byte) error) *heartbeats {
+func startHeartbeats(write func(kind int, data []byte) error) *heartbeats {
 	h := &heartbeats{write: write}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -42,24 +42,24 @@ func (h *heartbeats) beat() {
 	if h.stopped {
 		return
 	}
-	err := h.write(websocket.MessageText, []byte{heartbeatMark})
+	err := h.write(websocket.TextMessage, []byte{heartbeatMark})
 	if err == nil { // else the socket has closed, which its reader sees too
 		h.idle.Reset(heartbeatEvery)
 	}
 }
 
 // send writes one of the actor's messages.
-func (h *heartbeats) send(kind websocket.MessageType, data []byte) error {
+func (h *heartbeats) send(kind int, data []byte) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	defer h.idle.Reset(heartbeatEvery)
 	if len(data) > maxUnannounced {
 		size := strconv.AppendInt([]byte{heartbeatMark}, int64(len(data)), 10)
-		if err := h.write(websocket.MessageText, size); err != nil {
+		if err := h.write(websocket.TextMessage, size); err != nil {
 			return err
 		}
 	}
-	if kind == websocket.MessageText && len(data) > 0 && data[0] == heartbeatMark {
+	if kind == websocket.TextMessage && len(data) > 0 && data[0] == heartbeatMark {
 		data = append([]byte{heartbeatMark}, data...) // a copy, since sockets share their messages
 	}
 	return h.write(kind, data)

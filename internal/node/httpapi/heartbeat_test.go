@@ -8,22 +8,22 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/gorilla/websocket"
 )
 
 func TestHeartbeatsFillSilencesAndCannotBeForged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var got []string
 		began := time.Now()
-		h := startHeartbeats(func(_ websocket.MessageType, data []byte) error {
+		h := startHeartbeats(func(_ int, data []byte) error {
 			got = append(got, fmt.Sprintf("%v %.6q", time.Since(began), data))
 			return nil
 		})
 		time.Sleep(5 * time.Second)
 		for _, text := range []string{"", "\x00", strings.Repeat("x", 20_000)} {
-			_ = h.send(websocket.MessageText, []byte(text))
+			_ = h.send(websocket.TextMessage, []byte(text))
 		}
-		_ = h.send(websocket.MessageBinary, []byte{0})
+		_ = h.send(websocket.BinaryMessage, []byte{0})
 		time.Sleep(3 * time.Second)
 		h.stop()
 		time.Sleep(time.Minute)

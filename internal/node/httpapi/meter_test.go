@@ -233,11 +233,10 @@ func TestAnHonestMessageIsNotChargedAsWaste(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				defer func() { _ = conn.CloseNow() }()
-				conn.SetReadLimit(wire.MaxMessage)
+				defer conn.Close()
 				s := &socket{meter: m}
 				for range count {
-					_, data, reserved, err := s.readMessage(t.Context(), func() {}, conn)
+					_, data, reserved, err := s.readMessage(func() {}, conn)
 					if m.account().Release(reserved); len(data) != size {
 						t.Errorf("%d bytes came of %d: %v", len(data), size, err)
 					}

@@ -1,18 +1,11 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
-	"github.com/coder/websocket"
-
-	"berth.dev/berth/internal/net/limit"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -39,6 +32,8 @@ type socket struct {
 	opened  chan *wire.Reply
 	heard   atomic.Bool
 	leaving atomic.Bool // the client's close has come, and nothing after it is read
+	pinging atomic.Bool // a ping is being written
+	pong    chan struct{}
 	backlog *backlog
 	meter   *meter // set before it runs
 	// linger, if it is set, counts the socket as one of its caller's connections until its result is called.
@@ -85,7 +80,7 @@ type queued struct {
 }
 
 func newSocket(b *backlog) *socket {
-	s := &socket{opened: make(chan *wire.Reply, 1), backlog: b}
+	s := &socket{opened: make(chan *wire.Reply, 1), pong: make(chan struct{}, 1), backlog: b}
 	s.writable.L, s.readable.L = &s.mu, &s.mu
 	return s
 }
@@ -206,194 +201,4 @@ func (s *socket) Close(code uint32, reason string) {
 	}
 	s.writable.Signal()
 	s.readable.Signal()
-}
-
-// run returns once the WebSocket has closed.
-func (s *socket) run(conn *websocket.Conn, actor Socket) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	s.mu.Lock()
-	// The end of a read's context is the one thing that interrupts everything else.
-	if s.hangUp = time.AfterFunc(patience, cancel); !s.closed {
-		s.hangUp.Stop()
-	}
-	s.mu.Unlock()
-	defer s.hangUp.Stop()
-	s.watch(ctx, cancel, conn)
-
-	var writer sync.WaitGroup
-	writer.Go(func() { s.write(ctx, conn) })
-	code, reason := s.read(ctx, cancel, conn, actor)
-	actor.Close(code, reason)
-	s.Close(code, reason)
-	_ = conn.CloseNow() // it may be closed already
-	cancel()
-	writer.Wait()
-}
-
-// read passes messages on, and returns how they ended.
-func (s *socket) read(ctx context.Context, hangUp func(), conn *websocket.Conn, actor Socket) (code uint32, reason string) {
-	conn.SetReadLimit(wire.MaxMessage)
-	for {
-		kind, data, reserved, err := s.readMessage(ctx, hangUp, conn)
-		if closed, ok := errors.AsType[websocket.CloseError](err); ok {
-			return uint32(closed.Code), strings.ToValidUTF8(closed.Reason, "")
-		}
-		switch text := kind == websocket.MessageText; {
-		case errors.Is(err, websocket.ErrMessageTooBig):
-			return uint32(websocket.StatusMessageTooBig), ""
-		case errors.Is(err, errNoRoom):
-			reason := wire.CloseReason(wire.Errorf(wire.CodeOverloaded, "%v", err))
-			s.writeClose(conn, &wire.Post{Code: wire.CloseTryLater, Reason: reason})
-			return wire.CloseTryLater, reason
-		case err != nil:
-			return wire.CloseAbnormal, ""
-		case text && !utf8.Valid(data):
-			s.meter.account().Release(reserved)
-			code, reason := websocket.StatusInvalidFramePayloadData, wire.CloseReason(badRequest("a text message is not UTF-8"))
-			s.writeClose(conn, &wire.Post{Code: uint32(code), Reason: reason})
-			return uint32(code), reason
-		default:
-			s.heard.Store(true)
-			s.awaitRoom(len(data), reserved)
-			actor.Say(data, text)
-		}
-	}
-}
-
-// pause blocks the reader for some time, or until the socket is closed.
-func (s *socket) pause(wait time.Duration) (open bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	over := false
-	timer := time.AfterFunc(wait, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		over = true
-		s.readable.Broadcast()
-	})
-	defer timer.Stop()
-	for !over && !s.closed {
-		s.readable.Wait()
-	}
-	return !s.closed
-}
-
-// readMessage waits for as long as it takes a message to begin, and hangs up if that is not finished in time.
-func (s *socket) readMessage(ctx context.Context, hangUp func(), conn *websocket.Conn) (
-	kind websocket.MessageType, data []byte, reserved int, err error,
-) {
-	kind, message, err := conn.Reader(ctx)
-	if err != nil {
-		return 0, nil, 0, err
-	}
-	if s.unfinished == nil {
-		s.unfinished = time.AfterFunc(maxMessageTime, hangUp)
-	} else {
-		s.unfinished.Reset(maxMessageTime)
-	}
-	defer s.unfinished.Stop()
-	data, reserved, err = readPayload(s.meter, message, wire.MaxMessage)
-	s.meter.used(framingBytes)
-	return kind, data, reserved, err
-}
-
-// awaitRoom counts a message until it is Handled. A large one brings its reservation with it.
-func (s *socket) awaitRoom(bytes, reserved int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for !s.closed && (s.unhandled >= maxUnhandled || reserved == 0 && !s.readAhead(bytes)) {
-		s.readable.Wait()
-	}
-	s.unhandled, s.reserved = s.unhandled+bytes+inOverhead, s.reserved+reserved
-}
-
-// readAhead reports whether one more small message may wait for the actor. Past the first few, the namespace's account
-// must have room to spare: each socket's own bound is not enough, since one token may open thousands.
-func (s *socket) readAhead(bytes int) bool {
-	if s.unhandled < limit.Small {
-		return true
-	}
-	account := s.meter.account()
-	if account.Tight() || !account.TryReserve(bytes+inOverhead) {
-		return false
-	}
-	s.reserved += bytes + inOverhead
-	return true
-}
-
-// write ends with the close, or at the first failure, which the reader sees too.
-func (s *socket) write(ctx context.Context, conn *websocket.Conn) {
-	send := func(kind websocket.MessageType, data []byte) error {
-		return conn.Write(context.Background(), kind, data)
-	}
-	if s.heartbeats {
-		beating := startHeartbeats(send)
-		defer beating.stop()
-		send = beating.send
-	}
-	for {
-		post, kind := s.next(), websocket.MessageBinary
-		if post.Code != 0 {
-			s.writeClose(conn, post.Post)
-			return
-		}
-		// Once a message is withheld, no close from the queue may follow: the actor's would say that nothing was lost.
-		if s.awaitCurrent != nil && !s.awaitCurrent(ctx) {
-			s.release(post)
-			return
-		}
-		if lapse := s.lapse.Load(); lapse != nil {
-			s.release(post)
-			s.writeClose(conn, lapse)
-			return
-		}
-		if post.Text {
-			kind = websocket.MessageText
-		}
-		err := send(kind, post.Data)
-		if s.release(post); err != nil {
-			s.tellReader(func() { s.unwritable = true })
-			return
-		}
-	}
-}
-
-func (s *socket) writeClose(conn *websocket.Conn, post *wire.Post) {
-	s.tellReader(func() { s.ownClose = cmp.Or(s.ownClose, post) })
-	_ = conn.Close(websocket.StatusCode(post.Code), post.Reason) // a failure means that the client has gone
-}
-
-func (s *socket) next() queued {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for len(s.queue) == 0 {
-		s.writable.Wait()
-	}
-	post := s.queue[0]
-	s.queue[0], s.queue, s.unwritten = queued{}, s.queue[1:], s.unwritten-post.size
-	return post
-}
-
-// watch pings a silent client until ctx ends, and hangs up on one that stays silent.
-// One that has sent its close cannot answer. Its wait ends when the gateway has passed on its messages, or given up.
-func (s *socket) watch(ctx context.Context, hangUp func(), conn *websocket.Conn) {
-	time.AfterFunc(pingEvery, func() {
-		if ctx.Err() == nil && (s.heard.Swap(false) || s.leaving.Load() || answers(ctx, conn) || s.heard.Load() || s.leaving.Load()) {
-			s.watch(ctx, hangUp, conn)
-		} else {
-			hangUp()
-		}
-	})
-}
-
-func answers(ctx context.Context, conn *websocket.Conn) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for {
-		// A ping gives up early if it is stuck behind a message.
-		if err := conn.Ping(ctx); ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
-			return err == nil
-		}
-	}
 }

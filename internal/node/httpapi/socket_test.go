@@ -25,7 +25,11 @@ func (p *pipe) RoundTrip(r *http.Request) (*http.Response, error) {
 	p.client, p.server = net.Pipe()
 	go p.handler.ServeHTTP(p, r)
 	<-p.hijacked
-	return &http.Response{StatusCode: p.Code, Header: p.Header(), Body: p.client}, nil
+	response, err := http.ReadResponse(bufio.NewReader(p.client), r) // a read of a pipe takes no more than one write
+	if err == nil {
+		response.Body = p.client
+	}
+	return response, err
 }
 
 func (p *pipe) Hijack() (net.Conn, *bufio.ReadWriter, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -16,6 +17,19 @@ import (
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/wire"
 )
+
+// The parts of a frame's first two bytes, from RFC 6455.
+const (
+	finalBit, opcodeClose, opcodePing, opcodePong = 0x80, 0x08, 0x09, 0x0a
+	maskBit, maskBytes                            = 0x80, 4
+	length16, length64                            = 126, 127
+)
+
+// closeFrame returns a close as a client would send it, with a mask of zeros.
+func closeFrame(post *wire.Post) []byte {
+	frame := []byte{finalBit | opcodeClose, maskBit | byte(2+len(post.Reason)), 0, 0, 0, 0}
+	return append(binary.BigEndian.AppendUint16(frame, uint16(post.Code)), post.Reason...)
+}
 
 // slowActor is a doorman that leaves it to a test to say what has become of each message.
 type slowActor struct {
@@ -149,7 +163,7 @@ func TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver(t *testing.T) {
 				a.client.Handled(1)
 				select {
 				case got := <-answer:
-					if len(got) > 0 {
+					if got = bytes.TrimPrefix(got, []byte{finalBit | opcodePing, 0}); len(got) > 0 {
 						t.Fatalf("the close was answered with %x", got)
 					}
 				case <-time.After(2 * (pingEvery + patience)):
@@ -157,30 +171,6 @@ func TestACloseThatCannotBeAnsweredDoesNotHoldItsSocketForEver(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestACloseIsFoundHoweverItsConnectionIsRead(t *testing.T) {
-	var frames []byte
-	for _, size := range []int{0, 8, 125, 126, 0x0808, 1<<16 - 1, 1 << 16, 0} {
-		frames = append(frames, clientFrame(2, size)...)
-	}
-	want := len(frames)
-	frames = append(frames, clientFrame(opcodeClose, 2)...)
-	for _, step := range []int{1, 2, 3, 7, 4096, len(frames)} {
-		var scanner frameScanner
-		got := 0
-		for got < len(frames) {
-			piece := frames[got:min(got+step, len(frames))]
-			before := scanner.untilClose(piece)
-			got += before
-			if before < len(piece) {
-				break
-			}
-		}
-		if got != want {
-			t.Errorf("in reads of %d bytes, the close is found at %d; want %d", step, got, want)
-		}
 	}
 }
 
@@ -209,6 +199,45 @@ func TestAMessageThatIsCutShortIsNotPassedOn(t *testing.T) {
 	}
 }
 
+// TLS gives its last bytes together with io.EOF. If those end a fragment, the library would take that for the end of the message.
+func TestAMessageWhoseConnectionEndsWithAFragmentIsNotPassedOn(t *testing.T) {
+	fragment := clientFrame(2, 3*4096-4-maskBytes)
+	fragment[0] &^= finalBit
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
+	request.Header = http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {strings.Repeat("A", 22) + "=="},
+	}
+	client, server := net.Pipe()
+	defer client.Close()
+	go func() { _, _ = io.Copy(io.Discard, client) }()
+	conn, err := accept(&pipe{
+		ResponseRecorder: httptest.NewRecorder(), server: lastWords{server, bytes.NewReader(fragment)}, hijacked: make(chan struct{}),
+	}, request, protocolAccepted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, message, _ := conn.NextReader() // its header has come
+	for err == nil {
+		_, err = message.Read(make([]byte, 1<<16))
+	}
+	if err == io.EOF { //nolint:errorlint // only this ends a message
+		t.Error("a part of a message passes for the whole")
+	}
+}
+
+type lastWords struct {
+	net.Conn
+	words *bytes.Reader
+}
+
+func (c lastWords) Read(p []byte) (int, error) {
+	n, err := c.words.Read(p)
+	if c.words.Len() == 0 {
+		err = io.EOF
+	}
+	return n, err
+}
+
 // dialPipe opens a WebSocket, and leaves it to the test to write its frames.
 func dialPipe(t *testing.T, handler http.Handler, path string) *pipe {
 	way := &pipe{ResponseRecorder: httptest.NewRecorder(), handler: handler, hijacked: make(chan struct{})}
@@ -227,8 +256,8 @@ func TestATunnelThatBreaksPassesOnNoMaskedBytes(t *testing.T) {
 		got := make(chan []byte)
 		way := dialPipe(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			socket, _ := accept(w, r, protocolFrames) // the dial checks that
-			defer func() { _ = socket.CloseNow() }()
-			all, _ := io.ReadAll(tunnel{websocket.NetConn(t.Context(), socket, websocket.MessageBinary), meterOf(r)})
+			defer socket.Close()
+			all, _ := io.ReadAll(newTunnel(socket, meterOf(r)))
 			got <- all
 		}), "/")
 		_, _ = way.client.Write(clientFrame(2, 5000)[:1000]) // its payload is zeros, once it is unmasked

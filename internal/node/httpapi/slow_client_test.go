@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// A client has 30 s to read its last messages and its close, whatever it sends meanwhile.
+func TestASlowClientGetsItsLastMessagesAndItsClose(t *testing.T) {
+	const messages, size, pause = 3, 100, 7 * time.Second
+	for name, meanwhile := range map[string][]byte{
+		"it is silent": nil, "it acknowledges": clientFrame(2, 1), "it pings": clientFrame(opcodePing, 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := &slowActor{doorman: make(doorman, 100)}
+				way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+				var want []byte
+				for range messages {
+					a.client.Deliver(&wire.Post{Data: make([]byte, size)})
+					want = append(append(want, finalBit|2, size), make([]byte, size)...)
+				}
+				a.client.Close(4000, "done")
+				want = append(want, finalBit|opcodeClose, 6, 4000>>8, 4000&0xff, 'd', 'o', 'n', 'e')
+
+				var got []byte
+				for !bytes.HasSuffix(got, []byte("done")) {
+					if meanwhile != nil {
+						go func() { _, _ = way.client.Write(meanwhile) }() // a pipe has no buffer
+					}
+					time.Sleep(pause)
+					frame, err := nextFrame(way.client)
+					if err != nil {
+						t.Fatalf("it is cut off after %d of %d bytes: %v", len(got), len(want), err)
+					}
+					got = append(got, frame...)
+				}
+				if !bytes.Equal(got, want) {
+					t.Errorf("it reads %x; want %x", got, want)
+				}
+			})
+		})
+	}
+}
+
+// If the node hung up first, the client's next bytes would reset the connection, and TCP would drop what it had yet to read.
+func TestANodeThatHasSentItsCloseWaitsForTheAnswer(t *testing.T) {
+	for name, end := range map[string]func(*slowActor, io.Writer){
+		"the actor closes":     func(a *slowActor, _ io.Writer) { a.client.Close(4000, "") },
+		"a message is refused": func(_ *slowActor, w io.Writer) { _, _ = w.Write([]byte{finalBit | 1, maskBit | 1, 0, 0, 0, 0, 0xff}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := &slowActor{doorman: make(doorman, 100)}
+				way := dialPipe(t, SocketHandler(a), actors+"k/connect")
+				<-a.doorman
+				end(a, way.client)
+				if frame, err := nextFrame(way.client); err != nil || frame[0] != finalBit|opcodeClose {
+					t.Fatalf("it reads %x, %v", frame, err)
+				}
+				for _, c := range []struct {
+					after time.Duration
+					open  bool
+				}{{patience - time.Second, true}, {2 * time.Second, false}} {
+					time.Sleep(c.after)
+					if _, err := way.client.Write(clientFrame(2, 1)); (err == nil) != c.open {
+						t.Fatalf("after %v more, a write gets %v", c.after, err)
+					}
+				}
+				if told := <-a.doorman; told == "a message" {
+					t.Error("a message that came after the close is passed on")
+				}
+			})
+		})
+	}
+}
+
+// nextFrame reads the node's next frame that is no ping or pong. It must be short.
+func nextFrame(r io.Reader) ([]byte, error) {
+	for {
+		frame := make([]byte, 2, 2+length16)
+		if _, err := io.ReadFull(r, frame); err != nil {
+			return nil, err
+		}
+		frame = frame[:2+int(frame[1])]
+		if _, err := io.ReadFull(r, frame[2:]); err != nil || frame[0] != finalBit|opcodePing && frame[0] != finalBit|opcodePong {
+			return frame, err
+		}
+	}
+}
