@@ -195,6 +195,7 @@ func (g *group) replaceHistory(c *commit, dropped []*commit) {
 		if err := step.batch.Each(g.write); err != nil {
 			panic(err)
 		}
+		g.inspectCopies(step.batch)
 	}
 	h.repeating = false
 	if g.data.seat(g.dc.index).GetBeat() == 0 {

@@ -23,6 +23,9 @@ type version struct {
 
 // inspectWrite requires that all datacenters commit the same decision for each version of a key.
 func (w *world) inspectWrite(g *group, op kv.Op, key, value []byte) {
+	if inCopy(key) {
+		return // see copies.go
+	}
 	if w.agents != nil {
 		w.inspectAgentWrite(g, op, key, value)
 	}
@@ -189,6 +192,8 @@ func (t *term) inspectFrame(f wire.Frame) {
 		if m.Next != "" {
 			w.note("sim: a survey outgrew a page")
 		}
+	default:
+		told = g.inspectStandbyFrame(m)
 	}
 	for _, b := range told {
 		if b == nil {
@@ -306,7 +311,7 @@ func (dc *datacenter) leftovers(vacant bool) string {
 		}
 	}
 	for _, g := range dc.groups {
-		for _, table := range []lead.Table{lead.Votes, lead.Placements, lead.Arrivals, lead.Remains, lead.Audiences, lead.Alarms, lead.States} {
+		for _, table := range []lead.Table{lead.Votes, lead.Placements, lead.Arrivals, lead.Remains, lead.Audiences, lead.Alarms, lead.States, lead.Copies} {
 			if left := g.data.table(table); len(left) > 0 {
 				return fmt.Sprintf("%s keeps %q", dc.name, left[0].key)
 			}

@@ -44,6 +44,8 @@ type plan struct {
 	conditions     bool // see conditionSeeds
 	afresh         bool // see afreshSeeds
 
+	standby standbyPlan // see standbySeeds
+
 	realStore    bool          // see storeSeeds
 	logWrites    uint32        // see store.StepperConfig
 	rebuildAfter time.Duration // how long a node is silent before its replicas move

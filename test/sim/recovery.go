@@ -185,6 +185,7 @@ func (w *world) healAll() {
 	for _, dc := range alive { // a release covers no loss that has yet to show, and damaged disks show theirs only once the store runs
 		w.await(recoveryTime, "no progress", dc.storeProblem)
 	}
+	w.awaitCopies(alive)
 	w.dismissOperator(alive)
 	w.require(func(e errands) {
 		for _, k := range w.keys {
@@ -200,6 +201,7 @@ func (w *world) healAll() {
 	if w.agents != nil {
 		w.dismissAgents(alive)
 	}
+	w.awaitCopies(alive)
 	// A request that was given up on may yet create an actor, so it can take more than one round.
 	for w.anyActor() {
 		w.require(func(e errands) {

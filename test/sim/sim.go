@@ -19,6 +19,7 @@
 // again about calls that have succeeded (hindsight.go); one with conditionSeeds has calls that write only in some states;
 // one with longSeeds has time for many losses (plan.go);
 // one with afreshSeeds has releases that start actors afresh (afresh.go);
+// one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks;
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim
@@ -95,6 +96,7 @@ func (w *world) play() (err error) {
 	if w.plan.singleLinks {
 		w.scheduleAmbushes()
 	}
+	w.troubleStandby()
 	w.offerAlarms()
 	w.operate()
 	w.watchHolds()

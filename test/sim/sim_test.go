@@ -190,21 +190,24 @@ func TestCallsThatWriteOnlyInSomeStates(t *testing.T) {
 }
 
 // Each of these seeds has a mixture of features that its number decides. The costly ones are the rarer.
-func TestMixedFeatures(t *testing.T) {
+func TestMixedFeatures(t *testing.T) { cover(t, seedsToRun(6), mixed(0), nil) }
+
+// mixed numbers such seeds, which all have a base too.
+func mixed(base uint64) func(uint64) []uint64 {
 	oneIn := []struct{ feature, n uint64 }{
 		{linkSeeds, 2}, {conditionSeeds, 2}, {alarmSeeds, 3}, {agentSeeds, 3}, {SocketSeeds, 4}, {deploySeeds, 4}, {restoreSeeds, 4}, {wakeSeeds, 4},
 		{longSeeds, 5}, {handoverSeeds, 10}, {memorySeeds, 6}, {nodeMemorySeeds, 6}, {spaceSeeds, 6}, {storeSeeds, 20}, {surgeSeeds, 200},
 		{afreshSeeds, 6},
 	}
-	cover(t, seedsToRun(6), func(n uint64) []uint64 {
-		seed, random := n, rand.New(rand.NewPCG(n, 0))
+	return func(n uint64) []uint64 {
+		seed, random := base+n, rand.New(rand.NewPCG(n, 0))
 		for _, f := range oneIn {
 			if random.Uint64N(f.n) == 0 {
 				seed += f.feature
 			}
 		}
 		return []uint64{seed}
-	}, nil)
+	}
 }
 
 // aboutSurges tells the notes that TestSurges must reach.

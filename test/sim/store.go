@@ -155,6 +155,7 @@ func (g *group) apply(b kv.Batch) {
 		panic(err)
 	}
 	g.inspectUsage(b)
+	g.inspectCopies(b)
 	if endsSessions { // as the end of a rejoin does too
 		g.inspectSessions()
 	}

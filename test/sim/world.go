@@ -43,6 +43,7 @@ type world struct {
 	admin    admin
 
 	standbySetting standbySetting
+	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds
 
 	shortOfMemory   bool // the seed has memorySeeds
 	nodesShort      bool // the seed has nodeMemorySeeds
@@ -86,14 +87,14 @@ type datacenter struct {
 
 // features has every bit of a seed that adds something to its run. Any of them go together.
 const features = alarmSeeds | agentSeeds | deploySeeds | restoreSeeds | storeSeeds | memorySeeds | nodeMemorySeeds | spaceSeeds |
-	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds
+	surgeSeeds | wakeSeeds | linkSeeds | conditionSeeds | longSeeds | handoverSeeds | afreshSeeds | standbySeeds
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0xbe57)), trace: trace,
 		hosts: map[wire.Addr]*host{}, decided: map[version]*wire.Binding{}, notes: map[string]int{},
 		saved: map[uint32]bool{}, outcomeQueries: map[string]bool{}, quarantines: map[string]quarantine{},
-		latest: map[string]*wire.Binding{}, declined: map[uint32]bool{},
+		latest: map[string]*wire.Binding{}, declined: map[uint32]bool{}, revisions: map[revised]contents{},
 	}
 	w.plan, w.alarms.on = w.drawPlan(), seed&alarmSeeds != 0
 	if seed&longSeeds != 0 {
@@ -118,6 +119,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&afreshSeeds != 0 {
 		w.planAfresh()
+	}
+	if seed&standbySeeds != 0 {
+		w.planStandby()
 	}
 	if seed&deploySeeds != 0 {
 		w.planDeploys()

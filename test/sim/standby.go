@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// standbySeeds is the bit of a seed whose actors' state is copied to a second datacenter. Other seeds keep their course.
+// Besides all the other promises, copies.go requires that every copy is exact, and that the copies catch up once faults stop.
+const standbySeeds = 1 << 58
+
+// standbyPlan is the part of a plan that only those seeds have.
+type standbyPlan struct {
+	used bool
+	// switched says that an operator turns the standby on and off during the run. Otherwise it is on from the start.
+	switched bool
+}
+
+func (w *world) planStandby() {
+	const ms = time.Millisecond
+	p := &w.plan
+	p.standby = standbyPlan{used: true, switched: w.oneIn(6)}
+	p.bigState = p.bigState || w.oneIn(30)
+	if w.oneIn(3) { // a watermark stands for many actors, most of them asleep
+		p.keys, p.opGap = 6+w.IntN(10), min(p.opGap, 150*ms)
+	}
+	if !p.hostsWitness && w.oneIn(2) {
+		p.faults = append(p.faults, named(pick(w, "lose", "wipe", "roll back"), pick(w, "lose", "depose", "kill"))...)
+	}
+	if !p.standby.switched || w.oneIn(2) {
+		w.setStandby(true, 0)
+	}
+}
+
+// standbySteps are the messages at which such a seed's own ambushes strike.
+var standbySteps = []wire.Message{
+	new(wire.Deltas), new(wire.Deltas), new(wire.DeltasAck), new(wire.FindCopy), new(wire.FoundCopy), new(wire.FetchedCopy),
+	new(wire.SpareCopies), new(wire.ReleaseCopies),
+}
+
+// troubleStandby adds what only these seeds do while faults strike.
+func (w *world) troubleStandby() {
+	if !w.plan.standby.used {
+		return
+	}
+	w.whileTurmoil(3*w.plan.faultGap, func() {
+		w.ambushes = append(w.ambushes, ambush{pick(w, w.plan.faults...), reflect.TypeOf(pick(w, standbySteps...))})
+	})
+	if w.plan.standby.switched {
+		w.whileTurmoil(8*time.Second, func() {
+			w.logf("FAULT the standby is turned on: %v", !w.standbyOn())
+			w.setStandby(!w.standbyOn(), w.spread(3*time.Second))
+		})
+	}
+}
+
+// whileTurmoil calls fn again and again, at most gap apart, for as long as faults strike.
+func (w *world) whileTurmoil(gap time.Duration, fn func()) {
+	w.after(w.upTo(gap), func() {
+		if w.turmoil {
+			fn()
+			w.whileTurmoil(gap, fn)
+		}
+	})
+}
+
+// standbyNow returns the setting as the operator last chose it, whoever has heard of that.
+func (w *world) standbyNow() wire.StandbySetting {
+	for _, change := range slices.Backward(w.standbySetting.changes) {
+		return change.settings.Of(namespace)
+	}
+	return wire.NoStandby.Of(namespace)
+}
+
+func (w *world) standbyOn() bool { return w.standbyNow().On }
