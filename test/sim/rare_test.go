@@ -48,6 +48,7 @@ var rareBranches = map[string]direction{
 			}
 		})
 	}},
+	"dropped the votes of a life that had ended":          {0, forgetAVoteThatARejoinHasRead},
 	"sim: a quorum had a late witness of a member's loss": {0, rollBackBehindOneWitness},
 	"refused a repeat for certain":                        {spaceSeeds, fillDisksAmidFaults},
 	"fenced a key against creates":                        {spaceSeeds, fillDisksAmidFaults},

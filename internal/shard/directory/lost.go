@@ -72,6 +72,9 @@ func (d *Directory) learnLoss(dc wire.DC, firstLife uint32) {
 		d.firstLife[dc] = firstLife
 		d.t.SaveProgress()
 		d.countLosses()
+		if p := d.peer(dc); p != nil && d.lost(p) {
+			d.dropSurvey(p)
+		}
 		d.Declared()
 	}
 }
