@@ -98,12 +98,13 @@ func (a *ask) gotOrCreated(r directory.Result) {
 	a.tell(r)
 }
 
-// route answers a call's question. If the actor is homed here it is woken, unless a change has stopped it: then the question
-// waits for the end of that.
+// route answers a call's question. If the actor is homed here it is woken, unless it awaits recovery or a change has
+// stopped it: then the question waits for the end of that.
 func (a *ask) route(r directory.Result) {
 	switch {
 	case !a.ours(r):
 		a.tell(r)
+	case a.l.home.Recovery.Hold(r.Binding, a.resolve, a.expires):
 	case !a.l.home.Hold(a.Key, a.resolve, a.expires):
 		if a.UnansweredBy != 0 {
 			a.l.home.NoteUnanswered(r.Binding, a.UnansweredBy)

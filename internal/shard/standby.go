@@ -10,5 +10,6 @@ func (l *Leader) onStandbyFrame(from wire.DC, body wire.Message) {
 	case *wire.DeltasAck:
 	case *wire.SpareCopies:
 	case *wire.FoundCopy, *wire.FetchedCopy:
+		l.home.Recovery.Receive(from, body)
 	}
 }

@@ -58,6 +58,11 @@ func (d *Directory) learn(b *wire.Binding, decidedHere bool) {
 	if b.Version <= old.GetVersion() {
 		return
 	}
+	// A lost home that still runs may hear of an adoption before the declaration. If it went on without that actor,
+	// it would tell its standby that the copies are complete up to a time after the actor's last writes.
+	if a := Adoption(b); a != nil {
+		d.learnLoss(a.Home, a.FirstLife)
+	}
 	stored := &wire.Record{Binding: b.CloneVT(), VacatedAt: record.VacatedAt}
 	stored.Binding.Key = ""
 	// Note the time if an actor has ended, or may have in a version that was skipped. See Result.SettledMs.

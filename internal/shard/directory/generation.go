@@ -13,9 +13,9 @@ const (
 	MaxGeneration = 1<<53 - 2
 )
 
-// generationFloor is at least every generation that an actor can have had before the given incarnation of its home.
+// GenerationFloor is at least every generation that an actor can have had before the given incarnation of its home.
 // It stops at MaxGeneration, so that an orphan that has run out can still be adopted, and then destroyed.
-func generationFloor(b *wire.Binding, life uint32) uint64 {
+func GenerationFloor(b *wire.Binding, life uint32) uint64 {
 	since := uint64(max(life, b.HomeLife) - b.HomeLife)
 	return min(b.Generation+since*generationsPerLife, MaxGeneration)
 }
@@ -27,7 +27,7 @@ func (d *Directory) Generations(b *wire.Binding) (floor, ceiling uint64) {
 	if d.t.Progress.ServesAsHome { // see vouch.go
 		life, offset = d.servedLife(), uint64(uint32(d.t.Progress.HostBase))
 	}
-	floor = generationFloor(b, life)
+	floor = GenerationFloor(b, life)
 	if life < b.HomeLife {
 		return floor, 0
 	}

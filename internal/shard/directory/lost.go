@@ -101,12 +101,31 @@ func (d *Directory) gone() bool { return d.buried(d.t.DC(), d.own().Beat) }
 
 func (d *Directory) orphan(b *wire.Binding) bool { return b.Live() && b.HomeLife < d.firstLife[b.Home] }
 
+// Orphan reports whether b is a live actor whose home has been declared lost.
+func (d *Directory) Orphan(b *wire.Binding) bool { return d.orphan(b) }
+
+// EverDeclared reports whether any datacenter that has had a seat has been declared lost.
+func (d *Directory) EverDeclared(dc wire.DC) bool { return d.firstLife[dc] > 0 }
+
+// Declarations returns a number that rises with each declaration of loss, and is 0 before the first.
+func (d *Directory) Declarations() uint64 { return sumOf(d.firstLife) }
+
+// Adoption describes the binding that b took an orphan from, or returns nil if the actor came to its home in another way.
+// A move by an older release leaves the field set, but gives another generation.
+func Adoption(b *wire.Binding) *wire.Adoption {
+	a := b.GetAdoption()
+	if a == nil || b.Generation != GenerationFloor(&wire.Binding{Generation: a.Generation, HomeLife: a.HomeLife}, a.FirstLife) {
+		return nil
+	}
+	return a
+}
+
 // adopts reports whether a query needs an orphan to have a home.
 func (d *Directory) adopts(q *Query, b *wire.Binding) bool {
 	return d.orphan(b) && (q.Need == Current || q.Need == Routable && (q.ID == "" || q.ID == b.Id))
 }
 
-// adopt proposes a new home for an orphan, with its ID and without its state.
+// adopt proposes a new home for an orphan, with its ID. That home recovers the state, if any datacenter has a copy.
 func (d *Directory) adopt(q *Query, record *wire.Record) {
 	if err := d.NeedMajority(); err != nil {
 		q.fail(err)
@@ -128,7 +147,10 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 	claim.Home, claim.HomeLife, claim.StateLost = home, d.t.Life(home), true
 	claim.Stays, claim.LostLives = nil, d.Holds().Losses(b)
 	claim.NoteDeparture(b.Home, d.t.Wall()) // or the replacement's next backup would lack it, and yet be whole
-	claim.Generation = generationFloor(b, d.firstLife[b.Home])
+	claim.Generation = GenerationFloor(b, d.firstLife[b.Home])
+	claim.Adoption = &wire.Adoption{
+		Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost, FirstLife: d.firstLife[b.Home],
+	}
 	d.propose(record, claim, []*Query{q})
 }
 

@@ -108,6 +108,13 @@ func (h *Home) Change(request Change) {
 		}
 		return
 	}
+	if h.Recovery.Hold(request.Binding, request.Retry, request.Expires) {
+		return
+	}
+	if err := h.Recovery.Need(request.Binding); err != nil {
+		request.Failed(err)
+		return
+	}
 	if h.reusesKey(request) {
 		request.Failed(wire.KeyReused())
 		return
@@ -277,6 +284,7 @@ func (h *Home) stop(c *change) {
 		tombstone := directory.Successor(c.Binding)
 		tombstone.Destroyed, tombstone.Moves, tombstone.LeftAt, tombstone.Stays = true, nil, nil, nil
 		tombstone.LostLives, tombstone.PastLosses, tombstone.SecondCopies, tombstone.Leftover = nil, nil, nil, false
+		tombstone.Adoption = nil
 		if c.KeepToken {
 			tombstone.Destroys = h.destroysAfter(c.Change)
 		}

@@ -19,6 +19,7 @@
 //   - alarm.go lists alarms by time, and ring.go rings those that are due.
 //   - loss.go keeps the state that a loss of data leaves, and has each actor told how old that may be.
 //     late.go does that for an actor that had moved away when the loss showed. afresh.go wakes such actors on an operator's word.
+//     recovered.go writes the state that package recovery has found in another datacenter.
 //   - quota.go keeps the actors' sizes, and audit.go checks what hosts say of them.
 //   - quarantine.go finds the actor that is killing hosts, and keeps it from waking for a while.
 //   - inspect.go, backup.go and restore.go are for operators.
@@ -31,12 +32,16 @@ import (
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/shard/outbox"
+	"berth.dev/berth/internal/shard/recovery"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
 
 // Home places one shard's actors on this datacenter's hosts, and keeps their state.
 type Home struct {
+	// Recovery says which actors must get their state back from another datacenter before anything else.
+	Recovery *recovery.Recoverer
+
 	// Keep is offered the state of an actor that has left, and reports whether it has taken it over. See standby.Holder.Keep.
 	Keep func(old, next *wire.Binding, lastGeneration, hostVersion uint64) bool
 
@@ -150,6 +155,7 @@ func Open(t *lead.Term, dir *directory.Directory, table *states.Table) *Home {
 		h.loadSessions()
 	}
 	h.loadLosses()
+	h.Recovery = recovery.Open(t, dir, recovered{h})
 	h.skips = dir.UnreportedSkips(h.losses.Losses)
 	h.loadArrivals()
 	h.loadRemains()
@@ -186,7 +192,8 @@ func (h *Home) Receive(from wire.Addr, body wire.Message) {
 
 // Pending counts the actors that are awake, being changed, arriving, being rung or yet to be erased, and what waits for a witness or a change.
 func (h *Home) Pending() int {
-	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings) + h.outboxes.Pending()
+	n := len(h.awake) + len(h.changes) + len(h.arrivals) + len(h.remains) + len(h.ringer.rings)
+	n += h.outboxes.Pending() + h.Recovery.Pending()
 	for _, s := range h.sessions {
 		n += len(s.witness.waiting)
 	}
@@ -226,6 +233,9 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 	}
 	if a == nil {
 		delete(h.withdrawals, b.Key) // its host died before it answered
+		if err := h.Recovery.Need(b); err != nil {
+			return Route{}, err
+		}
 		h.markIfOlder(b)
 		if h.heldForRestore(b) {
 			h.t.Note("held an actor for a restore")
@@ -450,6 +460,7 @@ func (h *Home) OnBinding(was *wire.Record, next *wire.Binding) {
 	if c := h.changes[next.Key]; c != nil {
 		h.finish(c, nil)
 	}
+	h.Recovery.OnBinding(next)
 }
 
 // OnRejoined starts a new life. Hosts may have been given actors that are now forgotten, so all sessions end.

@@ -64,6 +64,10 @@ const startAgain = wire.Verdict_KIND_UNSPECIFIED
 
 // Restore takes a page for an actor whose next version is not in flight.
 func (h *Home) Restore(r Restore) {
+	if h.Recovery.Need(r.Binding) != nil { // a copy may be newer than the backup
+		r.Done(startAgain)
+		return
+	}
 	h.markIfOlder(r.Binding)
 	c := h.changes[r.Key]
 	switch {
@@ -286,6 +290,9 @@ func (h *Home) heldForRestore(b *wire.Binding) bool {
 		return false
 	}
 	holds := h.dir.Holds()
+	if !holds.Decided.GetHolds() && h.states.Note(states.Of(b)).NewestCopy { // it is no former replica's leftover
+		return false
+	}
 	return holds.Cover(b) && h.states.Blank(states.Of(b)) || holds.CoverOlder(b) && h.leftByLoss(b)
 }
 

@@ -1,0 +1,113 @@
+package home
+
+import (
+	"slices"
+
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/recovery"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// recovered is the home's side of a recovery: see recovery.Home. A copy is written as a backup is, and leaves the same mark
+// and the same kind of note as a loss, so that the actor's hook is told and a newer backup can still replace it.
+type recovered struct{ h *Home }
+
+func (r recovered) LossLife() (life uint32) {
+	for _, loss := range r.h.losses.Losses {
+		life = max(life, loss.Life)
+	}
+	return life
+}
+
+// Unrecovered is false of an actor that was woken, or whose change began, before its namespace had a standby.
+func (r recovered) Unrecovered(b *wire.Binding, floor uint64) bool {
+	h := r.h
+	if h.awake[b.Key] != nil || h.changes[b.Key] != nil || h.states.Last(b.Id).After(states.SaveNumber{Generation: floor}) {
+		return false
+	}
+	p, _ := h.readPlacement(b.Key)
+	return h.sessions[p.Session] == nil
+}
+
+func (r recovered) Revision(b *wire.Binding) *wire.Revision {
+	own, last := states.Of(b), r.h.states.Last(b.Id)
+	if r.h.states.Note(own).Partial || last == (states.SaveNumber{}) && r.h.states.Blank(own) {
+		return nil
+	}
+	return last.Revision(b)
+}
+
+func (r recovered) Keep(b *wire.Binding, copied bool) {
+	h, own := r.h, states.Of(b)
+	h.markIfOlder(b)
+	if note := h.states.Note(own); copied && unchanged(note) {
+		note.NewestCopy = true
+		h.states.PutNote(own, note)
+	}
+	_, last := h.placement(b)
+	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: last.hostVersion}, last.size)
+	h.states.Renumber(b, last.generation)
+}
+
+func (r recovered) Replace(b *wire.Binding, with recovery.Copy) recovery.Writer {
+	h, own := r.h, states.Of(b)
+	// If the copy's holder is lost before the last page, an actor that had older state must not go on with none.
+	was, partial := h.states.Note(own), &wire.Restoration{Partial: true}
+	if blank := h.states.Blank(own); !blank || was.Partial {
+		partial.Replacing = was.Replacing || !blank && !was.Afresh
+		h.outboxes.Erase(b) // it may have forgotten messages that its clients have seen
+		h.eraseForRestore(b)
+	}
+	w := &copyWriter{h: h, binding: b, copy: with, partial: partial, asOf: max(1, with.CompleteUntil)}
+	return w.write
+}
+
+// copyWriter writes one copy in place of an actor's state.
+type copyWriter struct {
+	h       *Home
+	binding *wire.Binding
+	copy    recovery.Copy
+	partial *wire.Restoration // the note until the last page
+
+	asOf uint64 // the copy may be marked as older still
+	size wire.Size
+	due  []*wire.Entry
+}
+
+func (w *copyWriter) write(entries []*wire.Entry, last bool) {
+	h, b := w.h, w.binding
+	h.states.Write(states.Of(b), entries...)
+	h.auditor.allow(b.Key, weigh(entries))
+	w.size = w.size.Plus(wire.SizeOf(entries))
+	for i, e := range entries {
+		switch key := string(e.Key); {
+		case key == wire.DueKey:
+			w.due = slices.Clone(entries[i : i+1])
+		case key == wire.OlderKey && len(e.Value) == timeLength:
+			w.asOf = min(w.asOf, max(1, lead.ParseNumber(e.Value)))
+		}
+	}
+	if last {
+		w.finish()
+	} else {
+		h.states.PutNote(states.Of(b), w.partial)
+		h.resizeAsleep(b.Key, w.size)
+	}
+}
+
+func (w *copyWriter) finish() {
+	h, b, own := w.h, w.binding, states.Of(w.binding)
+	h.countSave() // or a host that loads this state would be no witness of its loss
+	h.states.Put(own, wire.OlderKey, []byte(lead.Number(w.asOf)))
+	h.states.PutNote(own, &wire.Restoration{
+		Revision: w.copy.Revision, WrittenUntil: w.copy.WrittenUntil, AsOf: w.asOf,
+		LostLives: livesOfLosses(h.losses, b), Accepted: w.copy.Accepted, NewestCopy: true,
+	})
+	h.saveAlarm(b, w.due)
+	// The placement says that the state needs no mark, which would have the date of the disks that were lost.
+	_, last := h.placement(b)
+	h.charge(b.Key, last.size, w.size)
+	h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: max(last.hostVersion, w.copy.Traits.GetHostVersion())}, w.size)
+	h.states.Renumber(b, last.generation)
+}

@@ -1,0 +1,202 @@
+package recovery
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// maxQueries is how many actors one FindCopy names, and maxAsking how many may be waiting for their answers.
+	maxQueries = 128
+	maxAsking  = 2048
+	// A state of up to inlineBytes comes with the answer. So the answers that wait for others take at most 32 MiB.
+	inlineBytes = 16 << 10
+
+	// receiptLife is how long a host keeps the receipt of a call whose idempotency key Berth chose. A copy lacks those, so it
+	// is used only once they would have expired. Otherwise a repeat of a call that it has saved would take effect again.
+	receiptLife = 30 * time.Second
+)
+
+// search is what the datacenters have said of one actor.
+type search struct {
+	query    *wire.CopyQuery
+	answered uint32 // a bit for each datacenter, this one included
+
+	best          *wire.Found   // the copy with the highest revision, or nil
+	holder        wire.DC       // of that
+	savedBy       time.Duration // its last Save was made before this
+	completeUntil uint64        // as in its record
+
+	released bool   // some datacenter has had a copy, and has given it up
+	seeded   uint64 // the latest time at which the home's standby had all of the namespace's state, or 0
+}
+
+// source describes the binding under which the actor had the state that is wanted. Adopted says that it was another home's,
+// and that this one has lost nothing since.
+func (r *Recoverer) source(b *wire.Binding) (_ *wire.Adoption, adopted bool) {
+	if a := directory.Adoption(b); a != nil && r.home.LossLife() <= b.HomeLife {
+		return a, true
+	}
+	return &wire.Adoption{Home: b.Home, HomeLife: b.HomeLife, Generation: b.Generation, StateLost: b.StateLost}, false
+}
+
+// mustAnswer has a bit for each datacenter that may have the newest copy. A former home that has been replaced is left out only
+// until this one loses data, since the replacement may have been the standby by then.
+func (r *Recoverer) mustAnswer(b *wire.Binding) uint32 {
+	bits := (1<<len(r.t.Cluster.Datacenters) - 1) &^ r.dir.Lost()
+	if source, adopted := r.source(b); adopted {
+		bits &^= 1 << source.Home
+	}
+	return bits | 1<<r.t.DC()
+}
+
+// obstacle says what keeps an actor's recovery from going on, or returns nil.
+func (r *Recoverer) obstacle(b *wire.Binding) *wire.Error {
+	switch {
+	case !r.dir.Serving():
+		return wire.Errorf(wire.CodeUnavailable, "the actor's state cannot be recovered until its home has rejoined the other datacenters")
+	case !r.t.StandbyOf(wire.NamespaceOf(b.Key)).Known:
+		return wire.Errorf(wire.CodeUnavailable, "the actor's home has lost state, and has yet to hear whether its namespace has a standby")
+	}
+	needed := r.mustAnswer(b)
+	for i, datacenter := range r.t.Cluster.Datacenters {
+		if dc := wire.DC(i); dc != r.t.DC() && needed&(1<<dc) != 0 && !r.dir.Hears(dc) {
+			return wire.Errorf(wire.CodeUnavailable, "the actor's state cannot be recovered until %s, which may have the newest copy, is back or is declared lost", datacenter.Name)
+		}
+	}
+	return nil
+}
+
+// ask sends each datacenter one question, about those of some actors for which it has yet to answer.
+func (r *Recoverer) ask(batch []*job) {
+	queries := make([][]*wire.CopyQuery, len(r.t.Cluster.Datacenters))
+	for _, j := range batch {
+		if j.giveUp == 0 {
+			j.giveUp = r.t.Now + stallTimeout
+		}
+		r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
+		if r.obstacle(j.binding) != nil {
+			continue
+		}
+		if j.search.query == nil {
+			j.search.query = r.queryFor(j.binding)
+		}
+		missing := r.mustAnswer(j.binding) &^ j.search.answered
+		for dc := range queries {
+			if missing&(1<<dc) != 0 {
+				queries[dc] = append(queries[dc], j.search.query)
+			}
+		}
+		if missing == 0 { // the last datacenter has been declared lost, or a version was in flight
+			r.choose(j)
+		}
+	}
+	here := r.t.DC()
+	for dc, asked := range queries {
+		if len(asked) > 0 && wire.DC(dc) != here {
+			r.t.Send(wire.LeaderAddr(wire.DC(dc)), &wire.FindCopy{Nonce: r.termNonce(), Queries: asked, InlineBytes: inlineBytes})
+		}
+	}
+	for _, q := range queries[here] {
+		r.Holder.Find(q, inlineBytes, func(found *wire.Found) { r.onFound(here, found) })
+	}
+}
+
+// termNonce keeps out the answers to an earlier leader, which may be from before a later loss. Any answer to this leader
+// stays true, since a copy cannot change until its actor has been recovered.
+func (r *Recoverer) termNonce() uint64 {
+	if r.nonce == 0 {
+		r.nonce = r.t.Random() | 1
+	}
+	return r.nonce
+}
+
+func (r *Recoverer) queryFor(b *wire.Binding) *wire.CopyQuery {
+	source, _ := r.source(b)
+	return &wire.CopyQuery{
+		Binding: b, Home: source.Home, HomeLife: source.HomeLife, Arrival: source.Generation,
+		Setting: r.t.StandbyOf(wire.NamespaceOf(b.Key)).Version, Has: r.home.Revision(b),
+	}
+}
+
+func (r *Recoverer) onFound(from wire.DC, found *wire.Found) {
+	j := r.jobs[found.Key]
+	if j == nil || j.stage != asking || j.search.query == nil || found.Version != j.binding.Version {
+		return
+	}
+	s := &j.search
+	s.answered, s.seeded = s.answered|1<<from, max(s.seeded, found.SeededUntil)
+	switch record := found.Record; {
+	case record.GetId() != j.binding.Id:
+	case !record.HasState():
+		s.released = s.released || record.Released
+	default:
+		s.consider(from, found, r.t.Now, from == r.t.DC())
+	}
+	if r.mustAnswer(j.binding)&^s.answered == 0 {
+		r.choose(j)
+	}
+}
+
+// consider keeps the higher of two copies. Two of one revision are the same state, so what either holder knows of it is true.
+func (s *search) consider(from wire.DC, found *wire.Found, now time.Duration, local bool) {
+	savedBy := now - time.Duration(found.UnchangedMs)*time.Millisecond
+	switch order := found.Record.Revision.Compare(s.best.GetRecord().GetRevision()); {
+	case order > 0:
+		s.best, s.holder, s.savedBy, s.completeUntil = found, from, savedBy, found.Record.CompleteUntil
+	case order == 0:
+		s.savedBy, s.completeUntil = min(s.savedBy, savedBy), max(s.completeUntil, found.Record.CompleteUntil)
+		if local {
+			s.best, s.holder = found, from
+		}
+	}
+}
+
+// choose follows the last answer. It may end the batch.
+func (r *Recoverer) choose(j *job) {
+	b, s := j.binding, &j.search
+	if r.dir.InFlight(b.Key) || !r.Awaits(b) { // it may be about to leave. The job is nudged
+		return
+	}
+	own := s.query.Has
+	source, adopted := r.source(b)
+	switch {
+	case s.best == nil && own == nil && source.Generation == 0 && !s.released && s.seeded > 0:
+		// It has had only the one home, whose standby had everything at that time. So it had saved nothing by then.
+		r.t.Note("recovered an actor that had no state")
+		r.home.Replace(b, Copy{Revision: new(wire.Revision), CompleteUntil: s.seeded, WrittenUntil: s.seeded, Accepted: adopted})(nil, true)
+		r.commit(j)
+	case s.best == nil || s.best.Record.Revision.Compare(own) <= 0:
+		r.keep(j, s.best != nil)
+	case r.t.Now < s.savedBy+receiptLife:
+		r.t.Note("put off a recovery until receipts had expired")
+		j.readyAt, j.search = s.savedBy+receiptLife, search{}
+		r.enter(j, expiring, nil)
+		r.t.Timers.Set(&j.timer, j.readyAt)
+		r.sweep.ended(b.Key)
+		r.release(j)
+	default:
+		wallAtSave := r.t.Wall().Add(s.savedBy - r.t.Now)
+		j.fetch = fetch{holder: s.holder, copy: Copy{
+			Revision: s.best.Record.Revision, Traits: s.best.Record.Traits, Accepted: adopted,
+			CompleteUntil: s.completeUntil, WrittenUntil: max(s.completeUntil, wire.Millis(wallAtSave)),
+		}}
+		best := s.best
+		j.search = search{}
+		if best.Inline {
+			r.write(j, best.Entries, true)
+		} else {
+			j.giveUp = 0
+			r.enter(j, fetching, &r.fetching)
+		}
+	}
+	r.t.FlushIfFull()
+}
+
+func (r *Recoverer) keep(j *job, copied bool) {
+	r.t.Note("found no newer copy of an actor")
+	r.home.Keep(j.binding, copied)
+	r.commit(j)
+}

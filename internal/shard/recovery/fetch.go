@@ -1,0 +1,97 @@
+package recovery
+
+import (
+	"bytes"
+	"math"
+
+	"berth.dev/berth/internal/shard/standby"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// maxFetching is how many large copies are brought at a time. They share fetchWindow pages.
+	maxFetching = 32
+	fetchWindow = 32
+)
+
+// fetch is a copy on its way from its holder, which may be this datacenter.
+type fetch struct {
+	copy     Copy
+	holder   wire.DC
+	nonce    uint64 // its own, or a late page of another copy could pass for the next
+	from     []byte // where the next page starts
+	expected int    // bytes of the pages that have been asked for, and have not come
+	write    Writer // nil before the first page
+}
+
+func (r *Recoverer) askForPages(j *job) {
+	f := &j.fetch
+	if j.giveUp == 0 {
+		f.nonce = r.t.Random()
+		r.progress(j)
+	}
+	r.t.Timers.Set(&j.timer, r.t.Now+resendAfter)
+	pages := min(standby.MaxFetchPages, max(1, fetchWindow/r.fetching.active))
+	f.expected = pages * wire.PageBytes
+	m := &wire.FetchCopy{
+		Nonce: f.nonce, Key: j.binding.Key, Id: j.binding.Id, Revision: f.copy.Revision, From: f.from, Pages: uint32(pages),
+	}
+	if f.holder == r.t.DC() {
+		r.Holder.Fetch(m, r.onPage)
+	} else {
+		r.t.SendNow(wire.LeaderAddr(f.holder), m)
+	}
+}
+
+// onPage takes only the page that comes next. Any that have overtaken it are asked for again.
+func (r *Recoverer) onPage(m *wire.FetchedCopy) {
+	j := r.jobs[m.Key]
+	if j == nil || j.stage != fetching || !j.started || m.Nonce != j.fetch.nonce {
+		return
+	}
+	f := &j.fetch
+	if m.Gone || !r.Awaits(j.binding) {
+		r.drop(j)
+		return
+	}
+	if !bytes.Equal(m.From, f.from) {
+		return
+	}
+	f.from, f.expected = m.Next, f.expected-m.SizeVT()
+	r.progress(j)
+	r.write(j, m.Entries, len(m.Next) == 0)
+	if j.stage == fetching && f.expected <= 0 {
+		f.expected = math.MaxInt // any further page of this request asks for no more
+		r.t.Then(func() { // so it goes no faster than the disks
+			if r.jobs[m.Key] == j && j.stage == fetching {
+				r.askForPages(j)
+			}
+		})
+	}
+	r.t.FlushIfFull()
+}
+
+// write gives the home a page of the chosen copy.
+func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
+	f := &j.fetch
+	if f.write == nil {
+		if source, _ := r.source(j.binding); last && len(entries) == 0 && showsLoss(f.copy.Revision, source) {
+			r.keep(j, false)
+			return
+		}
+		f.write = r.home.Replace(j.binding, f.copy)
+	}
+	f.write(entries, last)
+	if last {
+		r.t.Note("recovered an actor from a copy")
+		r.commit(j)
+	}
+}
+
+// showsLoss reports whether a copy with no entries may be of an actor that had lost its state, and was held for a restore.
+// If that started empty, its first write would shut its backup out.
+func showsLoss(revision *wire.Revision, source *wire.Adoption) bool {
+	arrivedIntact := revision.Arrival == source.Generation && !source.StateLost
+	return revision.Seq >= states.AfterSaves || revision.Seq == 0 && !arrivedIntact
+}

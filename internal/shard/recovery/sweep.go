@@ -1,0 +1,264 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// An actor that nobody calls must be recovered too. Otherwise its alarms would never ring, it would have only one copy, and
+// any later cut would stop it. So after a loss a home goes through its own actors, and a holder adopts the orphans that it has
+// copies of. Their state is then on its own disks already.
+//
+// A pass reads the records of copies twice, for the orphans whose alarms are due and for those that were at work, and then all
+// bindings. Passes are repeated until one leaves no actor out. Only that is saved, so a new leader starts again.
+const (
+	sweepStep = 10 * time.Millisecond
+	// A step reads at most so many records of copies, or bindings.
+	sweepPage = 256
+	// An alarm counts as due this long before its time, and an actor was at work if it saved this long before its home was lost.
+	dueWithin, workedWithin = time.Minute, 5 * time.Minute
+
+	// The sweep has between minWindow and maxWindow actors under way. The window grows while they take less than quickRecovery,
+	// which is a few round trips, and otherwise shrinks. So it leaves no long queue anywhere for a call to wait in.
+	minWindow, maxWindow = 32, 1024
+	quickRecovery        = 700 * time.Millisecond
+	adoptionTimeout      = 3 * time.Second
+
+	// The pause between passes doubles, since a kind may have no host for good.
+	firstPause, longestPause = time.Second, time.Minute
+
+	// sweptKey is where, in the table Progress, the cause of the last complete pass is saved.
+	sweptKey = "swept"
+)
+
+type phase int
+
+const (
+	resting phase = iota
+	dueOrphans
+	workingOrphans
+	allBindings
+)
+
+// cause is all that can make actors await recovery or adoption, other than a new binding.
+type cause struct {
+	lossLife     uint32
+	declarations uint64
+	settings     *wire.StandbySettings
+}
+
+// sum is 0 if no actor can need the sweep, and otherwise differs from that of any other cause.
+func (c cause) sum() uint64 {
+	if c.lossLife == 0 && c.declarations == 0 || len(c.settings.On()) == 0 {
+		return 0
+	}
+	text := lead.Number(uint64(c.lossLife)) + lead.Number(c.declarations)
+	for _, namespace := range c.settings.On() {
+		text += namespace + lead.Number(c.settings.Of(namespace).Version)
+	}
+	return wire.HashKey(text) | 1
+}
+
+type sweep struct {
+	r     *Recoverer
+	timer timer.Timer
+
+	cause cause
+	saved uint64 // under sweptKey
+
+	phase  phase
+	next   string // the first key of the next page
+	again  bool   // another pass is needed
+	pause  time.Duration
+	restTo time.Duration
+	// lastChange has, by home, when a copy last changed, as in CopyRecord. For one that is lost that is about when it was.
+	lastChange map[wire.DC]uint64
+
+	window   int
+	begun    map[string]time.Duration // the actors under way, and since when
+	adopting map[string]time.Duration // those of them that have yet to be adopted
+}
+
+func (s *sweep) open(r *Recoverer) {
+	s.r, s.window, s.timer.Fire = r, 2*minWindow, s.step
+	s.begun, s.adopting = map[string]time.Duration{}, map[string]time.Duration{}
+	if value, ok := r.t.Read(lead.Progress, sweptKey); ok {
+		s.saved = lead.ParseNumber(value)
+	}
+	r.t.Every(lead.ConfirmEvery, s.watch)
+}
+
+// watch begins a pass when there is a new cause, and saves when the last has been dealt with.
+func (s *sweep) watch() {
+	r := s.r
+	now := cause{r.home.LossLife(), r.dir.Declarations(), r.t.StandbySettings()}
+	if !r.dir.Serving() || !now.settings.Known() {
+		return
+	}
+	if now != s.cause {
+		s.cause = now
+		if sum := now.sum(); sum != 0 && sum != s.saved {
+			s.phase, s.again, s.pause, s.restTo = resting, true, 0, 0
+		}
+	}
+	switch {
+	case s.phase != resting:
+	case s.again && r.t.Now >= s.restTo:
+		s.phase, s.next, s.again, s.lastChange = dueOrphans, "", false, map[wire.DC]uint64{}
+		r.t.Then(func() { r.t.Timers.Set(&s.timer, r.t.Now) }) // a pass sees only what is durable
+	case !s.again && r.Pending() == 0:
+		s.pause = 0
+		s.save(s.cause.sum())
+	}
+}
+
+func (s *sweep) save(sum uint64) {
+	if sum != s.saved {
+		s.saved = sum
+		s.r.t.PutValue(lead.Progress, sweptKey, []byte(lead.Number(sum)))
+	}
+}
+
+// unfinished belongs in the batch that makes an actor await recovery, so that the next leader looks for it.
+func (s *sweep) unfinished() { s.save(0) }
+
+// missed calls for another pass.
+func (s *sweep) missed() {
+	s.unfinished()
+	s.again = true
+}
+
+// ended makes room in the window, if the sweep began the work on that actor.
+func (s *sweep) ended(key string) {
+	since, ok := s.begun[key]
+	if !ok {
+		return
+	}
+	delete(s.begun, key)
+	if s.r.t.Now-since < quickRecovery {
+		s.window = min(maxWindow, s.window+1)
+	} else {
+		s.window = max(minWindow, s.window-1)
+	}
+}
+
+func (s *sweep) step() {
+	t := s.r.t
+	s.expireAdoptions()
+	switch {
+	case t.Congested() || len(s.begun) >= s.window || len(s.r.jobs) > maxJobs/2: // the other half is for callers
+	case s.phase == allBindings:
+		s.readBindings()
+	case s.phase != resting:
+		s.readRecords()
+	}
+	if s.phase != resting || len(s.adopting) > 0 {
+		t.Timers.Set(&s.timer, t.Now+sweepStep)
+	}
+}
+
+// expireAdoptions gives up on those that have not been decided, since the directory may drop a query without a word.
+func (s *sweep) expireAdoptions() {
+	var overdue []string
+	for key, since := range s.adopting {
+		if s.r.t.Now-since > adoptionTimeout {
+			overdue = append(overdue, key)
+		}
+	}
+	slices.Sort(overdue)
+	for _, key := range overdue {
+		s.failAdoption(key)
+	}
+}
+
+func (s *sweep) failAdoption(key string) {
+	if _, ok := s.adopting[key]; ok {
+		delete(s.adopting, key)
+		delete(s.begun, key)
+		s.missed()
+	}
+}
+
+// readRecords adopts those of a page of copies that the phase is for.
+func (s *sweep) readRecords() {
+	r := s.r
+	var keys []string
+	var records []*wire.CopyRecord
+	if s.cause.declarations > 0 {
+		keys, records = r.Holder.Records(s.next, sweepPage)
+	}
+	for i, record := range records {
+		if len(s.begun) >= s.window {
+			s.next = keys[i]
+			return
+		}
+		if r.dir.EverDeclared(record.Home) && record.HasState() && s.comesFirst(record) {
+			s.take(r.dir.Binding(keys[i]))
+		}
+	}
+	if len(keys) == sweepPage {
+		s.next = keys[len(keys)-1] + "\x00"
+	} else {
+		s.phase, s.next = s.phase+1, ""
+	}
+}
+
+func (s *sweep) comesFirst(record *wire.CopyRecord) bool {
+	if s.phase == dueOrphans {
+		s.lastChange[record.Home] = max(s.lastChange[record.Home], record.ChangedAt)
+		return record.Due != 0 && record.Due < wire.Millis(s.r.t.Wall().Add(dueWithin))
+	}
+	return record.ChangedAt+uint64(workedWithin.Milliseconds()) > s.lastChange[record.Home]
+}
+
+// readBindings adopts and recovers whatever is left in a page of bindings.
+func (s *sweep) readBindings() {
+	var page []*wire.Binding
+	next := s.r.dir.ScanLive([]byte(s.next), func(b *wire.Binding) bool {
+		page = append(page, b)
+		return len(page) < sweepPage
+	})
+	for _, b := range page {
+		if len(s.begun) >= s.window {
+			s.next = b.Key
+			return
+		}
+		if s.r.dir.Owns(b) || s.r.dir.Orphan(b) && s.hasCopy(b) {
+			s.take(s.r.dir.Binding(b.Key)) // the scan does not see what is yet to commit
+		}
+	}
+	if s.next = string(next); next == nil {
+		s.pause = min(max(firstPause, 2*s.pause), longestPause)
+		s.phase, s.restTo = resting, s.r.t.Now+s.pause
+	}
+}
+
+func (s *sweep) hasCopy(b *wire.Binding) bool {
+	keys, records := s.r.Holder.Records(b.Key, 1)
+	return len(keys) > 0 && keys[0] == b.Key && records[0].HasState()
+}
+
+// take begins to adopt or to recover an actor, if it needs that and nobody has begun.
+func (s *sweep) take(b *wire.Binding) {
+	r := s.r
+	if _, begun := s.begun[b.GetKey()]; begun || !b.Live() || r.jobs[b.Key] != nil || !r.t.StandbyOf(wire.NamespaceOf(b.Key)).On {
+		return
+	}
+	switch {
+	case r.dir.Orphan(b):
+		r.t.Note("adopted an orphan that nobody had called")
+		s.begun[b.Key], s.adopting[b.Key] = r.t.Now, r.t.Now
+		r.dir.Resolve(&directory.Query{
+			Key: b.Key, Need: directory.Routable, ID: b.Id, Expires: r.t.Now + adoptionTimeout,
+			Done: func(directory.Result) { s.failAdoption(b.Key) }, // OnBinding has come first if it succeeded
+		})
+	case r.dir.Owns(b) && r.Awaits(b):
+		s.begun[b.Key] = r.t.Now
+		r.begin(b)
+	}
+}
