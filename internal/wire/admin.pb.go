@@ -1077,7 +1077,10 @@ type LeaderReport struct {
 	// It serves its own actors on an operator's word, and has yet to rejoin.
 	Vouched bool `protobuf:"varint,50,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// The first few, by key.
-	Quarantined   []*Suspect `protobuf:"bytes,130,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Quarantined []*Suspect `protobuf:"bytes,130,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// By datacenter, for those that it does not hear: its copies of their actors have every write that was answered before this
+	// time, in milliseconds since 1970. 0 if it lacks some of a namespace that has a standby.
+	CopiedUntil   []uint64 `protobuf:"varint,180,rep,packed,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1174,13 @@ func (x *LeaderReport) GetVouched() bool {
 func (x *LeaderReport) GetQuarantined() []*Suspect {
 	if x != nil {
 		return x.Quarantined
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetCopiedUntil() []uint64 {
+	if x != nil {
+		return x.CopiedUntil
 	}
 	return nil
 }
@@ -1590,7 +1600,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\x97\x02\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xbb\x02\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1601,7 +1611,8 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12\x18\n" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
-	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\"\x9d\x02\n" +
+	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\x12\"\n" +
+	"\fcopied_until\x18\xb4\x01 \x03(\x04R\vcopiedUntil\"\x9d\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
