@@ -31,7 +31,8 @@ func newTurnContext(values context.Context, sh *shard, call *host.Call) *turnCon
 	}
 	sh.do(func(core *host.Shard, now time.Duration) {
 		left := core.TimeLeft(now, call)
-		t.deadline, timer = time.Now().Add(left), time.AfterFunc(left, func() { sh.do(check) })
+		// A library that copies the deadline must not fail for the time that a hook spent waiting for another actor.
+		t.deadline, timer = time.Now().Add(left+call.WaitLeft()), time.AfterFunc(left, func() { sh.do(check) })
 		check(core, now)
 		call.OnEnd(func() {
 			timer.Stop()

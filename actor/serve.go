@@ -19,6 +19,7 @@ import (
 	"berth.dev/berth/internal/net/bearer"
 	"berth.dev/berth/internal/net/pki"
 	"berth.dev/berth/internal/sdkcore/host"
+	"berth.dev/berth/internal/sdkcore/throttle"
 	"berth.dev/berth/internal/wire"
 )
 
@@ -136,6 +137,7 @@ func newServer(values context.Context, cfg Config, kinds []Kind) (*server, error
 	}
 	s.cfg.Name, s.cfg.Addr, s.cfg.Wall = cfg.Name, wire.HostAddr(rand.Uint64()), time.Now
 	s.cfg.Version, s.cfg.Lease, s.grace = cfg.Version, cfg.Lease, cfg.Grace
+	s.cfg.Retries = new(throttle.Budget)
 	s.cfg.Trials = &host.TrialSlot{Mutex: new(sync.Mutex), Freed: func() { go s.eachShard((*host.Shard).ResumeTrials) }}
 	// This check reports a late change inside a type of the state that encodes itself, which would be lost silently.
 	// It is off by default because it decodes the state once more for each call, and ends the host if a map is being written just then.

@@ -218,7 +218,9 @@ type Connection struct {
 	// The actor has closed it, and its hook has yet to run.
 	Closing bool `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
 	// If a message has failed, the reason of the close with 1011, which its hook is to see. No more messages are handled.
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// If it is not 0, the generation that accepted the connection, and with which it ends. To any later one it is closing.
+	BoundTo       uint64 `protobuf:"varint,5,opt,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *Connection) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Connection) GetBoundTo() uint64 {
+	if x != nil {
+		return x.BoundTo
+	}
+	return 0
 }
 
 // Post is one thing that an actor has sent: a message or, if it has a code, a close.
@@ -854,7 +863,7 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"\aMESSAGE\x10\x02\x12\t\n" +
 	"\x05CLOSE\x10\x03\x12\t\n" +
 	"\x05SWEEP\x10\x04\x12\r\n" +
-	"\tLOST_SEND\x10\x05\"|\n" +
+	"\tLOST_SEND\x10\x05\"\x97\x01\n" +
 	"\n" +
 	"Connection\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x1e\n" +
@@ -862,7 +871,8 @@ const file_berth_v1_socket_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\fR\n" +
 	"attachment\x12\x18\n" +
 	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\x9a\x01\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
+	"\bbound_to\x18\x05 \x01(\x04R\aboundTo\"\x9a\x01\n" +
 	"\x04Post\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +

@@ -61,6 +61,7 @@ func (m *Connection) CloneVT() *Connection {
 	r.Received = m.Received
 	r.Closing = m.Closing
 	r.Failure = m.Failure
+	r.BoundTo = m.BoundTo
 	if rhs := m.Attachment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -370,6 +371,11 @@ func (m *Connection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BoundTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundTo))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Failure) > 0 {
 		i -= len(m.Failure)
@@ -938,6 +944,9 @@ func (m *Connection) SizeVT() (n int) {
 	l = len(m.Failure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BoundTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BoundTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1601,6 +1610,25 @@ func (m *Connection) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundTo", wireType)
+			}
+			m.BoundTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BoundTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

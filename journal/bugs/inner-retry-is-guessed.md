@@ -1,6 +1,6 @@
-# A host must guess whether a handler's call is a retry
+# A host had to guess whether a handler's call is a retry
 
-**Open.** It is what [refused-inner-call-writes-twice](refused-inner-call-writes-twice.md) left. A tester who attacked that fix found it.
+It is what [refused-inner-call-writes-twice](refused-inner-call-writes-twice.md) left. A tester who attacked that fix found it.
 
 **The cause.** A handler's calls with one target, method and body are told apart only by their order. After one has failed, the next may be its retry or other work, and a host cannot know which.
 It takes it for a retry after a refusal, and for other work after any other error.
@@ -13,6 +13,23 @@ It takes it for a retry after a refusal, and for other work after any other erro
 - By reading, and also new: `overloaded` or `unavailable` can, rarely, follow a run of the other handler. If its own calls are then undone, a retry is told from their receipts that they succeeded.
 
 **What was tried.** Taking the call after nearly every `"no"` for a retry mended the first case, but for `"maybe"`. It gave the third with no fault at all, and was undone.
-Only the handler knows what it means, so a full fix needs a way for it to name its calls, which the SDKs lack. An ID in the body does the same, if the target recognizes it.
 
-**Test.** `TestARunThatRetriesPastAQuotaWritesUnderTheSameKeyAsOneThatNeedNot`, in `internal/sdkcore/host`, is expected to fail.
+**The fix.** Only the handler knows what it means, so it now says. It may give a call an ID, which takes the place of the number in the idempotency key. A number is never given back.
+Once Berth has failed a call that has no ID, the next like it in that run is refused with `bad_request`, and the error asks for an ID. So a wrong guess has become a loud failure that writes nothing.
+The other handler's own `actor_error` or `bad_request` is an answer, so "get, create, get" still works.
+
+The commonest reason for a handler's own loop was overload, which the Go host passed straight on. It now retries that within the client's budget, one for the whole host.
+
+**What the design first missed.**
+
+- A call that the Go host refused because its handler had 256 under way took no number. A handler that skipped it gave its key to the next, which is the second case above. It now counts as failed.
+- In TypeScript the IDs `0` and `""` were taken for none, and every object would have been the same ID. An ID must be a string that is not empty and that UTF-8 keeps.
+- The ID `"0"` must not be the first unnamed call, so an ID follows `=` in the key.
+
+**Deploys.** The nth unnamed call has the key that it always had, so a handler that an old host began is not repeated by a new one. An old run that had given numbers back used only a beginning of the same numbers.
+Giving a call an ID changes its key. To give the first ID the number 0 would bridge that, but the key would then depend on the order of the calls, which is the bug. The changelog says so instead.
+
+**What is left.** A handler that repeats a call until it likes the other actor's own answer still needs an ID, and nothing can warn it.
+
+**Tests.** `TestEachPieceOfWorkHasOneKeyInEveryRun` tries every pattern of failures in a handler's first four calls, with five errors, retrying and skipping, with IDs and without. It has a mutant.
+`TestInnerKeysAreThoseOfEveryOtherHost` and its like in `inner-call.test.ts` hold both SDKs to the same keys, which were worked out from the protocol's text. The conformance story `named` kills a host of one language and reruns the handler in the other.

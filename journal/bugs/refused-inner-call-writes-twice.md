@@ -1,5 +1,7 @@
 # A call by an actor that was refused and retried wrote twice
 
+The fix below has since been [replaced](inner-retry-is-guessed.md), with its tests.
+
 ## How it showed
 
 A tester of the core found it by reading. A handler calls a counter, and retries while it is refused with `"no"`. On real processes, with hosts of either SDK, the counter was flooded until it refused one call
@@ -26,7 +28,7 @@ So a retry after either is a new call, as is one after a read, and [the guarante
 ## Attacked
 
 At first every `"no"` gave the number back, apart from the handler's own three errors. A tester showed the case of the seat with that, in both SDKs: `actor_timeout`, `too_large` and `quota_exceeded` also follow a run.
-They count again, as do `timeout` and `disk_full`, and all of the tester's cases then kept the seat. What no rule can tell is [a known issue](inner-retry-is-guessed.md), and part of that is new with this fix.
+They count again, as do `timeout` and `disk_full`, and all of the tester's cases then kept the seat. What no rule can tell was [left open](inner-retry-is-guessed.md), and part of that was new with this fix.
 
 ## The cost
 

@@ -30,7 +30,7 @@ var stories = map[string]func(*story){
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
-	"locals": tellLocals, "trail": tellTrail,
+	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound,
 }
 
 func TestConformance(t *testing.T) {
@@ -47,7 +47,7 @@ func TestConformance(t *testing.T) {
 		t.Run(name+"/"+languages[i].name, func(t *testing.T) {
 			own := *w
 			own.T = t
-			s := &story{world: &own, kind: name + "-" + languages[i].name, dc: dc, next: languages[(i+1)%len(languages)]}
+			s := &story{world: &own, kind: name + "-" + languages[i].name, dc: dc, firstLanguage: languages[i], next: languages[(i+1)%len(languages)]}
 			s.first = s.host(languages[i], dc)
 			s.serves(s.first, dc, "k")
 			tell(s)
@@ -95,9 +95,9 @@ type language struct {
 // story has a kind of actor, and hosts of it, that no other uses.
 type story struct {
 	*world
-	kind, dc string
-	next     language
-	first    *probeHost
+	kind, dc            string
+	firstLanguage, next language
+	first               *probeHost
 }
 
 // probeHost is a host's process, and all that it has printed.

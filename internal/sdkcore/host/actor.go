@@ -283,7 +283,7 @@ func (s *Shard) onTimer(a *actor) {
 	switch {
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)
-	case a.sleepAfter != 0 && s.couldNotWake(a): // one whose host needs its memory still sleeps
+	case a.sleepAfter != 0 && (s.couldNotWake(a) || a.hasBoundSockets()): // one whose host needs its memory still sleeps
 		a.due = s.now + stayAwakeFor
 		s.timers.Set(&a.timer, a.due)
 	case a.receipts.any() && !a.tidy:

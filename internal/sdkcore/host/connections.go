@@ -133,7 +133,9 @@ func (c *Call) entry(id string) *wire.Connection {
 	if value == nil {
 		return nil
 	}
-	return parseConnection(value)
+	entry := parseConnection(value)
+	entry.Closing = entry.Closing || c.actor.inherited(entry)
+	return entry
 }
 
 func parseConnection(value []byte) *wire.Connection {

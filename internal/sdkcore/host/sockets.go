@@ -81,7 +81,7 @@ func (s *Shard) runEvent(c *Call) {
 	switch entry := c.entry(event.Connection); {
 	case event.Kind == wire.SocketEvent_CONNECT:
 		c.socket.reply = wire.Marshal(&wire.Outbox{Epoch: own.epoch, Next: own.next})
-		c.socket.connections.set(event.Connection, []byte{})
+		c.socket.connections.set(event.Connection, c.actor.newConnection())
 	case c.closes() && entry != nil:
 		if entry.Failure != "" { // the client may have left before it could be told
 			event.Code, event.Reason = wire.CloseFailed, entry.Failure

@@ -14,7 +14,11 @@ interface Relay {
   keys?: string[];
   holdOn?: string;
 }
-type Self = ActorDefinition<string, State, { relay(c: C, relay: Relay): number; note(c: C, text: string): string }>;
+type Self = ActorDefinition<
+  string,
+  State,
+  { relay(c: C, relay: Relay): number; note(c: C, text: string): string; pause(c: C, ms: number): number }
+>;
 
 const name = process.argv[2] as string;
 let overran = false;
@@ -74,6 +78,7 @@ const probe = actor({
   state: { count: 0, log: "" },
   attachment: "",
   callTimeout: Number(process.env.PROBE_CALL_TIMEOUT_MS ?? 9000),
+  boundSockets: Boolean(process.env.PROBE_BOUND),
   methods: {
     add,
     get: (c) => c.state,
@@ -167,10 +172,13 @@ const probe = actor({
       c.state.log += text;
       return c.state.log;
     },
-    async tell(c, { holdOn, first, second }: { holdOn: string; first: string[]; second: string[] }) {
+    async tell(
+      c,
+      { holdOn, first, second, named }: { holdOn: string; first: string[]; second: string[]; named?: boolean },
+    ) {
       const replies: string[] = [];
       for (const text of holdOn === c.host ? first : second)
-        replies.push(await c.actor<Self>(name, "sink").call.note(text));
+        replies.push(await c.actor<Self>(name, "sink").call.note(text, named ? { id: text } : {}));
       await hold(c, holdOn);
       return replies;
     },
@@ -216,8 +224,10 @@ const probe = actor({
       overran = true;
       await once(c.signal, "abort");
     }
+    if (message === "wait") for (let i = 0; i < 6; i++) await c.actor<Self>(name, "slow").call.pause(200);
     if (message === "keep") kept = connection;
     if (message === "keep") c.broadcast("kept");
+    else if (message === "wait") c.broadcast("waited");
     else if (message === "bye") connection.close(4000, "bye");
     else if (message === "fail") throw new Error("no");
     else if (message === "grow") c.kv.bytes.put("grown", Buffer.alloc(1000));

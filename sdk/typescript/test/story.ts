@@ -44,7 +44,7 @@ export class Story {
   #seq = 0n;
   readonly #key: string;
 
-  constructor(definition: ActorDefinition, log: Log = quiet) {
+  constructor(definition: ActorDefinition, log: Log = quiet, key = "k") {
     const now = () => this.time;
     const host: Host = {
       name: "host",
@@ -68,7 +68,7 @@ export class Story {
     };
     Object.defineProperty(host, "shortOfMemory", { get: () => this.shortOfMemory });
     this.shard = new Shard(host, 0);
-    this.#key = `default/${definition.name}/k`;
+    this.#key = `default/${definition.name}/${key}`;
   }
 
   /** Starts with the actor loaded under a lease. */

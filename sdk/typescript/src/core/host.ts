@@ -53,6 +53,8 @@ export interface Kind {
   readonly callTimeout: number;
   readonly streamTimeout: number;
   readonly streamIdleTimeout: number;
+  /** Each socket that it accepts is to end with the generation. */
+  readonly boundSockets: boolean;
   /** Runs the turn's handler. It never rejects. */
   run(turn: Turn): Promise<Outcome>;
   /** Hears of each handler that runs out of time. */

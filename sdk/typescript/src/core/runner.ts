@@ -156,7 +156,7 @@ export class Runner {
       return new Failure("state_lost", LOST + (storage.stateAsOf === undefined ? NOT_AFRESH : UNACCEPTED));
     if (ring?.tellsOfLoss) return storage.lost ? { job: { type: "hook", name: "$restore" } } : NO_REPLY;
     if (ring) return alarmTask(storage.entries, ring, shard.host) ?? NO_REPLY;
-    if (request.method === SOCKET_METHOD) return socketTask(storage, request.body);
+    if (request.method === SOCKET_METHOD) return socketTask(this.#actor, request.body);
     return { job: { type: "method", name: request.method, body: request.body } };
   }
 

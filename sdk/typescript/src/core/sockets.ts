@@ -27,13 +27,23 @@ const CLOSE_LIMIT = MAX_TIMEOUT / 2;
 const CLOSE_FAILED = 1011;
 const CLOSE_LOST = 1012;
 const LATE_REASON = "actor_error: a message was lost, because the actor sent it after its handler had returned";
+const INHERITED_REASON = "unavailable: the actor has restarted, and its sockets end with it";
 
 const keyOf = (id: string) => (CONNECTION + id) as Bytes;
 const decode = (value: Bytes) => fromBinary(wire.ConnectionSchema, toArray(value));
 
-function read(entries: Entries, id: string): wire.Connection | undefined {
+const isInherited = ({ boundTo }: wire.Connection, generation: bigint) => boundTo !== 0n && boundTo < generation;
+
+/** Decodes an entry as a generation sees it. A connection that is bound to an earlier one is closing. */
+function decodeFor(generation: bigint, value: Bytes): wire.Connection {
+  const connection = decode(value);
+  connection.closing ||= isInherited(connection, generation);
+  return connection;
+}
+
+function read(entries: Entries, id: string, generation: bigint): wire.Connection | undefined {
   const value = entries.get(keyOf(id));
-  return value === undefined ? undefined : decode(value);
+  return value === undefined ? undefined : decodeFor(generation, value);
 }
 
 function write(turn: Turn, id: string, connection: wire.Connection): void {
@@ -81,7 +91,7 @@ export class Numbering {
 }
 
 /** Returns what to run for a call to `$socket`, or its outcome if nothing is to be. */
-export function socketTask(storage: Storage, body: Uint8Array): Task | Outcome {
+export function socketTask({ storage, generation, kind }: Actor, body: Uint8Array): Task | Outcome {
   const { entries, numbering } = storage;
   let event: wire.SocketEvent;
   try {
@@ -90,7 +100,7 @@ export function socketTask(storage: Storage, body: Uint8Array): Task | Outcome {
     return new Failure("bad_request", `not a socket's event: ${error}`);
   }
   const id = event.connection;
-  const known = read(entries, id);
+  const known = read(entries, id, generation);
   const job = { type: "socket", event, attachment: known?.attachment ?? NO_REPLY } as const;
 
   switch (event.kind) {
@@ -98,7 +108,9 @@ export function socketTask(storage: Storage, body: Uint8Array): Task | Outcome {
       if (known) return new Failure("out_of_order", "the connection was made long ago");
       return {
         job,
-        prepare: (turn) => write(turn, id, create(wire.ConnectionSchema)),
+        // The entry says whether it is bound, or a deploy that drops the kind's option would let such sockets live on.
+        prepare: (turn) =>
+          write(turn, id, create(wire.ConnectionSchema, { boundTo: kind?.boundSockets ? generation : 0n })),
         reply: toBinary(wire.OutboxSchema, numbering.position),
       };
     case wire.SocketEvent_Kind.MESSAGE:
@@ -204,20 +216,43 @@ export function closeReported({ id, shard, storage }: Actor): void {
 /** Sees that the closes for late sends outlive a generation that ends before it has saved them. */
 export function reportUnsavedCloses(actor: Actor): void {
   for (const post of actor.storage.unsavedPosts) {
-    if (post.code === CLOSE_LOST) actor.shard.lossReports.add(actor, post);
+    // The next generation closes inherited sockets by itself, and a report would close its new ones too.
+    if (post.code === CLOSE_LOST && post.reason !== INHERITED_REASON) actor.shard.lossReports.add(actor, post);
   }
 }
 
+// A bound socket ends with the generation that accepted it. Whatever that generation's host goes on to send is then
+// after the socket's end, so it can leave no gap, even if the host dies before it has reported the send.
+
+/**
+ * Has a generation that has just loaded close the sockets that were bound to earlier ones, ahead of all that it sends.
+ * It rewrites no entry, since those of many connections would not fit in a Save. For the same reason
+ * one close goes to all, unless a deploy has left some sockets unbound and the others are few.
+ */
+export function closeInherited({ generation, storage }: Actor): void {
+  if (storage.lost || storage.garbled) return;
+  const all = [...scan(storage.entries, CONNECTION)];
+  const inherited = all.filter(([, value]) => isInherited(decode(value), generation)).map(([key]) => key.slice(1));
+  if (inherited.length === 0) return;
+  for (const to of inherited.length === all.length ? [""] : inherited) {
+    storage.commitLateClose(create(wire.PostSchema, { to, code: CLOSE_LOST, reason: INHERITED_REASON }));
+  }
+}
+
+/** Whether the actor's sleep might end a socket. */
+export const hasBoundSockets = ({ kind, storage }: Actor): boolean =>
+  Boolean(kind?.boundSockets && storage.entries.ceiling(keyOf(""))?.startsWith(CONNECTION));
+
 // The rest is for handlers, from which a connection that is closing is hidden.
 
-export function findConnection({ draft }: Turn, id: string): wire.Connection | undefined {
-  const connection = read(draft, id);
+export function findConnection({ actor, draft }: Turn, id: string): wire.Connection | undefined {
+  const connection = read(draft, id, actor.generation);
   return connection?.closing ? undefined : connection;
 }
 
-export function* listConnections({ draft }: Turn): Generator<[id: string, connection: wire.Connection]> {
+export function* listConnections({ actor, draft }: Turn): Generator<[id: string, connection: wire.Connection]> {
   for (const [key, value] of scan(draft, CONNECTION)) {
-    const connection = decode(value);
+    const connection = decodeFor(actor.generation, value);
     if (!connection.closing) yield [key.slice(1), connection];
   }
 }

@@ -1,0 +1,45 @@
+import { deepEqual, equal, rejects } from "node:assert/strict";
+import { test } from "node:test";
+import { actor } from "../src/index.js";
+import { TestCluster } from "../src/testing/index.js";
+
+const room = actor({
+  name: "room",
+  boundSockets: true,
+  state: { closes: [] as number[] },
+  methods: {
+    shout(c) {
+      c.broadcast("shout");
+      return [...c.connections()].length;
+    },
+  },
+  onMessage: (_, connection, message) => connection.send(message),
+  onClose: (c, _, { code }) => c.state.closes.push(code),
+});
+
+test("a bound socket outlasts idleness", async () => {
+  const cluster = new TestCluster([room]);
+  const socket = await cluster.actor(room, "k").connect();
+  await cluster.advance(120_000);
+  await socket.send("still here");
+  deepEqual([socket.messages, socket.closed], [["still here"], undefined]);
+});
+
+test("a bound socket is closed ahead of what the next generation sends", async () => {
+  const cluster = new TestCluster([room]);
+  const lobby = cluster.actor(room, "k");
+  const old = await lobby.connect();
+  lobby.crash();
+  equal(await lobby.call.shout(), 0);
+  const fresh = await lobby.connect();
+  equal(await lobby.call.shout(), 1);
+  deepEqual([old.messages, old.closed?.code, fresh.messages, lobby.state.closes], [[], 1012, ["shout"], [1012]]);
+});
+
+test("the next generation handles no message of a bound socket", async () => {
+  const lobby = new TestCluster([room]).actor(room, "k");
+  const socket = await lobby.connect();
+  lobby.crash();
+  await rejects(socket.send("hello"), { code: "out_of_order" });
+  deepEqual([socket.messages, socket.closed?.code], [[], 1012]);
+});
