@@ -16,7 +16,7 @@ TEST := go test -timeout $(if $(SMALL),80m,30m)
 .PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
-	go build -o bin/berth ./cmd/berth
+	go build -buildvcs=auto -o bin/berth ./cmd/berth
 
 TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
 # stage makes some targets side by side, and prints how long that took.

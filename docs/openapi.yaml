@@ -454,6 +454,26 @@ paths:
                 properties:
                   missing: {type: array, items: {type: string}, description: The datacenter's nodes that did not answer.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Turn on what the new release adds, once every node runs it
+      tags: [operator]
+      description: |
+        No node can go back to the last release afterwards. It is safe to repeat. Nothing is changed if a node runs an earlier release
+        (`not_upgraded`) or does not answer (`unavailable`), unless that node's datacenter has been declared lost.
+      responses:
+        "200":
+          description: The cluster is at the newest version that its nodes run.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_version, unconfirmed]
+                properties:
+                  cluster_version: {type: integer}
+                  unconfirmed: {type: array, items: {type: string}, description: The nodes that have yet to say that they know. They learn it by themselves.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/backup:
     post:
       operationId: backup
@@ -909,6 +929,7 @@ components:
       properties:
         node: {type: string, description: The node that gathered this.}
         dc: {type: string, description: Its datacenter.}
+        cluster_version: {type: integer, description: "The cluster's version, which `berth upgrade finish` raises."}
         time: {type: string, format: date-time}
         namespaces: {type: array, items: {type: string}}
         problems:
@@ -1019,7 +1040,7 @@ components:
         standing: {type: string, enum: [active, leaving]}
         replicas: {type: integer, description: How many shards it holds.}
         waiting: {type: string, description: Why it is not ready.}
-        version: {type: string}
+        version: {type: string, description: "Its release and commit, as `berth --version` prints them."}
         started: {type: string, format: date-time}
         disk_bytes: {type: integer}
         memory:

@@ -30,10 +30,12 @@ type commands struct {
 	Cert      certCmd      `cmd:"" help:"Issue, renew or check nodes' certificates."`
 	Node      nodeCmd      `cmd:"" help:"Run one node; or add, remove or list them."`
 	DC        dcCmd        `cmd:"" name:"dc" help:"Act on a whole datacenter."`
+	Upgrade   upgradeCmd   `cmd:"" help:"Finish an upgrade to a new release."`
 	Backup    backupCmd    `cmd:"" help:"Back up a datacenter's actor state while it serves."`
 	Restore   restoreCmd   `cmd:"" help:"Give actors that have lost their state that of a backup."`
 	Host      hostCmd      `cmd:"" help:"Host the example counter and the benchmark's actor."`
 
+	Version    versionCmd    `cmd:"" help:"Print the release and the commit, as 'berth --version' does."`
 	Completion completionCmd `cmd:"" help:"Print what makes a shell complete these commands."`
 }
 
@@ -49,6 +51,8 @@ func main() {
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}
+	} else if args[0] == "--version" { // as a flag, every command would inherit it, and 'berth host' has its own
+		args[0] = "version"
 	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)

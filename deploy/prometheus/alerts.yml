@@ -182,4 +182,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The nodes run {{ $value }} different versions.
-          description: Finish the upgrade.
+          description: Restart the rest with the new release, and then run `berth upgrade finish`.

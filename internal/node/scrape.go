@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"berth.dev/berth/internal/base/release"
 	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/net/arrival"
@@ -225,7 +226,7 @@ func (s scraper) network(p page) {
 
 func (s scraper) machine(p page) {
 	p.metric("berth_node_info", "Who this node is.", "node", "datacenter", "version")(
-		1, s.cluster.Node(s.self).Name, s.cluster.Datacenters[s.self.DC()].Name, version())
+		1, s.cluster.Node(s.self).Name, s.cluster.Datacenters[s.self.DC()].Name, release.String())
 	p.metric("berth_certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires.")(float64(s.credentials.Expires().Unix()))
 	p.metric("berth_ready", "Whether /readyz succeeds.")(one(s.Ready() == nil))
 	p.metric("berth_slow", "Whether this node is avoided for being much slower than the others of its datacenter.")(one(s.Slow()))

@@ -71,6 +71,7 @@ var whoMayUseARoute = map[string]string{
 	"POST /v1/admin/restore":                                   operators,
 	"POST /v1/admin/restore/hold":                              operators,
 	"POST /v1/admin/restore/release":                           operators,
+	"POST /v1/admin/upgrade/finish":                            operators,
 	"POST /v1/admin/vouch":                                     operators,
 	"POST /v1/admin/nodes":                                     operators,
 	"DELETE /v1/admin/nodes/{name}":                            operators,

@@ -91,6 +91,8 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		{403, "GET /v1/admin/status", "", page},
 		{200, "POST /v1/admin/vouch", `{"name": "us-east"}`, nil},
 		{400, "POST /v1/admin/vouch", `{"name": "eu-west"}`, nil},
+		{200, "POST /v1/admin/upgrade/finish", "", nil},
+		{400, "POST /v1/admin/upgrade/finish", `{"force": true}`, nil},
 		{400, "POST /v1/admin/nodes", `{"name": "us-east-second", "address": "127.0.0.1:1"}`, nil},
 		{400, "DELETE /v1/admin/nodes/us-east-node-1", "", nil},
 		{101, "GET /v1/frames", "", upgrade},

@@ -217,7 +217,7 @@ func TestReplacingTheAuthorityShutsOutAStolenKey(t *testing.T) {
 	a, c := wire.NodeAddr(0, 0), wire.NodeAddr(2, 0)
 	hello := func(conn *tls.Conn) error {
 		m := &wire.Hello{Protocol: wire.Protocol, Role: wire.Hello_NODE, Addr: uint64(c), Cluster: config.Cluster.ID, Bulk: true, SentAt: int64(clock.Now())}
-		m.Process = process
+		m.Process, m.Versions = process, thisRelease
 		if _, err := conn.Write(wire.Frame{Body: m}.Append(nil)); err != nil {
 			return err
 		}

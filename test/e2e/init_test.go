@@ -104,11 +104,14 @@ func (p *plant) processOf(name, asker string) uint64 {
 	from, _ := c.Find(asker)
 	to, _ := c.Find(name)
 	conn, welcome, err := transport.Dial(p.ctx, c.Node(to).Address, credentials.Dial(pki.Identity{Datacenter: c.Datacenters[to.DC()].Name, Node: name}),
-		&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(from), Cluster: c.ID, Roster: c.Roster()})
+		&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(from), Cluster: c.ID, Roster: c.Roster(), Versions: thisRelease})
 	p.must(err)
 	conn.Close()
 	return welcome.Process
 }
+
+// thisRelease is for a test that greets as a node.
+var thisRelease = &wire.Versions{Newest: wire.NewestVersion}
 
 // noNodeSpeaksForAnother has whoever stole c's key go to b.
 func (p *plant) noNodeSpeaksForAnother() {
@@ -119,7 +122,7 @@ func (p *plant) noNodeSpeaksForAnother() {
 	a, c, process := wire.NodeAddr(0, 0), wire.NodeAddr(2, 0), p.processOf("c-node-1", "b-node-1")
 	dial := func(as wire.Addr) (*transport.Conn, error) {
 		conn, _, err := transport.Dial(p.ctx, p.manifest.Processes[1].Address, stolen.Dial(pki.Identity{Datacenter: "b", Node: "b-node-1"}),
-			&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: config.Cluster.ID, Bulk: true, Process: process})
+			&wire.Hello{Role: wire.Hello_NODE, Addr: uint64(as), Cluster: config.Cluster.ID, Bulk: true, Process: process, Versions: thisRelease})
 		return conn, err
 	}
 	p.until("the thief is refused as a", func() bool {

@@ -105,11 +105,14 @@ function processTable(items, dev, columns) {
   return scrolling(h("table", h("thead", head), h("tbody", rows)));
 }
 
+const nodesNote = ({ cluster_version: version = 1 }) =>
+  `Gateways, and replicas of the shards. The cluster is at version ${version}.`;
+
 const nodes = (cluster) =>
   card(
-    { title: "Nodes", class: "processes", note: "Gateways, and replicas of the shards" },
+    { title: "Nodes", class: "processes", note: nodesNote(cluster.status) },
     processTable(nodesOf(cluster), cluster.dev, [
-      ["Version", "middling", (node) => node.version && h("span", { title: node.version }, node.version)],
+      ["Release", "middling", (node) => node.version && h("span", { title: node.version }, node.version)],
       ["Shards led", "number", (node) => cluster.status.shards.filter((shard) => shard.leader === node.name).length],
       ["Requests/s", "number", (node) => integer(rateAt(node.name))],
       ["Disk", "number", (node) => bytes(node.disk_bytes)],

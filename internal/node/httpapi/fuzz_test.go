@@ -45,6 +45,9 @@ func (b *hostileBackend) Advice() string { return "" }
 func (b *hostileBackend) Vouch(context.Context, Vouch) ([]string, *wire.Error) {
 	return nil, b.refuse(operated)
 }
+func (b *hostileBackend) FinishUpgrade(context.Context) ([]string, *wire.Error) {
+	return nil, b.refuse(operated)
+}
 func (b *hostileBackend) Hold(context.Context, bool, bool, string) *wire.Error {
 	return b.refuse(operated)
 }

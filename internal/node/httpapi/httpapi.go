@@ -46,6 +46,8 @@ type Backend interface {
 	// Vouch gives an operator's word about a datacenter, which must be the node's own, to each of that datacenter's
 	// nodes. It returns those that did not answer.
 	Vouch(ctx context.Context, v Vouch) (missing []string, _ *wire.Error)
+	// FinishUpgrade raises the cluster to this release's version. It returns the nodes that have yet to confirm that.
+	FinishUpgrade(context.Context) (unconfirmed []string, _ *wire.Error)
 
 	// Namespaces returns those that the node knows of.
 	Namespaces() *namespace.Set

@@ -69,6 +69,8 @@ func (b *backend) Advice() string { return "Wait." }
 
 func (b *backend) Vouch(context.Context, Vouch) ([]string, *wire.Error) { return nil, nil }
 
+func (b *backend) FinishUpgrade(context.Context) ([]string, *wire.Error) { return nil, nil }
+
 func (b *backend) Submit(req *wire.Request, done func(*wire.Reply)) {
 	b.got = req
 	go done(b.reply)

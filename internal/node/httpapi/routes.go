@@ -42,6 +42,7 @@ var routes = slices.Concat([]route{
 	on("GET "+StatusPath, auth.Operate, (*handler).serveStatus),
 	on("POST "+DeclareLostPath, auth.Operate, (*handler).serveDeclareLost),
 	on("POST "+VouchPath, auth.Operate, (*handler).serveVouch),
+	on("POST "+FinishUpgradePath, auth.Operate, (*handler).serveFinishUpgrade),
 	on("POST "+BackupPath, auth.Operate, (*handler).serveBackup),
 	on("POST "+RestorePath, auth.Operate, (*handler).serveRestore),
 	on("POST "+HoldPath, auth.Operate, holds(true)),

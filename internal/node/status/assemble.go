@@ -41,7 +41,7 @@ func Assemble(c *cluster.Cluster, self wire.Addr, now time.Time, reports map[wir
 		}
 		a.Hosts = append(a.Hosts, a.hosts(dc)...)
 	}
-	a.Traffic = a.traffic()
+	a.Traffic, a.ClusterVersion = a.traffic(), a.highestVersions().Active
 	a.diagnose()
 	return &a.Status
 }
@@ -112,7 +112,7 @@ func (a *assembly) node(addr wire.Addr) Node {
 	} else if n.Waiting != "" {
 		n.State = Waiting
 	}
-	n.Version, n.Started, n.DiskBytes = report.Version, time.UnixMilli(report.StartedUnixMs).UTC(), report.DiskBytes
+	n.Version, n.Started, n.DiskBytes = releaseOf(report), time.UnixMilli(report.StartedUnixMs).UTC(), report.DiskBytes
 	n.Memory = memoryOf(report.Memory)
 	n.Decisions, n.Operations = &Decisions{report.FastDecisions, report.SlowDecisions}, map[string]Operation{}
 	for _, tally := range report.Tallies {

@@ -3,7 +3,6 @@ package status
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -300,20 +299,6 @@ func (a *assembly) anyLeaderless(dc wire.DC) bool {
 
 func (a *assembly) linked(from, to wire.Addr) bool {
 	return slices.ContainsFunc(a.reports[from].Links, func(l *wire.LinkReport) bool { return wire.Addr(l.Node) == to })
-}
-
-func (a *assembly) diagnoseVersions() {
-	running := map[string]int{}
-	for _, report := range a.reports {
-		running[report.Version]++
-	}
-	if len(running) > 1 {
-		var counts []string
-		for _, version := range slices.Sorted(maps.Keys(running)) {
-			counts = append(counts, fmt.Sprintf("%s on %d", version, running[version]))
-		}
-		a.report(Warning, "", "The nodes run different versions: "+list(counts)+".", "Finish the upgrade.")
-	}
 }
 
 // list joins words as a sentence would.

@@ -18,6 +18,9 @@ type Status struct {
 	Hosts        []Host       `json:"hosts"`
 	Traffic      []Traffic    `json:"traffic,omitempty"`
 	WaitBoundsMS []float64    `json:"wait_bounds_ms"`
+
+	// ClusterVersion is the one that `berth upgrade finish` raises. A node of the first release gives none.
+	ClusterVersion uint32 `json:"cluster_version"`
 }
 
 // Problem is one thing that is wrong.

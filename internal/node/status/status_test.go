@@ -28,7 +28,7 @@ func newScene() *scene {
 	}
 	for _, node := range s.cluster.Nodes() {
 		r := &wire.Report{
-			Omens: &wire.Omens{}, Version: "v1", Leaders: []*wire.LeaderReport{{Shard: uint32(node.Index()), Term: 1}},
+			Omens: &wire.Omens{}, Version: "v1", Versions: &wire.Versions{Newest: 1, Floor: 1, Active: 1}, Leaders: []*wire.LeaderReport{{Shard: uint32(node.Index()), Term: 1}},
 			Hosts: []*wire.HostReport{{Host: 1, Name: s.cluster.Datacenters[node.DC()].Name + "-host"}},
 		}
 		for _, other := range s.cluster.Nodes() {
@@ -110,6 +110,14 @@ func (s *scene) apply(t *testing.T, line string) {
 			}
 		case "vouched":
 			r.Leaders[0].Vouched = true
+		case "versions":
+			if err := prototext.Unmarshal([]byte(rest), r.Versions); err != nil {
+				t.Fatal(err)
+			}
+		case "unversioned":
+			r.Versions = nil
+		case "refuses":
+			r.Outdated = append(r.Outdated, uint32(s.named(rest)[0]))
 		case "runs":
 			r.Version = rest
 		default:
