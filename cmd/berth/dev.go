@@ -30,6 +30,8 @@ type devCmd struct {
 	NodeMemory   memory.Size   `placeholder:"4GiB" help:"Each node's memory budget. By default the nodes share half of the machine's memory."`
 	HostMemory   memory.Size   `placeholder:"2GiB" help:"Each host's memory budget. By default the hosts share a quarter of the machine's memory."`
 
+	Standby *string `enum:"on,off" placeholder:"on|off" help:"Whether a new cluster copies its state to a second datacenter. 'berth namespace set' changes that later."`
+
 	Guest devRunCmd `cmd:"" name:"run" help:"Run your own host in the cluster that is up."`
 }
 
@@ -47,6 +49,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 	options := dev.Options{Dir: c.Dir, Port: c.Port, Shards: c.Shards, HostsPerDC: c.HostsPerDC, RebuildAfter: c.RebuildAfter, Log: slog.Default()}
 	options.NodeMemory, options.HostMemory = c.NodeMemory, c.HostMemory
 	options.Examples = map[string]fs.FS{"whiteboard": whiteboard.Page()}
+	options.Standby = isOn(c.Standby)
 	if c.NodesPerDC != nil {
 		options.NodesPerDC = *c.NodesPerDC
 	}
@@ -117,4 +120,12 @@ func (c *devRunCmd) run(ctx context.Context, dir string) error {
 		return err
 	}
 	return dev.Guest{Command: command, Name: c.Name, Datacenters: c.DC, Output: os.Stdout}.Run(ctx, manifest)
+}
+
+// isOn reads a flag that is "on", "off" or left out.
+func isOn(flag *string) *bool {
+	if flag == nil {
+		return nil
+	}
+	return new(*flag == "on")
 }

@@ -12,7 +12,7 @@ type namespaceCmd struct {
 	sessionFlags
 
 	Create namespaceArgs `cmd:"" help:"Make a namespace in every datacenter. It needs a majority of them."`
-	Set    namespaceArgs `cmd:"" help:"Change a namespace's limits or origins."`
+	Set    namespaceArgs `cmd:"" help:"Change a namespace's limits, origins or standby."`
 	Get    struct {
 		Name string `arg:"" help:"The namespace."`
 	} `cmd:"" aliases:"show" help:"Show one namespace, and how much of its quotas it has used."`
@@ -38,6 +38,8 @@ type namespaceArgs struct {
 	Name   string            `arg:"" help:"The namespace."`
 	Limit  map[string]uint64 `placeholder:"NAME=N" help:"A limit at each node, such as requests_per_second=1000, or a quota: actors, keys, state_bytes or actor_bytes. 0 is the default."`
 	Origin []string          `placeholder:"ORIGIN" help:"The web pages that may use it, such as https://app.example.com. These replace the last; 'none' leaves none."`
+
+	Standby *string `enum:"on,off" placeholder:"on|off" help:"Whether its actors' state is copied to a second datacenter. Off erases the copies."`
 }
 
 func (*namespaceCmd) Help() string { return cli.ExitCodes }

@@ -25,8 +25,9 @@ type Cluster struct {
 	Shards      int          `json:"shards"`
 	Namespaces  []string     `json:"namespaces"`
 	Datacenters []Datacenter `json:"datacenters"`
-	// Standby says that Namespaces were founded with their state copied to a second datacenter. Their records say what holds now.
-	Standby bool `json:"standby,omitempty"`
+	// Standby says whether Namespaces were founded with their state copied to a second datacenter. It is nil in a cluster
+	// that predates that choice. Their records say what holds now.
+	Standby *bool `json:"standby,omitempty"`
 	// FoundedAtVersion is the version that the cluster began at, and is absent if that was 1. The version that it has reached
 	// since is in the nodes' folders. See wire.NewestVersion.
 	FoundedAtVersion uint32 `json:"founded_at_version,omitempty"`

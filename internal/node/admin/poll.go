@@ -33,6 +33,7 @@ func (a *Admin) Status() *status.Status {
 				s.NoteSuspended(record.Name)
 			}
 		}
+		s.NoteUnchosenStandby(a.unchosenStandby())
 		return s, nil
 	})
 	return gathered.(*status.Status)

@@ -17,6 +17,8 @@ type Namespace struct {
 	Version uint64       `json:"version"`
 	Limits  *wire.Limits `json:"limits,omitempty"`
 	Origins []string     `json:"origins,omitempty"`
+	// Standby is "on" or "off", or empty if the namespace predates the choice. In a PUT, empty leaves it as it is.
+	Standby string `json:"standby,omitempty"`
 	// An operator stops a whole namespace with Suspended, and some of its callers with RevokedSubjects.
 	Suspended       bool     `json:"suspended,omitempty"`
 	RevokedSubjects []string `json:"revoked_subjects,omitempty"`
@@ -27,6 +29,8 @@ type Namespace struct {
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 }
 
+var standbyWords = []string{wire.StandbyUnchosen: "", wire.StandbyOn: "on", wire.StandbyOff: "off"}
+
 // Namespaces is the list of all.
 type Namespaces struct {
 	Namespaces []Namespace `json:"namespaces"`
@@ -35,6 +39,9 @@ type Namespaces struct {
 func (h *handler) namespaceOf(record *wire.Namespace) Namespace {
 	n := Namespace{Name: record.Name, Version: record.Version, Limits: record.Limits, Origins: record.Origins}
 	n.Suspended, n.RevokedSubjects = record.Suspended, record.RevokedSubjects
+	if int(record.Standby) < len(standbyWords) { // a later release may have more
+		n.Standby = standbyWords[record.Standby]
+	}
 	n.Quotas, n.Usage = h.backend.Namespaces().QuotasOf(record).ByName(), h.backend.Usage(record.Name)
 	return n
 }
@@ -81,11 +88,17 @@ func (h *handler) defineNamespace(w http.ResponseWriter, r *http.Request, t targ
 		refuse(w, badRequest("a revoked subject cannot be empty: a token with no sub is ended by withdrawing its key"))
 		return
 	}
+	standby := slices.Index(standbyWords, want.Standby)
+	if standby < 0 {
+		refuse(w, badRequest(`standby is "on" or "off"`))
+		return
+	}
 	if want.Limits.SizeVT() == 0 {
 		want.Limits = nil // so that a repeat is the same record, however it says "none"
 	}
 	record := &wire.Namespace{Name: t.namespace, Version: want.Version + 1, Limits: want.Limits, Origins: want.Origins}
 	record.Suspended, record.RevokedSubjects = want.Suspended, slices.Compact(slices.Sorted(slices.Values(want.RevokedSubjects)))
+	record.Standby = wire.StandbyChoice(standby)
 	unconfirmed, err := h.backend.Define(r.Context(), record)
 	if err != nil {
 		refuse(w, err)

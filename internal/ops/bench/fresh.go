@@ -49,6 +49,9 @@ func startFresh(ctx context.Context, o dev.Options, complaints io.Writer) (*fres
 	c.cmd = exec.Command(self, "dev", "--dir", c.dir, "--port", strconv.Itoa(o.Port), "--shards", strconv.Itoa(o.Shards),
 		"--hosts-per-dc", strconv.Itoa(cmp.Or(o.HostsPerDC, dev.DefaultHostsPerDC)))
 	c.cmd.Args = append(c.cmd.Args, "--node-memory", o.NodeMemory.String(), "--host-memory", o.HostMemory.String())
+	if o.Standby != nil {
+		c.cmd.Args = append(c.cmd.Args, "--standby", map[bool]string{true: "on", false: "off"}[*o.Standby])
+	}
 	if o.NodesPerDC != 0 {
 		c.cmd.Args = append(c.cmd.Args, "--nodes-per-dc", strconv.Itoa(o.NodesPerDC))
 	}

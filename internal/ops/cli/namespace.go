@@ -25,6 +25,8 @@ type NamespaceChange struct {
 	Name   string
 	Limit  map[string]uint64
 	Origin []string
+	// Standby is "on" or "off".
+	Standby *string
 }
 
 func namespacePath(name string) string { return httpapi.NamespacesPath + "/" + url.PathEscape(name) }
@@ -49,6 +51,9 @@ func (s *Session) putNamespace(ctx context.Context, n namespace, c NamespaceChan
 	}
 	if maps.Copy(n.Limits, c.Limit); len(c.Origin) > 0 {
 		n.Origins = slices.DeleteFunc(c.Origin, func(origin string) bool { return origin == "none" })
+	}
+	if c.Standby != nil {
+		n.Standby = *c.Standby
 	}
 	body, err := json.Marshal(n)
 	if err != nil {
@@ -88,14 +93,15 @@ func (s *Session) printNamespaces(answer any, all ...namespace) error {
 	if s.JSON {
 		return s.printJSON(answer)
 	}
-	t := table{{"NAMESPACE", "VERSION", "LIMITS", "ORIGINS", "ACTORS", "KEYS", "STATE BYTES"}}
+	t := table{{"NAMESPACE", "VERSION", "LIMITS", "ORIGINS", "ACTORS", "KEYS", "STATE BYTES", "STANDBY"}}
 	for _, n := range all {
 		var limits []string
 		for _, name := range slices.Sorted(maps.Keys(n.Limits)) {
 			limits = append(limits, fmt.Sprintf("%s=%d", name, n.Limits[name]))
 		}
 		t.add(n.Name, n.Version, cmp.Or(strings.Join(limits, ","), "-"), cmp.Or(strings.Join(n.Origins, ","), "-"),
-			n.used("actors", n.Usage.Actors), n.used("keys", n.Usage.Keys), n.used("state_bytes", n.Usage.StateBytes))
+			n.used("actors", n.Usage.Actors), n.used("keys", n.Usage.Keys), n.used("state_bytes", n.Usage.StateBytes),
+			cmp.Or(n.Standby, "not chosen"))
 	}
 	err := t.print(s.Out)
 	s.printBlocks(all)

@@ -53,6 +53,8 @@ type Options struct {
 	NodesPerDC int // default: as many as Dir was made with
 	Shards     int // of a new cluster; default: by the nodes
 	HostsPerDC int
+	// Standby says whether a new cluster copies its state to a second datacenter. Default: as in production.
+	Standby *bool
 	// These are the memory budgets of each node and each host. By default nodes share half of the machine, and hosts a quarter.
 	NodeMemory, HostMemory memory.Size
 	// RebuildAfter is how long a node may be silent before its replicas are rebuilt on others.

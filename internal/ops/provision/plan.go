@@ -13,9 +13,9 @@ import (
 	"strings"
 
 	"berth.dev/berth/internal/cluster"
+	"berth.dev/berth/internal/tenant/auth"
 	"berth.dev/berth/internal/tenant/namespace"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/internal/tenant/auth"
 )
 
 // Plan is the short description that an operator writes of a cluster to be.
@@ -23,6 +23,8 @@ type Plan struct {
 	Shards      int                 `json:"shards"`     // default: cluster.DefaultShards of the largest datacenter
 	Namespaces  []string            `json:"namespaces"` // default: just "default"
 	Datacenters []PlannedDatacenter `json:"datacenters"`
+	// Standby says whether the state of those namespaces is copied to a second datacenter. Default: namespace.StandbyByDefault.
+	Standby *bool `json:"standby,omitempty"`
 	// RoundTripsMS ranks the datacenters by how central they are. Without it, the first is taken for the most central.
 	RoundTripsMS RoundTrips `json:"round_trips_ms"`
 	// Hosts are names that every node's HTTPS answers to besides its own, such as a load balancer's.
@@ -86,7 +88,7 @@ func (p *Plan) Cluster() (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster.Cluster{ID: rand.Text(), FoundedAtVersion: wire.NewestVersion, Namespaces: p.Namespaces, Standby: namespace.StandbyByDefault}
+	c := &cluster.Cluster{ID: rand.Text(), FoundedAtVersion: wire.NewestVersion, Namespaces: p.Namespaces, Standby: cmp.Or(p.Standby, new(namespace.StandbyByDefault))}
 	if len(c.Namespaces) == 0 {
 		c.Namespaces = []string{"default"}
 	}

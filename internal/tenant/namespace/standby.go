@@ -6,10 +6,10 @@ import "berth.dev/berth/internal/wire"
 // That includes those that a new cluster is founded with. It is off until recovery from a copy is complete.
 const StandbyByDefault = false
 
-// FoundWithStandby notes that the founding namespaces were copied from the start. It must come before any other use of the Set.
-func (s *Set) FoundWithStandby() {
+// FoundWithStandby sets what was chosen for the founding namespaces. It must come before any other use of the Set.
+func (s *Set) FoundWithStandby(on bool) {
 	for _, name := range s.founding {
-		s.Get(name).Standby = wire.StandbyOn
+		s.Get(name).Standby = wire.ChooseStandby(on)
 	}
 	s.refreshStandby()
 }

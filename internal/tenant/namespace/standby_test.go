@@ -24,7 +24,7 @@ func TestASettingIsUnknownUntilShardZeroHasAnswered(t *testing.T) {
 
 func TestSettingsAreReplacedOnlyWhenOneChanges(t *testing.T) {
 	s := NewSet([]string{"b", "a"})
-	s.FoundWithStandby()
+	s.FoundWithStandby(true)
 	s.MarkComplete()
 	founded := s.StandbySettings()
 	if !slices.Equal(founded.On(), []string{"a", "b"}) {

@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+
+	"berth.dev/berth/internal/tenant/namespace"
+	"berth.dev/berth/internal/wire"
+)
+
+// completeStandby fills in a new record's standby from the record that it replaces. A request that leaves the choice out keeps it.
+// Otherwise an older `berth namespace set`, which sends back only the fields that it knows, would have every copy erased.
+func (a *Admin) completeStandby(ctx context.Context, record *wire.Namespace) *wire.Error {
+	replaced := record.Version - 1
+	if a.cfg.Namespaces.Get(record.Name).GetVersion() < replaced { // the operator may have read it at another node
+		all := ask[*wire.Namespaces](ctx, a, wire.LeaderAddr(a.cfg.Self.DC()), wire.NamespaceShard,
+			func(seq uint64) wire.Message { return &wire.Census{Seq: seq} })
+		switch {
+		case all == nil:
+			return wire.Errorf(wire.CodeUnavailable, "shard %d does not answer", wire.NamespaceShard)
+		case all.Error != nil:
+			return all.Error
+		}
+		a.cfg.Namespaces.Learn(all.Namespaces...)
+	}
+	last, tooEarly := a.cfg.Namespaces.Get(record.Name), a.NeedVersion(wire.Version2, "a choice of standby")
+	if last.GetVersion() < replaced {
+		return wire.Errorf(wire.CodeConflict, "there is no version %d of %s to replace", replaced, record.Name)
+	}
+	if last == nil && record.Standby == wire.StandbyUnchosen && tooEarly == nil {
+		record.Standby = wire.ChooseStandby(namespace.StandbyByDefault)
+	}
+	if record.Standby == wire.StandbyUnchosen || record.Standby == last.GetStandby() {
+		record.Standby, record.StandbyVersion = last.GetStandby(), last.GetStandbyVersion()
+		return nil
+	}
+	record.StandbyVersion = record.Version
+	return tooEarly // even for off, since an earlier release does not start on a record with a field that it does not know
+}
+
+// unchosenStandby lists the namespaces that predate the standby, once an operator can choose for them.
+func (a *Admin) unchosenStandby() (names []string) {
+	if !a.cfg.Namespaces.Complete() || a.NeedVersion(wire.Version2, "") != nil {
+		return nil
+	}
+	for _, record := range a.cfg.Namespaces.All() {
+		if record.Standby == wire.StandbyUnchosen {
+			names = append(names, record.Name)
+		}
+	}
+	return names
+}
