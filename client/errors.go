@@ -65,6 +65,10 @@ var (
 	ErrNoHost      = &Error{Code: wire.CodeNoHost}
 	ErrTimeout     = &Error{Code: wire.CodeTimeout}
 
+	// The call asked to be [Replicated], and no second datacenter confirmed its state. If Maybe is set, its write may be saved
+	// and visible at home, and a repeat with the same idempotency key waits for the copy again.
+	ErrNotReplicated = &Error{Code: wire.CodeNotReplicated}
+
 	// A disk of the actor's home is full, or nearly so. Reads, deletes and destroys still work, and make room.
 	ErrDiskFull = &Error{Code: wire.CodeDiskFull}
 
@@ -108,6 +112,9 @@ func outcome(reply *wire.Reply, cause error) (Result, error) {
 	}
 	if e := reply.Error; e != nil {
 		return result, &Error{Code: e.Code, Detail: e.Detail, Retryable: e.Retryable(), Maybe: e.Maybe, ID: reply.Id, cause: cause}
+	}
+	if reply.Host != "" || reply.Generation != 0 {
+		result.Durability = Durability(reply.Durability())
 	}
 	return result, nil
 }

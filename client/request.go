@@ -36,6 +36,7 @@ type Request struct {
 	Home           string
 	NoCreate       bool   // see the option
 	IdempotencyKey string // see the option
+	Replicated     bool   // see the option
 }
 
 // Result is the answer to a request. Beside an error, it holds whatever was learned.
@@ -48,7 +49,19 @@ type Result struct {
 	Generation uint64
 	Host       string
 	Body       []byte
+	// Durability is what a call that has succeeded got.
+	Durability Durability
 }
+
+// Durability says where the state that an answer shows was on disk when the answer was given.
+type Durability string
+
+const (
+	// DurabilityLocal is two disks of the actor's home. It normally reaches a second datacenter within a second.
+	DurabilityLocal Durability = wire.DurabilityLocal
+	// DurabilityReplicated is two datacenters, so the state survives the loss of either.
+	DurabilityReplicated Durability = wire.DurabilityReplicated
+)
 
 // Option adjusts a request.
 type Option func(*Request)
@@ -65,6 +78,11 @@ func NoCreate() Option { return func(r *Request) { r.NoCreate = true } }
 // A repeated destroy spares the key's later actors, but any other request is new to them unless it is pinned.
 // The key belongs to the token's subject, and a different request under it fails with [ErrKeyReused].
 func IdempotencyKey(key string) Option { return func(r *Request) { r.IdempotencyKey = key } }
+
+// Replicated has a call answered only once the state that its answer shows is in a second datacenter too, which takes one more
+// round trip. The calls that its handler makes do the same. Otherwise it fails with [ErrNotReplicated], as it does
+// while the actor's home is cut off. A stream cannot ask for it.
+func Replicated() Option { return func(r *Request) { r.Replicated = true } }
 
 // Start begins a request without waiting for it, and calls done exactly once with its outcome.
 //
@@ -114,6 +132,7 @@ func (r Ref) intent(req Request) (attempt.Intent, error) {
 		IdempotencyKey: req.IdempotencyKey,
 		KeepReceipt:    req.IdempotencyKey != "",
 		NoCreate:       req.NoCreate,
+		Replicated:     req.Replicated,
 	}
 	switch {
 	case r.key == "":
@@ -121,6 +140,8 @@ func (r Ref) intent(req Request) (attempt.Intent, error) {
 			"a namespace or actor name is 1 to %d letters, digits, '-', '_' or '.'", wire.MaxName)}
 	case len(req.Body) > wire.MaxBody:
 		return intent, &Error{Code: wire.CodeTooLarge, Detail: fmt.Sprintf("the body exceeds %d bytes", wire.MaxBody)}
+	case req.Replicated && req.Op != OpCall:
+		return intent, &Error{Code: wire.CodeBadRequest, Detail: "only a call can ask to be replicated"}
 	case req.Op == OpGetOrCreate && r.pin != "":
 		return intent, &Error{Code: wire.CodeBadRequest, Detail: "a pinned request never creates"}
 	case req.Op == OpLookup || req.Op == OpLookupAuthoritative:

@@ -160,6 +160,13 @@ paths:
           in: header
           description: With `Berth-Attempt`, the last `fence` that came with an error for this call.
           schema: {type: string}
+        - name: Berth-Durability
+          in: header
+          description: |
+            With `replicated`, the call is answered only once the state that its answer shows is in a second datacenter too, or fails
+            with `not_replicated`. The calls that its handler makes do the same. A stream cannot ask for it.
+            Check the answer's header of this name, since a node of release 0.1.0 ignores the request.
+          schema: {type: string, enum: [local, replicated], default: local}
         - name: Berth-Ticket
           in: header
           description: |
@@ -177,6 +184,7 @@ paths:
         "200":
           description: The actor's reply, labelled as JSON if it looks like that. What it saved is durable.
           headers:
+            Berth-Durability: {$ref: "#/components/headers/Berth-Durability"}
             Berth-Actor-Id: {$ref: "#/components/headers/Berth-Actor-Id"}
             Berth-Generation: {$ref: "#/components/headers/Berth-Generation"}
             Berth-Home: {$ref: "#/components/headers/Berth-Home"}
@@ -746,6 +754,11 @@ components:
     Berth-Actor-Id:
       description: The actor. Beside an error, the one that the request may have reached; pin any retry to it.
       schema: {$ref: "#/components/schemas/ID"}
+    Berth-Durability:
+      description: |
+        Where the state that a call's answer shows is on disk: `local` is two disks of the actor's home, and `replicated` is two datacenters.
+        Every successful call has it, and so has the `actor_error` of a replicated call.
+      schema: {type: string, enum: [local, replicated]}
     Berth-Generation:
       description: Rises each time that the actor starts somewhere.
       schema: {type: integer}
@@ -814,11 +827,13 @@ components:
         | 503 | `no_majority` | yes | This needs a majority of the datacenters, and it cannot be reached. |
         | 503 | `no_host` | yes | No host can run the actor just now. |
         | 503 | `held_for_restore` | yes | The actor lost its state, and waits for an operator to restore it. |
+        | 503 | `not_replicated` | yes | The call asked for `replicated`, and no second datacenter confirmed its state. Unless `executed` is `no`, its write may be saved at home. |
         | 503 | `stream_broken` | yes | A stream was cut off. A repeat is a new run, and starts from its first part. |
         | 504 | `actor_timeout` | no | The handler overran its kind's own time limit. The call saved nothing. |
         | 504 | `timeout` | yes | No answer came in time. |
         | 507 | `disk_full` | yes | A disk of the actor's home is full, or nearly so. Reads, deletes and destroys still work. |
       headers:
+        Berth-Durability: {$ref: "#/components/headers/Berth-Durability"}
         Berth-Actor-Id: {$ref: "#/components/headers/Berth-Actor-Id"}
         Berth-Generation: {$ref: "#/components/headers/Berth-Generation"}
         Berth-Home: {$ref: "#/components/headers/Berth-Home"}
@@ -859,6 +874,12 @@ components:
           type: array
           description: The web pages that may use it, such as `https://app.example.com`, `https://*.example.com`, `http://localhost:*` or `*`.
           items: {type: string}
+        standby:
+          type: string
+          enum: ["on", "off"]
+          description: |
+            Whether its actors' state is copied to a second datacenter. Turning it off erases the copies. A PUT that leaves it out keeps it as it is.
+            A namespace that predates `berth upgrade finish` has none until an operator chooses, and is not copied.
         suspended: {type: boolean, description: "Its requests are refused, and its hosts are disconnected. Nothing is deleted."}
         revoked_subjects:
           type: array

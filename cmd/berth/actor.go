@@ -92,6 +92,8 @@ type callArgs struct {
 	Body     string `arg:"" optional:"" help:"The call's body, or - to read it from standard input."`
 	Home     string `predictor:"dc" placeholder:"DC" help:"Where to create the actor. Default: the datacenter that is asked."`
 	NoCreate bool   `help:"Fail if the key has no actor."`
+
+	Durability string `enum:"local,replicated" default:"local" help:"With replicated, answer only once the actor's state is in a second datacenter too."`
 }
 
 type moveArgs struct {
@@ -117,7 +119,9 @@ func (c *actorCmd) run(ctx context.Context, s *cli.Session, verb string) error {
 		if err != nil {
 			return err
 		}
-		return s.Call(ctx, c.action(c.Call.actionArgs), cli.Call{Method: c.Call.Method, Body: body, Home: c.Call.Home, NoCreate: c.Call.NoCreate})
+		action := c.action(c.Call.actionArgs)
+		action.Durability = c.Call.Durability
+		return s.Call(ctx, action, cli.Call{Method: c.Call.Method, Body: body, Home: c.Call.Home, NoCreate: c.Call.NoCreate})
 	case "move":
 		return s.Move(ctx, c.action(c.Move.actionArgs), c.Move.Home)
 	case "reschedule":

@@ -25,6 +25,7 @@ type usage struct {
 	// admission queue, in a line, or for another datacenter.
 	load            int
 	inLine          int // requests
+	held            int // the cost of the replicated calls that wait for a second datacenter
 	streams, unread int // and the cost of the parts that their readers have yet to take
 }
 
@@ -33,7 +34,7 @@ func (u *usage) idle() bool { return u.requests+u.streams == 0 }
 func (u *usage) add(more usage) {
 	u.requests, u.pendingBytes = u.requests+more.requests, u.pendingBytes+more.pendingBytes
 	u.cost, u.load, u.inLine = u.cost+more.cost, u.load+more.load, u.inLine+more.inLine
-	u.streams, u.unread = u.streams+more.streams, u.unread+more.unread
+	u.streams, u.unread, u.held = u.streams+more.streams, u.unread+more.unread, u.held+more.held
 }
 
 // tenant is one namespace at one gateway.

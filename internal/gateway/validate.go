@@ -16,6 +16,11 @@ func (g *Gateway) validate(m *wire.Request) (wire.DC, *wire.Error) {
 	if err := validateOp(m); err != nil {
 		return 0, err
 	}
+	if m.Replicated {
+		if err := g.validateReplicated(m); err != nil {
+			return 0, err
+		}
+	}
 	if m.Home == "" {
 		return g.Self.DC(), nil
 	}

@@ -45,6 +45,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 			Cluster: w.cluster, Self: n.addr, Shard: shard,
 			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.note,
 			RunWait:   n.runWait,
+			Standby:   func() *wire.StandbySettings { return w.standbySetting.at(n.addr, w.now) },
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },
 		}))
 	}

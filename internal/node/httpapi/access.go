@@ -16,7 +16,7 @@ const (
 	tokenProtocol  = "berth.token."
 	tokenParameter = ownPrefix + "token"
 
-	exposedHeaders = "Berth-Actor-Id, Berth-Generation, Berth-Home, Berth-Host, Berth-Node-Slow, Berth-Unsaved, Retry-After"
+	exposedHeaders = "Berth-Actor-Id, Berth-Durability, Berth-Generation, Berth-Home, Berth-Host, Berth-Node-Slow, Berth-Unsaved, Retry-After"
 )
 
 // admit returns the Pass of a caller who has a route's right to the target. If there is none, it has answered.

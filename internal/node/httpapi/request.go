@@ -19,6 +19,7 @@ import (
 const (
 	headerActorID        = "Berth-Actor-Id"
 	headerAttempt        = "Berth-Attempt"
+	headerDurability     = "Berth-Durability"
 	headerFence          = "Berth-Fence"
 	headerIdempotencyKey = "Idempotency-Key"
 	headerTicket         = "Berth-Ticket"
@@ -65,6 +66,11 @@ func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 	if parent := h[headerTraceParent]; len(parent) == 1 {
 		req.Trace = &wire.Trace{Parent: parent[0], State: strings.Join(h[headerTraceState], ",")}
 	}
+	if values := h[headerDurability]; values != nil {
+		if err := parseDurability(values, req); err != nil {
+			return err
+		}
+	}
 	req.IdempotencyKey = h.Get(headerIdempotencyKey)
 	req.KeepReceipt = req.IdempotencyKey != ""
 	if text := h.Get(headerTimeout); text != "" {
@@ -85,6 +91,18 @@ func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 		req.Id = id
 	}
 	return parseAttempt(h, req)
+}
+
+// parseDurability refuses what it does not know, since a misspelt value would quietly weaken the request.
+func parseDurability(values []string, req *wire.Request) *wire.Error {
+	req.Replicated = strings.EqualFold(values[0], wire.DurabilityReplicated)
+	switch {
+	case len(values) > 1 || !req.Replicated && !strings.EqualFold(values[0], wire.DurabilityLocal):
+		return badRequest("%s must be local or replicated, and be given once", headerDurability)
+	case req.Replicated && req.Method == "": // the gateway would refuse a stream, but never sees a WebSocket's request
+		return badRequest("only a call can ask to be replicated")
+	}
+	return nil
 }
 
 // parseAttempt reads the headers of a caller that may repeat a call while an earlier try is still on its way.

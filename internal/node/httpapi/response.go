@@ -49,6 +49,7 @@ var statuses = map[string]int{
 	wire.CodeNoMajority:       http.StatusServiceUnavailable,
 	wire.CodeNoHost:           http.StatusServiceUnavailable,
 	wire.CodeHeld:             http.StatusServiceUnavailable,
+	wire.CodeNotReplicated:    http.StatusServiceUnavailable,
 	wire.CodeDiskFull:         http.StatusInsufficientStorage,
 	wire.CodeOverloaded:       http.StatusTooManyRequests,
 	wire.CodeTimeout:          http.StatusGatewayTimeout,
@@ -89,6 +90,9 @@ func setActorHeaders(w http.ResponseWriter, reply *wire.Reply) {
 
 func respond(w http.ResponseWriter, op wire.Op, reply *wire.Reply) {
 	setActorHeaders(w, reply)
+	if op == wire.Op_CALL && (reply.Error == nil || reply.Replicated) {
+		setHeader(w, headerDurability, reply.Durability())
+	}
 	switch {
 	case reply.Error.GetCode() == wire.CodeConfirmActor:
 		p := problemOf(reply.Error)

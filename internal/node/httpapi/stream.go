@@ -195,6 +195,7 @@ func (e *eventWriter) flush(alive bool) {
 func (e *eventWriter) write(text []byte) {
 	if !e.begun {
 		setActorHeaders(e.w, e.opening)
+		setHeader(e.w, headerDurability, e.opening.Durability())
 		setHeader(e.w, "Content-Type", eventStream)
 		setHeader(e.w, "Cache-Control", "no-store")
 		setHeader(e.w, "X-Accel-Buffering", "no")

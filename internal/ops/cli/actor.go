@@ -29,6 +29,8 @@ func (a Actor) path() string {
 type Action struct {
 	Actor
 	ID, IdempotencyKey string
+	// Durability is what a call asks for, or empty for the default.
+	Durability string
 }
 
 // outcome is what an action found out.
@@ -37,6 +39,7 @@ type outcome struct {
 	Home       string         `json:"home,omitempty"`
 	Host       string         `json:"host,omitempty"`
 	Generation uint64         `json:"generation,omitempty"`
+	Durability string         `json:"durability,omitempty"`
 	Reply      *httpapi.Value `json:"reply,omitempty"`
 }
 
@@ -55,12 +58,21 @@ func (s *Session) send(ctx context.Context, a Action, method, suffix string, bod
 	if a.ID != "" {
 		header.Set("Berth-Actor-Id", a.ID)
 	}
+	if a.Durability != "" {
+		header.Set("Berth-Durability", a.Durability)
+	}
 	header, body, err := s.do(ctx, request{method, "/v1" + a.path() + suffix, header, body})
+	durability := header.Get("Berth-Durability")
+	if err == nil && a.Durability == wire.DurabilityReplicated && durability != a.Durability { // an older node ignores the request
+		err = &Problem{Code: wire.CodeNotReplicated, Detail: wire.UnconfirmedCopy, Retryable: true, Executed: "maybe", ID: header.Get("Berth-Actor-Id")}
+	}
 	if p, ok := errors.AsType[*Problem](err); ok && p.inDoubt() {
 		p.ofActor, p.IdempotencyKey, p.ID = true, a.IdempotencyKey, cmp.Or(p.ID, a.ID)
 	}
 	generation, _ := strconv.ParseUint(header.Get("Berth-Generation"), 10, 64) // not every answer has one
-	return outcome{ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host"), Generation: generation}, body, err
+	return outcome{
+		ID: header.Get("Berth-Actor-Id"), Home: header.Get("Berth-Home"), Host: header.Get("Berth-Host"), Generation: generation, Durability: durability,
+	}, body, err
 }
 
 // Call is a call's own part of an Action.

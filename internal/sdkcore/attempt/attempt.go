@@ -43,6 +43,7 @@ type Intent struct {
 	KeepReceipt    bool
 	NoCreate       bool
 	Stream         bool
+	Replicated     bool
 	Repeat         bool // an earlier Plan for the same call may have left an attempt on its way
 	Trace          *wire.Trace
 }
@@ -146,6 +147,7 @@ func (p *Plan) Next(req *wire.Request, now time.Duration) {
 	req.Id, req.Home, req.Method, req.Body = p.pin, in.Home, in.Method, in.Body
 	req.IdempotencyKey, req.KeepReceipt, req.NoCreate = in.IdempotencyKey, in.KeepReceipt, in.NoCreate
 	req.Version, req.Stream, req.PassesFences = p.version, in.Stream, p.op == wire.Op_GET_OR_CREATE
+	req.Replicated = in.Replicated
 	req.Repeat, req.Fence = (p.op == wire.Op_CALL || p.op == wire.Op_GET_OR_CREATE) && (p.maybe || in.Repeat), p.fence
 }
 
@@ -165,7 +167,7 @@ func (p *Plan) Answered(reply *wire.Reply, now time.Duration) Step {
 		if p.intent.Stream {
 			stream.Unopened(reply)
 		}
-		return Step{Result: reply}
+		return p.succeed(reply)
 	case p.op == wire.Op_INQUEST && reply.Error.GetCode() == wire.CodeStaleActor:
 		return p.fail(reply.Error)
 	case p.op == p.intent.Op:

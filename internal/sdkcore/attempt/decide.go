@@ -15,7 +15,7 @@ const diskFullRetries = 2
 func (p *Plan) acted(reply *wire.Reply, now time.Duration) Step {
 	err := reply.Error
 	if err == nil {
-		return Step{Result: reply}
+		return p.succeed(reply)
 	}
 	if p.op == wire.Op_DESTROY && p.intent.Pin == "" && err.Code == wire.CodeKeyReused && reply.Id != "" && reply.Id != p.pin {
 		return Step{Result: &wire.Reply{Id: reply.Id}} // it has been done, to an earlier actor than the one that we found
@@ -113,6 +113,9 @@ func (p *Plan) retry(err *wire.Error, now time.Duration) Step {
 	if err.CutOff || err.Code == wire.CodeNoMajority {
 		return p.outwait(err, left-p.lastTry)
 	}
+	if err.Code == wire.CodeNotReplicated { // its gateway has waited for as long as it could, or waiting cannot help
+		return p.fail(err)
+	}
 	limit := min(minBackoff<<min(p.failures, 10), maxBackoff, left/2)
 	if err.Code == wire.CodeOverloaded && !p.maybe && left-limit < p.half {
 		// An overloaded node is slow to read an attempt, and to serve one that it admits. A late one would turn a sure no into a maybe.
@@ -146,6 +149,14 @@ func (p *Plan) outwait(err *wire.Error, spare time.Duration) Step {
 	}
 	p.waitedOut = true
 	return Step{Wait: min(spare, relinkTime+time.Duration(p.random()%uint64(maxBackoff)))}
+}
+
+// succeed ends the plan with a reply that has no error, unless that is less than the caller asked for.
+func (p *Plan) succeed(reply *wire.Reply) Step {
+	if p.intent.Replicated {
+		reply.NeedReplicated()
+	}
+	return Step{Result: reply}
 }
 
 // fail ends the plan with an error, which says "maybe" if any attempt may have taken effect.

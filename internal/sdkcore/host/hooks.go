@@ -44,6 +44,7 @@ func (a *actor) prelude() string {
 // runHook takes the chain of the call that waits for the hook, if one does.
 func (s *Shard) runHook(a *actor, hook string, expires time.Duration, before *wire.Request) {
 	request := &wire.Request{Key: a.key, Id: a.id, Generation: a.generation, Method: hook, Chain: before.GetChain(), Trace: before.GetTrace()}
+	request.Replicated = before.GetReplicated() // its own calls are part of what that call shows
 	s.run(&Call{Request: request, Hook: true, actor: a, state: a.state, expires: expires})
 }
 

@@ -33,6 +33,7 @@ export type ErrorCode =
   | "overloaded"
   | "timeout"
   | "stream_broken"
+  | "not_replicated"
   // The caller's signal ended it. The error's cause is the signal's reason.
   | "aborted"
   | (string & {});
@@ -47,6 +48,7 @@ const RETRYABLE = new Set<ErrorCode>([
   "overloaded",
   "timeout",
   "stream_broken",
+  "not_replicated",
 ]);
 
 export interface BerthErrorOptions {

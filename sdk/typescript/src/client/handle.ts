@@ -7,7 +7,7 @@ import { readParts } from "./events.js";
 import { type Answer, needWhole } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
 import { Socket, type SocketOptions } from "./socket.js";
-import type { Operation, Outcome, Transport } from "./transport.js";
+import type { Durability, Operation, Outcome, Transport } from "./transport.js";
 
 const MAX_TIMEOUT = 10_000;
 
@@ -36,6 +36,11 @@ export interface ChangeOptions extends RequestOptions {
 }
 
 export interface CallOptions extends ChangeOptions {
+  /**
+   * With "replicated", the call is answered only once the state that its answer shows is in a second datacenter too, and so are
+   * the calls that its handler makes. Otherwise it fails with `not_replicated`. A stream cannot ask for it.
+   */
+  readonly durability?: Durability;
   /** Hears who answered. */
   readonly onReply?: (from: ReplyInfo) => void;
 }
@@ -48,6 +53,7 @@ export interface ActorInfo {
 export interface ReplyInfo extends ActorInfo {
   readonly host: string;
   readonly generation: number;
+  readonly durability: Durability;
 }
 
 /** What the handles of one client share. */
@@ -61,7 +67,7 @@ export interface Connections {
   readonly nextKey: () => string;
 }
 
-type Details = Pick<Operation, "home" | "method" | "body">;
+type Details = Pick<Operation, "home" | "method" | "body" | "replicated">;
 type Request = Pick<Attempt, "method" | "path" | "headers" | "body" | "streams" | "calls" | "onSend">;
 
 /** An actor, by key. Every request is retried for as long as that is safe, and fails with a BerthError. */
@@ -158,7 +164,7 @@ export class ActorHandle<D> {
   /** Uses the transport if there is one and it can connect, and otherwise HTTP, with what is left of the time. */
   async #do<T>(
     op: Operation["op"],
-    { home, method, body }: Details,
+    { home, method, body, replicated = false }: Details,
     options: ChangeOptions,
     overHttp: (options: ChangeOptions) => Promise<T>,
   ): Promise<T | Outcome> {
@@ -177,6 +183,7 @@ export class ActorHandle<D> {
       home,
       method,
       body,
+      replicated,
       noCreate: op === "call" && !this.#creates,
       idempotencyKey: changes ? (ownKey ?? nextKey()) : undefined,
       keepReceipt: ownKey !== undefined,
@@ -195,15 +202,23 @@ export class ActorHandle<D> {
   }
 
   async #call(method: string, body: Uint8Array, options: CallOptions = {}): Promise<Uint8Array> {
-    const reply = await this.#do("call", { home: this.#options.home, method, body }, options, (rest) =>
-      this.#change(callRequest(method, body), this.#creates, rest, readReply),
+    const replicated = asksForReplicated(options);
+    const reply = await this.#do("call", { home: this.#options.home, method, body, replicated }, options, (rest) =>
+      this.#change(callRequest(method, body, replicated), this.#creates, rest, readReply),
     );
-    options.onReply?.({ id: reply.id, home: reply.home, host: reply.host, generation: reply.generation });
+    const { id, home, host, generation, durability } = reply;
+    if (replicated && durability !== "replicated") {
+      // An older node ignores the request.
+      const detail = "the call succeeded, but no node confirmed that its state is in a second datacenter";
+      throw new BerthError("not_replicated", detail, { executed: "maybe", actorId: id });
+    }
+    options.onReply?.({ id, home, host, generation, durability });
     return reply.body;
   }
 
   async *#stream(method: string, body: Uint8Array, options: CallOptions = {}): AsyncGenerator<Uint8Array, Uint8Array> {
-    const request = { ...callRequest(method, body), headers: { Accept: "text/event-stream" }, streams: true };
+    if (asksForReplicated(options)) throw new BerthError("bad_request", "a stream cannot ask to be replicated");
+    const request = { ...callRequest(method, body, false), headers: { Accept: "text/event-stream" }, streams: true };
     const response = await this.#change(request, this.#creates, options, async (response) => response);
     const from = replyInfo(response);
     options.onReply?.(from);
@@ -334,9 +349,18 @@ function ofAnyCopy(error: unknown, streams: boolean): unknown {
   return Object.assign(error, { executed: "maybe", streamOpened: error.streamOpened || streams });
 }
 
-const callRequest = (method: string, body: Uint8Array): Request => ({
+/** A misspelt value would quietly weaken the call. */
+function asksForReplicated({ durability = "local" }: CallOptions): boolean {
+  if (durability === "local" || durability === "replicated") return durability === "replicated";
+  throw new BerthError("bad_request", 'durability is "local" or "replicated"');
+}
+
+const [LOCAL, REPLICATED] = [{}, { "Berth-Durability": "replicated" }];
+
+const callRequest = (method: string, body: Uint8Array, replicated: boolean): Request => ({
   method: "POST",
   path: `/call/${segment(method)}`,
+  headers: replicated ? REPLICATED : LOCAL,
   calls: true,
   body,
 });
@@ -348,6 +372,7 @@ const replyInfo = ({ headers }: Answer): ReplyInfo => ({
   home: headers.get("Berth-Home") ?? "",
   host: headers.get("Berth-Host") ?? "",
   generation: Number(headers.get("Berth-Generation")),
+  durability: headers.get("Berth-Durability") === "replicated" ? "replicated" : "local",
 });
 
 async function readReply(response: Answer): Promise<ReplyInfo & { body: Uint8Array }> {

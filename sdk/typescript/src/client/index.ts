@@ -15,3 +15,4 @@ export type {
   RequestOptions,
 } from "./handle.js";
 export type { Socket, SocketOptions } from "./socket.js";
+export type { Durability } from "./transport.js";

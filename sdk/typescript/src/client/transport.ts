@@ -1,5 +1,11 @@
 // What a handle asks of a way to reach the nodes that is cheaper than one HTTP request for each attempt. See src/framed.
 
+/**
+ * Where the state that an answer shows is on disk when the answer is given: on two disks of the actor's home, from where it
+ * normally reaches a second datacenter within a second, or in two datacenters already.
+ */
+export type Durability = "local" | "replicated";
+
 export interface Operation {
   readonly op: "call" | "getOrCreate" | "lookup" | "consistentLookup" | "destroy" | "reschedule" | "move";
   readonly namespace: string;
@@ -11,6 +17,7 @@ export interface Operation {
   readonly method?: string | undefined;
   readonly body?: Uint8Array | undefined;
   readonly noCreate?: boolean;
+  readonly replicated?: boolean;
   readonly idempotencyKey?: string | undefined;
   /** The caller chose the idempotency key, and may repeat it much later. */
   readonly keepReceipt?: boolean;
@@ -24,6 +31,7 @@ export interface Outcome {
   readonly home: string;
   readonly host: string;
   readonly generation: number;
+  readonly durability: Durability;
   readonly created: boolean;
   readonly body: Uint8Array;
 }

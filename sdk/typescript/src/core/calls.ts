@@ -2,7 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { toMilliseconds } from "../wire/frame.js";
 import { RecallSchema, type Request, RequestSchema, type Ring } from "../wire/messages.js";
 import type { Actor } from "./actor.js";
-import type { Bytes } from "./bytes.js";
+import { type Bytes, toArray } from "./bytes.js";
 import { type Attempt, answer, Call, Usage } from "./call.js";
 import { Failure, MAX_TIMEOUT, microseconds, type Outcome, RESEND_EVERY, STALE_ROUTE } from "./host.js";
 import { Pace } from "./pace.js";
@@ -242,6 +242,7 @@ export class Calls {
     if (released?.savingSince !== undefined) reply.savingUs = microseconds(this.#now() - released.savingSince);
     if (released && !reply.error) reply.unsaved = !released.wrote && !released.fenced;
     if (released && reply.error) reply.error.endsDoubt = released.fenced;
+    if (released?.request.replicated) reply.lastSave = toArray(this.#actor.storage.lastSave);
     shard.send(attempt.node, reply);
   }
 
@@ -250,7 +251,7 @@ export class Calls {
   }
 }
 
-function join(call: Call, attempt: Attempt, { expires, repeat, fence }: Call): Failure | undefined {
+function join(call: Call, attempt: Attempt, { expires, repeat, fence, request }: Call): Failure | undefined {
   const known = call.attempts.some(({ node, seq }) => node === attempt.node && seq === attempt.seq);
   if (call.stream?.opened) {
     if (known) return undefined;
@@ -262,6 +263,7 @@ function join(call: Call, attempt: Attempt, { expires, repeat, fence }: Call): F
   }
   call.expires = Math.max(call.expires, expires);
   call.repeat ||= repeat;
+  call.request.replicated ||= request.replicated;
   if (fence > call.fence) call.fence = fence;
   return undefined;
 }

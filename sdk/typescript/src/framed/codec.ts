@@ -30,6 +30,7 @@ export function encodeRequest(request: Request): Uint8Array {
   out.number(12, Number(request.failsOver));
   out.number(16, request.doubtedMs);
   out.number(17, Number(request.timeoutFrom)); // it came from a number, so nothing is lost
+  out.number(18, Number(request.replicated));
   out.number(55, Number(request.resumed));
   out.number(56, Number(request.throttled));
   out.number(130, Number(request.repeat));
@@ -68,6 +69,9 @@ export function decodePlainReply(bytes: Buffer): Reply | undefined {
         break;
       case tag(15, VARINT):
         reply.savingUs = from.varint();
+        break;
+      case tag(17, VARINT):
+        reply.replicated = from.varint() !== 0;
         break;
       case tag(147, VARINT):
         reply.unsaved = from.varint() !== 0;

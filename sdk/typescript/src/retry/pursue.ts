@@ -110,6 +110,8 @@ export class Pursuer {
           wait = waitedOut ? spare : Math.min(spare, backoff(0, CUT_BACKOFF, CUT_BACKOFF));
           inTime = spare > FIRST_BACKOFF; // a timer may be a little early
           waitedOut = true;
+        } else if (error.code === "not_replicated") {
+          inTime = false; // its gateway has waited for as long as it could, or waiting cannot help
         } else if (error.code === "held_for_restore") {
           // Seldom, and never too late to be answered, which would turn a sure no into a maybe.
           const spare = left() - timeout / 5;

@@ -1,0 +1,26 @@
+package wire
+
+// What a call may ask for and its answer may have got, in the words that users see.
+const (
+	DurabilityLocal      = "local"
+	DurabilityReplicated = "replicated"
+)
+
+// Durability says what a call's answer got.
+func (m *Reply) Durability() string {
+	if m.Replicated {
+		return DurabilityReplicated
+	}
+	return DurabilityLocal
+}
+
+// NeedReplicated turns a success that has not waited for the second datacenter into an error. An older node gives one,
+// since it ignores the request, and so does the receipt of an actor that has been destroyed since.
+func (m *Reply) NeedReplicated() {
+	if m.Error == nil && !m.Replicated {
+		m.Body, m.Error = nil, &Error{Code: CodeNotReplicated, Detail: UnconfirmedCopy, Maybe: true}
+	}
+}
+
+// UnconfirmedCopy is the detail of that error.
+const UnconfirmedCopy = "the call succeeded, but no node confirmed that its state is in a second datacenter"
