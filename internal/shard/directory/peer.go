@@ -33,6 +33,8 @@ type peer struct {
 	surveysSince uint64 // the position in our change log at which its next survey would start
 	echoed       bool   // it has told this leader the highest beat that it has heard
 
+	trip shortestTrip
+
 	confirmedFounding bool // see founding.go
 
 	survey  *survey // of its bindings, if one is under way

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -205,6 +206,7 @@ func (d *Directory) onEcho(from *peer, m *wire.Grant) {
 	}
 	if m.HolderTerm == d.t.NumberInLife() {
 		from.echoed = true
+		from.trip.add(d.t.Now - time.Duration(m.AskedAt))
 		d.advanceFounding(from, m.Beat)
 	}
 }

@@ -121,6 +121,7 @@ func (h *Home) settleArrival(b *wire.Binding) {
 		h.states.EraseNow(states.Of(b))
 		return
 	}
+	h.states.Arrive(b)
 	h.resizeAsleep(b.Key, wire.Size{State: arrival.StateBytes, Receipts: arrival.ReceiptBytes})
 	h.outboxes.Arrive(b, int(arrival.PostBytes))
 	if h.listAlarm(b) {

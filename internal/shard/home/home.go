@@ -329,7 +329,7 @@ func (h *Home) removeAwake(a *actor) {
 // The size is the one that the actor is already charged for.
 func (h *Home) putPlacement(key string, p *wire.Placement, size wire.Size) {
 	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
-	p.LastLoss = lastLoss(h.losses)
+	p.LastLoss, p.Beat = lastLoss(h.losses), h.t.OwnBeat()
 	h.t.Put(lead.Placements, key, p)
 }
 

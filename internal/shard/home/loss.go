@@ -230,6 +230,8 @@ func (h *Home) markIfOlder(b *wire.Binding) {
 		note.LostLives = wire.MergeLives(note.LostLives, livesToAccept(was))
 	}
 	h.states.PutNote(states.Of(b), note)
+	_, last := h.placement(b)
+	h.states.Renumber(b, last.generation)
 	// As after a restore, the actor has no connections: it may have forgotten messages that their clients have seen.
 	h.states.ErasePrefix(states.Of(b), wire.ConnectionPrefix)
 	h.outboxes.Erase(b)

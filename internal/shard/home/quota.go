@@ -141,11 +141,9 @@ func (h *Home) mayGrow(a *actor, size wire.Size) bool {
 func (h *Home) resizeAsleep(key string, size wire.Size) {
 	var p wire.Placement
 	h.t.Get(lead.Placements, key, &p)
-	if p.Size() == size {
-		return
-	}
 	h.charge(key, p.Size(), size)
 	p.StateBytes, p.ReceiptBytes = size.State, size.Receipts
+	p.Beat = h.t.OwnBeat()            // even if the size is the same, or a scan for uncopied state would pass the actor by
 	h.t.Put(lead.Placements, key, &p) // putPlacement would also say that the state needs no mark for a loss
 }
 

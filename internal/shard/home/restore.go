@@ -243,6 +243,8 @@ func (h *Home) fill(c *change) {
 	h.auditor.allow(b.Key, weigh(r.Entries))
 	in.size = in.size.Plus(wire.SizeOf(r.Entries))
 	h.resizeAsleep(b.Key, in.size)
+	_, last := h.placement(b)
+	h.states.Renumber(b, last.generation)
 	if i := slices.IndexFunc(r.Entries, func(e *wire.Entry) bool { return string(e.Key) == wire.DueKey }); i >= 0 {
 		in.due = r.Entries[i : i+1]
 	}
@@ -253,7 +255,7 @@ func (h *Home) fill(c *change) {
 	}
 	h.t.Note("restored an actor")
 	h.saveAlarm(b, in.due)
-	if _, last := h.placement(b); last.hostVersion < r.HostVersion {
+	if last.hostVersion < r.HostVersion {
 		h.putPlacement(b.Key, &wire.Placement{Generation: last.generation, HostVersion: r.HostVersion}, last.size)
 	}
 	h.afterWrites(c, func() { h.finish(c, func() { in.answer(wire.Verdict_RESTORED) }) })
@@ -274,6 +276,8 @@ func (h *Home) eraseForRestore(b *wire.Binding) {
 	h.unlistAlarm(b)
 	h.states.EraseRestorable(states.Of(b))
 	h.resizeAsleep(b.Key, wire.Size{})
+	_, last := h.placement(b)
+	h.states.Renumber(b, last.generation)
 }
 
 // halfReplaced reports whether a restore has erased an actor's older state, and has not finished.

@@ -49,8 +49,7 @@ func Copied(key []byte) bool { return wire.BackedUpEntry(key) }
 
 // Observer hears of each new revision of a state that this home runs from, when that is written and before it is durable.
 type Observer interface {
-	// Saved says that the entries took a state from one number to the next. Nobody changes them afterwards.
-	Saved(b *wire.Binding, from, to SaveNumber, entries []*wire.Entry)
+	Saved(b *wire.Binding, save Save)
 	// Renumbered says that a state has changed in some other way.
 	Renumbered(b *wire.Binding)
 }
