@@ -976,6 +976,10 @@ components:
                 enum: [ok, degraded, unreachable, lost]
                 description: Degraded if a problem is about it, unreachable if none of its nodes answered, and lost if an operator has declared that.
               rebalancing: {type: boolean, description: "Replicas or leaders are moving between its nodes, or are about to."}
+              copied_until:
+                type: string
+                format: date-time
+                description: Only while none of its nodes answers. Other datacenters have every write that it answered before this time, in the namespaces that have a standby. Absent if some shard has no complete copy in reach.
         links:
           description: One for each pair of datacenters.
           type: array

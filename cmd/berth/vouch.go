@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"berth.dev/berth/internal/node/httpapi"
+	"berth.dev/berth/internal/node/status"
 	"berth.dev/berth/internal/ops/cli"
 )
 
@@ -33,14 +34,24 @@ type declareLostCmd struct {
 
 func (c *declareLostCmd) Run(ctx context.Context) error {
 	const risk = `This cannot be undone. The other datacenters will ignore %[1]s, and will run its actors
-under the same IDs, without their state. If any machine of %[1]s is in fact still running, or is
+under the same IDs, each from its newest copy. If any machine of %[1]s is in fact still running, or is
 started again on its old disk, its actors will exist twice.
 
-Its actors are then held, until you restore a backup or run "berth restore release %[1]s --afresh".`
+An actor that has no copy is held, until you restore a backup or run "berth restore release %[1]s --afresh".`
+	session := c.session()
+	if !c.Yes {
+		dc, err := session.Outlook(ctx, c.DC)
+		if err != nil {
+			return err
+		}
+		if dc.State == status.Unreachable || dc.State == status.Lost {
+			fmt.Printf("%s does not answer. %s\n\n", c.DC, dc.Outlook())
+		}
+	}
 	if err := c.confirm(c.DC, risk); err != nil {
 		return err
 	}
-	return c.session().DeclareLost(ctx, c.DC)
+	return session.DeclareLost(ctx, c.DC)
 }
 
 type vouchCmd struct {

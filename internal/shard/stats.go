@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/wire"
 )
@@ -9,11 +11,28 @@ import (
 type Stats struct {
 	Standings []directory.Standing // by datacenter
 	Undecided int                  // versions in flight, reads and marks
+	// CopiedUntil is as in wire.LeaderReport.
+	CopiedUntil []uint64
 }
 
 // Stats describes the leader as it is now.
 func (l *Leader) Stats() *Stats {
-	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending()}
+	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil()}
+}
+
+// copiedUntil says what a declaration that a silent datacenter is lost would keep of its actors' state.
+func (l *Leader) copiedUntil() []uint64 {
+	settings, times := l.t.StandbySettings(), make([]uint64, len(l.t.Cluster.Datacenters))
+	for dc := range wire.DC(len(times)) {
+		if dc == l.t.DC() || l.dir.Hears(dc) || len(settings.On()) == 0 {
+			continue
+		}
+		times[dc] = math.MaxUint64
+		for _, namespace := range settings.On() {
+			times[dc] = min(times[dc], l.holder.CompleteUntil(dc, l.t.Life(dc), namespace, settings.Of(namespace).Version))
+		}
+	}
+	return times
 }
 
 // TakeUsage returns the namespaces' counts that have changed since it was last called, or nil.

@@ -44,7 +44,7 @@ func (a *assembly) diagnoseLosses(dc wire.DC) {
 	}
 	name := a.dcName(dc)
 	a.report(Warning, name, fmt.Sprintf("%s lost data in %s, and found that on %s. %s", name, which, formatMillis(slices.Max(found)), left),
-		"Each actor is told before it next runs. If you have a newer backup, restore it now: an actor that has written since is not restored. "+
+		"Each actor takes back any newer state that another datacenter has, and is told before it next runs. If you have a newer backup, restore it now: an actor that has written since is not restored. "+
 			"Then `berth restore release "+name+"` accepts the loss, for actors that have no hook for lost state. This is shown for 24 hours.")
 }
 
@@ -64,4 +64,29 @@ func (a *assembly) diagnoseDoubts(dc wire.DC) {
 
 func formatMillis(unixMs uint64) string {
 	return time.UnixMilli(int64(unixMs)).UTC().Format("2 January at 15:04:05 MST")
+}
+
+// copiedUntil returns the time up to which every shard of a silent datacenter has a complete copy in some other, or zero.
+func (a *assembly) copiedUntil(dc wire.DC) time.Time {
+	byShard := make([]uint64, a.cluster.Shards)
+	for _, report := range a.reports {
+		for _, leader := range report.Leaders {
+			if int(dc) < len(leader.CopiedUntil) && int(leader.Shard) < len(byShard) {
+				byShard[leader.Shard] = max(byShard[leader.Shard], leader.CopiedUntil[dc])
+			}
+		}
+	}
+	if a.reached(dc) || slices.Min(byShard) == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(slices.Min(byShard))).UTC()
+}
+
+// Outlook says what becomes of the state of a datacenter's actors if that is declared lost.
+func (d Datacenter) Outlook() string {
+	if d.CopiedUntil.IsZero() {
+		return "No complete copy of its actors' state is in reach. Those that have no copy lose their state."
+	}
+	return fmt.Sprintf("Its actors' state is copied up to %s, except in namespaces whose standby is off. Later writes may be lost, unless they were `replicated`.",
+		d.CopiedUntil.Format("2 January at 15:04:05.000 MST"))
 }

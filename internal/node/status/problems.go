@@ -66,7 +66,7 @@ func (a *assembly) diagnoseReach() {
 			}
 			a.report(Error, dc,
 				fmt.Sprintf("No node of %s answers: it is cut off, or down. The actors that are homed there cannot be called from elsewhere.", dc),
-				fmt.Sprintf("Mend its links, or start its nodes. Only if it is off for good, run `berth dc declare-lost %s`: its actors then lose their state.", dc))
+				fmt.Sprintf("Mend its links, or start its nodes. Only if it is off for good, run `berth dc declare-lost %s`. %s", dc, a.Named(dc).Outlook()))
 		}
 		a.diagnoseVoters()
 	}

@@ -23,6 +23,16 @@ type Status struct {
 	ClusterVersion uint32 `json:"cluster_version"`
 }
 
+// Named returns the datacenter that has a name, or else an empty one.
+func (s *Status) Named(dc string) Datacenter {
+	for _, d := range s.Datacenters {
+		if d.Name == dc {
+			return d
+		}
+	}
+	return Datacenter{}
+}
+
 // Problem is one thing that is wrong.
 type Problem struct {
 	Severity string `json:"severity"`
@@ -59,6 +69,9 @@ type Datacenter struct {
 	State string `json:"state"`
 	// Rebalancing is true while replicas or leaders are moving between its nodes, or are about to.
 	Rebalancing bool `json:"rebalancing"`
+	// CopiedUntil is set only while it is silent. Other datacenters have every write that it answered before this time,
+	// in the namespaces that have a standby.
+	CopiedUntil time.Time `json:"copied_until,omitzero"`
 }
 
 // Link joins two datacenters, and is Up, Cut or Unknown.

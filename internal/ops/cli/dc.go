@@ -20,11 +20,23 @@ const (
 	pollEvery = 250 * time.Millisecond
 )
 
+// declared is what DeclareLost prints for a script.
+type declared struct {
+	Name        string    `json:"name"`
+	CopiedUntil time.Time `json:"copied_until,omitzero"`
+}
+
+// Outlook describes a datacenter as the others see it, so that an operator knows what to expect of declaring it lost.
+func (s *Session) Outlook(ctx context.Context, dc string) (status.Datacenter, error) {
+	s.except = dc
+	cluster, err := s.Cluster(ctx)
+	return cluster.Named(dc), err
+}
+
 // DeclareLost has the other datacenters take over one's actors.
 func (s *Session) DeclareLost(ctx context.Context, dc string) error {
 	s.except = dc
-	confirmation := httpapi.Confirmation{Name: dc}
-	body, err := json.Marshal(confirmation)
+	body, err := json.Marshal(httpapi.Confirmation{Name: dc})
 	if err != nil {
 		return err
 	}
@@ -34,11 +46,17 @@ func (s *Session) DeclareLost(ctx context.Context, dc string) error {
 	} else if err != nil {
 		return err
 	}
-	return s.report(confirmation, `%s is declared lost. Its actors are held, and their calls fail as retryable. Next:
+	lost, err := s.Outlook(ctx, dc)
+	outlook := lost.Outlook()
+	if err != nil { // the declaration stands
+		outlook = "`berth status` says how far its actors' state is copied."
+	}
+	return s.report(declared{dc, lost.CopiedUntil}, `%s is declared lost. %s
+Each actor that has a copy comes back by itself, under the same ID. Any others are held, and their calls fail as retryable. For those:
   berth restore FILE... --dc DC
       brings them back in DC, from the backups that you have
   berth restore release %[1]s --afresh --dc DC
-      then starts the rest in DC without their state; with no backup, run only this`, dc)
+      then starts the rest in DC without their state; with no backup, run only this`, dc, outlook)
 }
 
 // Vouch gives an operator's word about a datacenter, and waits until that datacenter serves. Only its own nodes can be asked.
