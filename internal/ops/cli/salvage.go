@@ -49,8 +49,8 @@ func (s *Session) Salvage(ctx context.Context, folders []string, to string) erro
 	files, text := []Salvaged{}, ""
 	for _, folder := range folders {
 		err := store.Salvage(nil, folder, func(shard store.Salvaged) error {
-			file, err := s.salvageShard(ctx, shard, to)
-			if file.File != "" {
+			written, err := s.salvageShard(ctx, shard, to)
+			for _, file := range written {
 				files, text = append(files, file), text+file.describe()
 			}
 			return err
@@ -62,22 +62,45 @@ func (s *Session) Salvage(ctx context.Context, folders []string, to string) erro
 	return errors.Join(append(errs, s.report(files, "%sWrote %d files for `berth restore`.", text, len(files)))...)
 }
 
-func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to string) (Salvaged, error) {
+// salvageShard writes one file of a shard's own actors, and others if it had set aside copies of other datacenters' actors.
+func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to string) (files []Salvaged, _ error) {
 	source := home.NewSalvage(shard.Data, shard.Doubtful, shard.Node.DC(), shard.Shard)
 	// A disk knows its datacenter only by number. A restore goes by each actor's binding, and not by this name.
 	header := &wire.BackupHeader{
 		Cluster: shard.Cluster, Datacenter: fmt.Sprint("dc", shard.Node.DC()), Taken: source.WrittenUntil(), Shards: uint32(shard.Shards),
 	}
+	var written map[string]bool // by ID
+	if shard.LostKeys != nil {
+		written = map[string]bool{}
+		if err := shard.LostKeys(func(key []byte) { written[states.ActorOfKey(key)] = true }); err != nil {
+			return nil, err
+		}
+	}
+	var errs []error
+	keep := func(file Salvaged, err error) {
+		if errs = append(errs, err); file.File != "" {
+			files = append(files, file)
+		}
+	}
+	stem := filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard))
+	keep(s.salvageFile(ctx, stem, header, source.Each, written))
+	for _, each := range source.SetAside() {
+		keep(s.salvageFile(ctx, stem+"-copies", header, each, nil))
+	}
+	return files, errors.Join(errs...)
+}
+
+// bundles gives add each of some Bundles in turn.
+type bundles func(add func(*wire.Bundle) error) error
+
+// salvageFile is given the IDs of the actors that have lost writes, or nil if those are not known.
+func (s *Session) salvageFile(ctx context.Context, stem string, header *wire.BackupHeader, each bundles, written map[string]bool) (Salvaged, error) {
 	var (
 		tally backup.Tally
 		lost  []string
 	)
-	written := map[string]bool{} // by ID
-	if shard.LostKeys != nil {
+	if written != nil {
 		lost = []string{}
-		if err := shard.LostKeys(func(key []byte) { written[states.ActorOfKey(key)] = true }); err != nil {
-			return Salvaged{}, err
-		}
 	}
 	note := func(b *wire.Bundle) {
 		tally.Count(b)
@@ -88,8 +111,7 @@ func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to str
 			}
 		}
 	}
-	stem := filepath.Join(to, fmt.Sprintf("%s-shard-%d", header.Datacenter, shard.Shard))
-	path, err := s.writeFile(ctx, stem, func(out io.Writer) error { return writeSalvage(out, header, source, note) },
+	path, err := s.writeFile(ctx, stem, func(out io.Writer) error { return writeSalvage(out, header, each, note) },
 		func() (string, error) { return unusedName(stem) })
 	if err == nil && tally.Failed > 0 {
 		err = fmt.Errorf("some actors could not be salvaged, and %q has all the others", path)
@@ -98,7 +120,7 @@ func (s *Session) salvageShard(ctx context.Context, shard store.Salvaged, to str
 }
 
 // writeSalvage puts small actors together, since a restore asks one question for each Bundle.
-func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage, note func(*wire.Bundle)) error {
+func writeSalvage(out io.Writer, header *wire.BackupHeader, each bundles, note func(*wire.Bundle)) error {
 	buffered := bufio.NewWriterSize(out, wire.PageBytes)
 	file, err := backup.NewWriter(buffered, header)
 	if err != nil {
@@ -112,7 +134,7 @@ func writeSalvage(out io.Writer, header *wire.BackupHeader, source *home.Salvage
 		return file.Add(wire.Marshal(b))
 	}
 	small, size := new(wire.Bundle), 0
-	err = source.Each(func(b *wire.Bundle) error {
+	err = each(func(b *wire.Bundle) error {
 		if len(b.Omitted) > 0 || b.Actors[0].More || b.Actors[0].Part > 0 {
 			return write(b)
 		}

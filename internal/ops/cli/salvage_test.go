@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/store"
 	"berth.dev/berth/internal/wire"
 )
@@ -23,8 +24,29 @@ func (undatedArrival) Scan(from, _ []byte, visit func(key, value []byte) bool) {
 
 func TestSalvageFailsIfItLeavesOutAnActor(t *testing.T) {
 	s, notes := sessionAt(t, nil)
-	file, err := s.salvageShard(t.Context(), store.Salvaged{Data: undatedArrival{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
-	if wantNamed(t, err, notes, "arriving"); !exists(file.File) {
+	files, err := s.salvageShard(t.Context(), store.Salvaged{Data: undatedArrival{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
+	if wantNamed(t, err, notes, "arriving"); len(files) != 1 || !exists(files[0].File) {
 		t.Fatal("there is no file for the other actors")
+	}
+}
+
+// twoSetAside is the disk of a holder that has set aside two copies of one actor.
+type twoSetAside struct{}
+
+func (twoSetAside) Get([]byte) ([]byte, bool) { return nil, false }
+
+func (twoSetAside) Scan(from, _ []byte, visit func(key, value []byte) bool) {
+	if states.ActorOfKey(from) == id {
+		visit(append(from[:1+states.PrefixLength:1+states.PrefixLength], "ucount"...), []byte("1"))
+	} else if lead.Table(from[0]) == lead.Copies {
+		visit([]byte(string(from)+"default/counter/k"), wire.Marshal(&wire.CopyRecord{Id: id, SetAside: []*wire.CopySetAside{{Copy: 1}, {Copy: 2}}}))
+	}
+}
+
+func TestSalvageWritesEachCopyThatWasSetAsideToAnotherFile(t *testing.T) {
+	s, _ := sessionAt(t, nil)
+	files, err := s.salvageShard(t.Context(), store.Salvaged{Data: twoSetAside{}, Doubtful: func(_, _ []byte) bool { return false }}, t.TempDir())
+	if err != nil || len(files) != 3 || files[1].Actors != 1 || files[2].Actors != 1 || files[1].File == files[2].File {
+		t.Fatalf("salvage writes %+v, with the error %v", files, err)
 	}
 }

@@ -52,6 +52,44 @@ func (s *Salvage) Each(add func(*wire.Bundle) error) (err error) {
 	return err
 }
 
+// SetAside returns a function like Each for the copies of other homes' actors that the datacenter had set aside: the first for
+// each actor's latest, the second for the one before, and so on. So no actor is in one file twice.
+func (s *Salvage) SetAside() (each []func(add func(*wire.Bundle) error) error) {
+	most := 0
+	s.scanCopies(func(_ string, r *wire.CopyRecord) bool {
+		most = max(most, len(r.SetAside))
+		return true
+	})
+	for back := range most {
+		each = append(each, func(add func(*wire.Bundle) error) (err error) {
+			s.scanCopies(func(key string, r *wire.CopyRecord) bool {
+				if back < len(r.SetAside) {
+					err = s.readSetAside(key, r.Id, r.SetAside[len(r.SetAside)-1-back], add)
+				}
+				return err == nil
+			})
+			return err
+		})
+	}
+	return each
+}
+
+func (s *Salvage) scanCopies(visit func(key string, r *wire.CopyRecord) bool) {
+	s.h.t.Scan(lead.Copies, "", nil, func(key, value []byte) bool {
+		r := new(wire.CopyRecord)
+		lead.Decode(value, r)
+		return visit(string(key), r)
+	})
+}
+
+func (s *Salvage) readSetAside(key, id string, old *wire.CopySetAside, add func(*wire.Bundle) error) error {
+	if s.doubts(lead.Copies) { // the record may name entries that have been erased since
+		return add(s.omission(key, "a file that lists copies is missing"))
+	}
+	origin := &wire.CopyOrigin{BeganAt: max(1, old.CompleteUntil), HostVersion: old.Traits.GetHostVersion()}
+	return s.read(&wire.Binding{Key: key, Id: id, Generation: old.Copy}, old.Revision, origin, add)
+}
+
 // readArrival reads what a move has copied here, if that is whole. The others may have decided the move without this datacenter,
 // and the old home has then erased its own. If the move was given up instead, the copy's date orders it among the actor's states.
 func (s *Salvage) readArrival(b *wire.Binding, add func(*wire.Bundle) error) error {
@@ -84,7 +122,7 @@ func (s *Salvage) omission(key, reason string) *wire.Bundle {
 	return &wire.Bundle{Shard: uint32(s.h.t.Shard), Omitted: []*wire.Omission{{Key: key, Reason: reason}}}
 }
 
-// read is given an origin only for an actor that was arriving.
+// read is given an origin only for state that came from another home.
 func (s *Salvage) read(b *wire.Binding, revision *wire.Revision, origin *wire.CopyOrigin, add func(*wire.Bundle) error) error {
 	if s.doubtful(states.Of(b).Span()) { // what is left may be a state that no handler made
 		return add(s.omission(b.Key, "some of its state may be in a file that is missing"))
