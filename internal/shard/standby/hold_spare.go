@@ -32,7 +32,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 		return false
 	}
 	own, last := states.Of(old), h.states.Last(old.Id)
-	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Blank(own) {
+	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Revision(old) == nil {
 		return false
 	}
 	revision := last.Revision(old)
