@@ -19,6 +19,8 @@ type verdict struct {
 	table  []string
 	ops    map[int64][]*Attempt
 	thawed map[*Fault][]*Exec // stale handlers that started as a host's pause ended
+
+	oldestLost T // how long before a Loss
 }
 
 func (v *verdict) fail(item, why string, witnesses ...*Attempt) {
@@ -87,6 +89,7 @@ func check(r *Record) *verdict {
 	slices.SortFunc(r.Attempts, func(a, b *Attempt) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.ops = groupBy(r.Attempts, func(a *Attempt) (int64, bool) { return a.Op, true })
 	v.answers()
+	v.durabilities()
 	keys := groupBy(r.Attempts, func(a *Attempt) (string, bool) { return a.Key, true })
 	for _, all := range keys {
 		lives := v.bindings(all)
@@ -98,6 +101,9 @@ func check(r *Record) *verdict {
 	v.actors(keys)
 	v.progress()
 	v.lags()
+	if v.oldestLost > 0 {
+		v.table = append(v.table, fmt.Sprint("the oldest lost write was acknowledged ", v.oldestLost.Round(ms), " before its datacenter's loss"))
+	}
 	return v
 }
 
@@ -388,7 +394,7 @@ const expired = "(expired in a frozen node)"
 var statuses = map[string]int{"not_found": 404, "stale_actor": -409, "idempotency_key_reused": 409, "actor_error": 422, "overloaded": -429,
 	"unavailable": -503, "no_majority": -503, "no_host": -503, "held_for_restore": -503, "stream_broken": -503, "actor_timeout": 504, "timeout": -504,
 	"state_lost": 410, "unknown_actor_name": 404, "unknown_method": 404, "unknown_namespace": 404, "parts_lost": 409,
-	"unknown_home": 400, "disk_full": -507, "actor_panic": 500}
+	"unknown_home": 400, "disk_full": -507, "actor_panic": 500, "not_replicated": -503}
 
 // answers checks each answer by itself.
 func (v *verdict) answers() {

@@ -19,6 +19,7 @@ func sound() *Record {
 		a := &Attempt{Order: Order{Op: int64(i + 1)}, Kind: kind, Class: "own", Key: "a/k", DC: "x", Node: "x-node-1", To: home, Keyed: true,
 			Sent: T(i)*sec + sec/2, Wrote: T(i)*sec + sec/2, Done: T(i+1) * sec, Outcome: "ok", ID: id, Home: home, Gen: gen}
 		if a.call() {
+			a.Durability = "local"
 			a.Reply = &Exec{At: a.Sent, Turn: a.Sent, Op: a.Op, What: kind, ID: id, Key: "a/k", Host: home, DC: home, Pid: int(gen), Gen: gen, Parent: parent, Head: head}
 			r.Execs = append(r.Execs, a.Reply)
 		}
@@ -80,6 +81,15 @@ func TestDoctoredRecordsFail(t *testing.T) {
 	r := sound()
 	if lose(r, 4*sec, 2*sec); len(check(r).broken) > 0 {
 		t.Fatal("a loss that was told of in time: ", check(r).broken)
+	}
+	r = sound()
+	r.Losses, r.Attempts[1].Durability = []*Loss{{DC: "x", Since: 2 * sec, At: 3 * sec}}, replicated
+	if lose(r, 4*sec, 2*sec); len(check(r).broken) > 0 {
+		t.Fatal("a local write of the last second, after a replicated one: ", check(r).broken)
+	}
+	forget := func(r *Record) { // the actor starts empty
+		lose(r, 4*sec, 2*sec)
+		write(r, "told").Due, write(r, "told").Parent, r.Faults[0].Verb = 0, "", "lose"
 	}
 	for _, c := range []struct {
 		item, name string
@@ -205,6 +215,50 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			r.Faults, a[4].Outcome, a[4].Detail = []*Fault{{"fill", "y", sec, never}}, "maybe", new(protocol.Space).Refusal().Detail
 		}},
 		{"D12", "a state that JSON cannot keep", func(r *Record, a []*Attempt) { a[1].Reply.What = "unsavable" }},
+		{"Y1", "a replicated write is lost, and the actor told", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); a[2].Durability = replicated }},
+		{"Y1", "a write that a replicated read showed is lost", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			a[3].Kind, a[3].Durability, a[3].Reply = "get", replicated, &Exec{Op: a[3].Op, What: "get", ID: "A", Key: "a/k", Gen: 1, Parent: "q", Head: "q"}
+		}},
+		{"Y2", "a downgrade", func(r *Record, a []*Attempt) { a[1].Replicated = true }},
+		{"Y2", "a downgrade by a new node among old ones", func(r *Record, a []*Attempt) { a[1].Replicated, r.Mixed = true, never }},
+		{"Y2", "an answer that does not say", func(r *Record, a []*Attempt) { a[1].Durability = "" }},
+		{"Y2", "replicated in a cut", func(r *Record, a []*Attempt) { a[1].Durability, r.Phases[0].Minority = replicated, []string{"x"} }},
+		{"Y3", "an older write is lost", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			r.Losses = []*Loss{{DC: "x", Since: 3001 * ms, At: 4 * sec}}
+		}},
+		{"Y3", "a copied actor starts empty", func(r *Record, a []*Attempt) {
+			forget(r)
+			r.Losses = []*Loss{{DC: "x", Since: 2500 * ms, At: 3500 * ms}}
+		}},
+		{"Y3", "a write from after the loss is lost", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); r.Losses = []*Loss{{DC: "x", At: sec}} }},
+		{"Y4", "held though copied", func(r *Record, a []*Attempt) {
+			refuse(a[4], "held_for_restore")
+			r.Losses = []*Loss{{DC: "x", At: sec}}
+		}},
+		{"Y7", "a local call fails for its copy", func(r *Record, a []*Attempt) { refuse(a[4], "not_replicated") }},
+		{"Y8", "a replicated call fails for nothing", func(r *Record, a []*Attempt) {
+			refuse(a[4], "not_replicated")
+			a[4].Class, a[4].Replicated = "copied", true
+		}},
+		{"Y9", "an inner call's write is lost", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			a[3].Kind, a[3].Durability, a[3].Reply = "relay", replicated, &Exec{Op: a[3].Op, ID: "A", Key: "a/k", Gen: 1, Head: "p", Inner: write(r, "q")}
+		}},
+		{"Y10", "a kind that waits loses a write", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			for _, e := range r.Execs {
+				e.Key = "r/k"
+			}
+			for _, b := range a {
+				b.Key = "r/k"
+			}
+		}},
+		{"Y11", "an actor with no copy starts empty before its release", func(r *Record, a []*Attempt) {
+			forget(r)
+			r.Losses = []*Loss{{DC: "x", Since: 2500 * ms, At: 3500 * ms, Released: 5 * sec}}
+		}},
 		{"H3", "a lower version", func(r *Record, a []*Attempt) { a[1].Reply.Version = 2 }},
 		{"H5", "an innocent is locked out", func(r *Record, a []*Attempt) { refuse(a[4], "unavailable"); a[4].Detail = "the actor is quarantined" }},
 	} {

@@ -72,6 +72,9 @@ type run struct {
 	held             sync.Map // "from to" to how many faults hold that back
 	order0           []string // the datacenters, if a scenario has drawn them before the load
 	focus            []string // where most of the contended load goes
+	replicating      bool     // the load has calls that ask for a second datacenter
+	farApart         bool     // neither of the first two datacenters that are drawn has the other's copies
+	releases         *releases
 
 	operator sync.Mutex // held through a command that several may want to run
 
@@ -123,7 +126,11 @@ func (r *run) bridge(dc string) string {
 
 func (r *run) start(port int) {
 	r.port = port
-	r.dev = r.spawn("dev.log", nil, r.berth, "dev", "--dir", r.dir+"/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
+	dev, bridge := r.berth, r.host
+	if r.releases != nil {
+		dev, bridge = r.releases.install(r.releases.oldBerth), r.releases.oldHost
+	}
+	r.dev = r.spawn("dev.log", nil, dev, "dev", "--dir", r.dir+"/cluster", "--port", fmt.Sprint(port), "--hosts-per-dc", "1",
 		"--shards", fmt.Sprint(r.shards), "--node-memory", "2GiB",
 		"--nodes-per-dc", fmt.Sprint(nodesPerDC), "--rebuild-after", rebuildAfter)
 	if !within(90*sec, func() bool { b, _ := os.ReadFile(r.dir + "/dev.log"); return bytes.Contains(b, []byte("is serving")) }) {
@@ -146,13 +153,22 @@ func (r *run) start(port int) {
 			}
 		}()
 	}
+	if slices.Contains(strings.Fields(uncopied), r.rec.Scenario) {
+		r.setStandby("off")
+	}
 	for _, dc := range dcs {
 		r.do("start", hostsOf(dc)...)
 		var urls []string
 		for _, n := range nodesOf(dc) {
 			urls = append(urls, r.nodes[n].URL)
 		}
-		r.bridges = append(r.bridges, r.spawn("bridge.log", nil, r.host, "bridge", r.bridge(dc), dc+"="+r.addresses(dc)+"="+strings.Join(urls, ",")))
+		command := []string{bridge, "bridge", r.bridge(dc), dc + "=" + r.addresses(dc) + "=" + strings.Join(urls, ",")}
+		if r.rec.TypeScript {
+			// Its one thread needs a tenth of a core, which is more than its share beside a starved cluster, and the load does not wait for it.
+			// Without the right to raise a priority, nice says so in the log and runs it as it is. See journal/bugs/audit-bridge-starves.md.
+			command = append([]string{"nice", "-n", "-10"}, command...)
+		}
+		r.bridges = append(r.bridges, r.spawn("bridge.log", nil, command...))
 	}
 	for _, dc := range dcs {
 		each(hostsOf(dc), r.awaitHost)
@@ -241,7 +257,7 @@ func (r *run) stop() {
 	}
 	r.rec.Execs = r.execs()
 	r.readLags()
-	for _, path := range slices.Concat(glob("/*.execs*"), glob("/*.backup*"), glob("/*.salvaged")) {
+	for _, path := range slices.Concat(glob("/*.execs*"), glob("/*.backup*"), glob("/*.salvaged"), glob("/berth")) {
 		os.RemoveAll(path)
 	}
 }
@@ -359,7 +375,7 @@ func (r *run) do(verb string, names ...string) {
 			if verb == "start" {
 				r.plug(name, true)
 			}
-			must(r.order(verb, name))
+			must(r.releases.as(name, verb, func() error { return r.order(verb, name) }))
 			if !mends && verb != "pause" {
 				r.plug(name, false)
 			}
@@ -381,7 +397,7 @@ func (h *host) end(signal syscall.Signal) {
 func (r *run) doHost(verb, name string) {
 	if verb == "start" {
 		h := &host{ended: make(chan bool), Cmd: r.spawn("hosts.log", []string{"BERTH_HOST_NAME=" + name, fmt.Sprint("BERTH_HOST_VERSION=", r.version.Load()),
-			"AUDIT_KIND=" + map[bool]string{true: spareKind}[strings.HasSuffix(name, "-spare")], "BERTH_NODES=" + r.addresses(name[:strings.Index(name, "-audit")])}, r.host, r.dir+"/"+name+".execs")}
+			"AUDIT_KIND=" + map[bool]string{true: spareKind}[strings.HasSuffix(name, "-spare")], "BERTH_NODES=" + r.addresses(name[:strings.Index(name, "-audit")])}, r.releases.host(name, r.host), r.dir+"/"+name+".execs")}
 		r.hosts.Store(name, h)
 		go func() {
 			if err := h.Wait(); !h.doomed.Load() {

@@ -16,6 +16,7 @@ type sight struct {
 	head       string
 	by         fmt.Stringer
 	at         *Exec
+	copied     string // the promise under which it survives a datacenter, if any
 }
 
 // A history is the tree of all the writes that hosts made to one ID, whether or not they were saved.
@@ -82,14 +83,14 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 		}
 		for e := a.Reply; e != nil && a.Garbled == ""; e = e.Inner {
 			h := of(e.ID, e.Key)
-			h.sights = append(h.sights, &sight{sent: v.opSent(a), done: a.Done, head: e.Head, by: a})
+			h.sights = append(h.sights, &sight{sent: v.opSent(a), done: a.Done, head: e.Head, by: a, copied: a.promisesCopy(e)})
 		}
 	}
 	for _, s := range v.Sockets {
 		v.socket(s, keys[s.Key])
 		for _, got := range s.Got {
 			h := of(s.ID, s.Key)
-			h.sights = append(h.sights, &sight{done: got.At, head: got.Head, by: s})
+			h.sights = append(h.sights, &sight{done: got.At, head: got.Head, by: s, copied: map[bool]string{true: "Y10"}[waits(s.Key)]})
 		}
 	}
 	saved := map[int64][]*Exec{}
@@ -97,6 +98,7 @@ func (v *verdict) actors(keys map[string][]*Attempt) {
 		h.grow()
 		h.generations()
 		h.losses()
+		h.copies()
 		h.told()
 		h.walk()
 		for e := range h.saved {
@@ -207,6 +209,7 @@ func (h *history) losses() {
 					judged[first] = 1
 					h.counts["acknowledged writes lost, and told of in time"] += missing
 					h.cause(tip.at, told, why)
+					h.recent(first, told, why)
 				}
 				continue
 			}

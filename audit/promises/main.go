@@ -33,6 +33,7 @@ func main() {
 	var (
 		berth    = flag.String("berth", "berth", "the product's binary")
 		host     = flag.String("host", "audit-host", "the binary built from host/main.go, or host/host.mjs")
+		old      = flag.String("old", "", "for the scenario upgrade, a folder with the last release's berth and audit-host")
 		port     = flag.Int("port", 18000, "the first of 500 ports")
 		seed     = flag.Uint64("seed", 1, "fixes the schedule of faults")
 		shards   = flag.Int("shards", 6, "in each datacenter")
@@ -94,6 +95,9 @@ func main() {
 	fmt.Println("the record and logs go to", dir)
 	r := &run{berth: *berth, host: *host, dir: dir, shards: *shards, rng: rand.New(rand.NewPCG(*seed, 0)),
 		rec: Record{Scenario: *scenario, Seed: *seed, TypeScript: strings.HasSuffix(*host, ".mjs"), Lost: map[string]T{}, Listings: map[string][]string{}, Seen: map[string][]string{}}}
+	if *scenario == "upgrade" {
+		r.releases, r.rec.Mixed = &releases{installed: dir + "/berth", berth: *berth, oldBerth: *old + "/berth", oldHost: *old + "/audit-host"}, never
+	}
 	cleanUp = sync.OnceFunc(r.stop)
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
@@ -162,6 +166,7 @@ func story(r *Record, key string) {
 func (a *Attempt) String() string {
 	s := fmt.Sprintf("op %d %s %s", a.Op, a.Kind, strings.Replace(a.Key, longPrefix, "…", 1))
 	for _, f := range [][2]string{{"pin", a.Pin}, {"to", a.To}, {"place", a.Place}, {"name", a.Name}, {"keyed", map[bool]string{true: "yes"}[a.Keyed]},
+		{"asks", map[bool]string{true: replicated}[a.Replicated]}, {"got", a.Durability},
 		{"timeout", strings.TrimPrefix(a.Timeout.Round(ms).String(), "0s")}, {"pad", strings.TrimPrefix(fmt.Sprint(a.Pad), "0")}} {
 		if f[1] != "" {
 			s += " " + f[0] + "=" + f[1]

@@ -33,7 +33,7 @@ func served(a *Attempt) bool {
 func owed(p *Phase, a *Attempt) (item string, grace T) {
 	out := func(dc string) bool { return slices.Contains(p.Minority, dc) || slices.Contains(p.Off, dc) }
 	switch {
-	case p.Owed == "" || slices.Contains(p.Off, a.DC) || p.Owed == "R10" && a.Node != "sdk":
+	case p.Owed == "" || slices.Contains(p.Off, a.DC) || (p.Owed == "R10" || p.Owed == "U1") && a.Node != "sdk":
 	case a.Class == "churn":
 		return "X9", 0
 	case a.Class == "5000":
@@ -41,6 +41,10 @@ func owed(p *Phase, a *Attempt) (item string, grace T) {
 	case slices.Contains(p.Minority, a.DC):
 		if a.Class == "own" || a.Class == "look" {
 			return p.Owed, map[bool]T{true: 0, false: p.Grace}[p.Owed == "C1"]
+		}
+	case a.Class == "copied":
+		if !out(a.To) {
+			return "Y8", p.Grace
 		}
 	case !out(a.To):
 		return map[bool]string{true: "C5", false: p.Owed}[p.Owed == "C1"], p.Grace
@@ -56,7 +60,7 @@ func (v *verdict) progress() {
 		groups := groupBy(phases[p], func(a *Attempt) (string, bool) {
 			name := a.Class
 			switch {
-			case !slices.Contains([]string{"own", "far", "look", "new", "churn", "5000"}, name):
+			case !slices.Contains([]string{"own", "far", "look", "new", "churn", "5000", "copied"}, name):
 				return "", false
 			case slices.Contains(p.Off, a.DC):
 				name += ", where none is owed"
@@ -96,7 +100,7 @@ func (v *verdict) judge(p *Phase, name string, all []*Attempt) {
 		if item != "" && a.Sent >= p.Start+grace {
 			v.counts["requests owed under "+item]++
 		}
-		if served(a) && (a.Done-a.Sent < tooSlow || item == "K3" || item == "R10") {
+		if served(a) && (a.Done-a.Sent < tooSlow || item == "K3" || item == "R10" || item == "U1") {
 			continue
 		}
 		if !served(a) {

@@ -48,6 +48,7 @@ type Attempt struct {
 	Place           string `json:",omitempty"` // the home that a create asks for
 	Keyed, NoCreate bool   `json:",omitempty"`
 	Reuses          int64  `json:",omitempty"` // the Op whose Idempotency-Key it misuses
+	Replicated      bool   `json:",omitempty"` // it asks for a second datacenter
 	Try             string `json:",omitempty"` // its Berth-Attempt
 	Timeout         T      `json:",omitempty"`
 	DC, Node        string // Node is "sdk" for the Go client
@@ -61,6 +62,7 @@ type Attempt struct {
 	Retryable      bool   `json:",omitempty"`
 	ID, Home, Host string `json:",omitempty"`
 	Gen            uint64 `json:",omitempty"`
+	Durability     string `json:",omitempty"` // what its answer said that it got
 	Reply          *Exec  `json:",omitempty"`
 	Garbled        string `json:",omitempty"` // what was wrong with a reply's bytes, or a stream's parts
 }
@@ -127,6 +129,13 @@ type Fault struct {
 	From, To   T
 }
 
+// A Loss is the end of a datacenter's state, in a namespace that is copied. Local writes that were acknowledged from Since on may be lost with it.
+// If the copies were still being seeded, an actor with none waits for an operator, and may start afresh from Released on.
+type Loss struct {
+	DC                  string
+	Since, At, Released T
+}
+
 type Record struct {
 	Scenario   string
 	Seed       uint64
@@ -141,6 +150,8 @@ type Record struct {
 	Phases     []*Phase
 	Faults     []*Fault
 	Lost       map[string]T // when a datacenter first lost more than one disk
+	Losses     []*Loss      // if a scenario bounds what they may cost
+	Mixed      T            // until then, nodes, hosts or clients of the last release took part
 	Declared   bool         // some were declared lost
 	Lie        [2]T         // from a false vouch until a witness was back in reach
 	Round      [2]T         // the last whole round of backups, if it was restored under a hold

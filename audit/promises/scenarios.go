@@ -11,10 +11,12 @@ import (
 	"time"
 )
 
-var scenarios = map[string]struct {
+type scenario struct {
 	run   func(*run, T)
 	lasts T
-}{
+}
+
+var scenarios = map[string]scenario{
 	"calm": {calm, 15 * sec}, "faults": {faults, 100 * sec}, "cut": {longCut, 90 * sec}, "power": {powerCuts, 25 * sec},
 	"chaos":  {func(r *run, d T) { chaos(r, d, 2*sec, 0, 13) }, 60 * sec},
 	"freeze": {func(r *run, d T) { chaos(r, d, sec/2, 5, 11) }, 50 * sec}, // only single nodes and hosts, but often
@@ -41,6 +43,11 @@ var scenarios = map[string]struct {
 	"thawed": {thawed, sec}, "newest": {newest, sec}, "arrivals": {arrivals, sec}, "orphans": {orphans, 30 * sec}, "breaks": {breaks, sec},
 	"unsavedalarms": {unsavedAlarms, sec}, "skippedhooks": {skippedHooks, sec}, "encodings": {encodings, sec}, "minority": {minority, 6 * sec}, "keys": {keys, sec},
 	"missedblocks": {missedBlocks, 7 * sec}, "cutrequests": {cutRequests, sec},
+	"destroyed": {destroyed, sec}, "catchup": {catchUp, 15 * sec}, "seeding": {seeding, sec}, "again": {lostAgain, sec}, "takenback": {takenBack, 40 * sec},
+	"upgrade":      {upgrade, 25 * sec},
+	"copiedmayhem": {copied(mayhem), 60 * sec}, "copiedfaults": {copied(faults), 100 * sec}, "copiedrewind": {copied(rewind), 8 * sec},
+	"copiedtwodisks": {copied(twoDisks), 30 * sec}, "copiedlosses": {copied(losses), 45 * sec}, "copiedlatedisk": {copied(lateDisk), 14 * sec},
+	"copiedstalevoter": {copied(staleVoter), 45 * sec}, "copiedvouch": {copied(vouch), 8 * sec}, "copiedfences": {copied(lostFences), sec},
 }
 
 func except(out ...string) []string {
@@ -50,6 +57,9 @@ func except(out ...string) []string {
 func (r *run) shuffled() []string {
 	all := slices.Clone(dcs)
 	r.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	if r.farApart && !(all[0] == "us-west" && all[1][:2] == "eu" || all[1] == "us-west" && all[0][:2] == "eu") {
+		return r.shuffled()
+	}
 	return all
 }
 
@@ -87,7 +97,9 @@ func (r *run) begin(n int) []string {
 	}
 	r.focus = o[:n]
 	r.probes()
-	r.contend()
+	if r.contend(); r.replicating {
+		r.replicate()
+	}
 	r.phase(Phase{Name: fmt.Sprint("warm-up ", r.focus)}, 3*sec, nil)
 	return o
 }
@@ -209,6 +221,11 @@ func chaos(r *run, d, gap T, from, to int) {
 	r.begin(0)
 	r.snapshots()
 	r.phase(Phase{Name: "chaos"}, 0, nil)
+	r.disturb(d, gap, from, to)
+	r.heal("chaos", "R8", nil)
+}
+
+func (r *run) disturb(d, gap T, from, to int) {
 	r.overlap(d, gap, func() (string, func()) {
 		o := r.shuffled()
 		menu := r.menu(o)[from:to]
@@ -219,7 +236,6 @@ func chaos(r *run, d, gap T, from, to int) {
 			}
 		}
 	})
-	r.heal("chaos", "R8", nil)
 }
 
 // upset ends or freezes one node for a moment, so that its shards change their leaders.

@@ -27,6 +27,13 @@ const patience = 14 * sec
 
 var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}}
 
+// multiplexed reaches the TypeScript bridge over one connection.
+var multiplexed = func() *http.Client {
+	var only http.Protocols
+	only.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: &http.Transport{Protocols: &only, MaxConnsPerHost: 1}}
+}()
+
 func (r *run) send(a Attempt) *Attempt { return r.sendFor(a, patience) }
 
 func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
@@ -72,6 +79,9 @@ func (r *run) request(ctx context.Context, a *Attempt) *http.Request {
 	if a.Keyed { // in lower case, or net/http would repeat it unrecorded
 		req.Header["idempotency-key"] = []string{fmt.Sprint("op-", cmp.Or(a.Reuses, a.Op))}
 	}
+	if a.Replicated {
+		req.Header.Set("Berth-Durability", replicated)
+	}
 	if a.Try != "" {
 		req.Header.Set("Berth-Attempt", a.Try)
 	}
@@ -100,7 +110,7 @@ func (r *run) sendFor(a Attempt, wait T) *Attempt {
 		req.Header.Set("Audit-Sent", fmt.Sprint(int64(a.Sent)))
 	}
 	var data []byte
-	resp, err := client.Do(req)
+	resp, err := map[bool]*http.Client{true: multiplexed, false: client}[a.Node == "sdk" && r.rec.TypeScript].Do(req)
 	if err == nil {
 		data, err = io.ReadAll(resp.Body)
 		resp.Body.Close()
@@ -138,6 +148,7 @@ func (a *Attempt) problem(data []byte) {
 func (a *Attempt) read(resp *http.Response, data []byte) {
 	h := resp.Header
 	a.ID, a.Home, a.Host, a.Status = h.Get("Berth-Actor-Id"), h.Get("Berth-Home"), h.Get("Berth-Host"), resp.StatusCode
+	a.Durability = h.Get("Berth-Durability")
 	_, _ = fmt.Sscan(h.Get("Berth-Generation"), &a.Gen)
 	switch a.Outcome = "ok"; {
 	case resp.StatusCode >= 300:

@@ -27,13 +27,15 @@ func promises() (ids []string) {
 const (
 	withCuts    = "faults cut cutrestart chaos mayhem rebuild storms vouch"
 	withBackups = "backup unheld founders movedbackup leftover twolosses thawed newest arrivals"
+	withDeclare = "destroyed catchup seeding again upgrade"
+	withCopies  = withDeclare + " takenback copiedrewind copiedtwodisks copiedlosses copiedlatedisk copiedstalevoter copiedvouch copiedfences"
 	withLosses  = "rewind twodisks vouch latedisk losses stalevoter backup lose1 lose2 zombie oldepoch unheld afresh lostfences founders leftover twolosses thawed newest arrivals orphans"
 )
 
 // testedBy names the scenarios that put a promise to the test. Every run tests one that is not listed.
 var testedBy = map[string]string{
-	"K3": "calm", "K7": "calm", "A4": withLosses, "X9": "calm",
-	"D3": "second latedisk onedisk", "D4": withLosses, "D5": withLosses, "D6": withLosses, "D7": withLosses, "D12": "latewrites encodings",
+	"K3": "calm", "K7": "calm", "A4": withLosses + " " + withCopies, "X9": "calm",
+	"D3": "second latedisk onedisk", "D4": withLosses + " " + withCopies, "D5": withLosses + " " + withCopies, "D6": withLosses, "D7": withLosses, "D12": "latewrites encodings",
 	"E12": "overload", "E13": "locks fulllocks browser lostfences", "E14": "breaks cutrequests",
 	"C1": "faults cut cutrestart", "C2": "cut cutrestart", "C3": withCuts, "C4": "faults cut cutrestart vouch", "C5": "faults cut lose1 lose2", "C6": "faults cut cutrestart storms",
 	"R1": "faults second cutrestart corrupt", "R2": "second cutrestart", "R3": "power second latedisk", "R4": "rewind twodisks losses stalevoter oldepoch",
@@ -44,12 +46,17 @@ var testedBy = map[string]string{
 	"B11": "thawed newest arrivals", "B12": "arrivals",
 	"H3": "routine oldhosts", "H4": "tenants poisonstream", "H6": "flushes",
 	"S1": "tenants keys", "S2": "tenants", "S3": "tenants hostile", "S4": "tenants", "S5": "tenants revoked minority missedblocks", "S6": "hostile", "S7": "hostile", "S8": "hostile longkeys", "S9": "tenants",
+	"X10": "losses copiedlosses", "R12": "destroyed again", "R13": "", "B13": "", "D13": "", "D14": "", "E15": "", "E16": "", "E17": "", "W7": "", "W8": "", "W9": "", "H7": "",
+	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
+	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": "", "Y11": "seeding", "Y12": withDeclare, "Y13": "again seeding takenback",
+	"U1": "upgrade", "U2": "upgrade", "U3": "upgrade", "U4": "upgrade",
 }
 
 // showsAs lists other checks that fail when a promise is broken. Some promises have no check of their own.
 var showsAs = map[string]string{
 	"K2": "K1", "A2": "X7 X8", "A4": "K1 K8 A1 A3 X7 X8", "X1": "X2 X3 X7 E4", "C3": "K1 K4", "D3": "D1 D2 D4", "D10": "D1 D2 D4", "D11": "D1 K4 X2",
 	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4", "L4": "L1 D1 D8", "S3": "R9", "S8": "R9",
+	"X10": "X7 X8", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "U2": "D1 E4 U1", "U4": "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.

@@ -348,7 +348,8 @@ func bridge(listen string, datacenters []string) {
 		"destroy": client.OpDestroy, "move": client.OpMove, "reschedule": client.OpReschedule}
 	http.HandleFunc("/{dc}/{name}/{key}", func(w http.ResponseWriter, r *http.Request) {
 		q := r.URL.Query()
-		req := client.Request{Op: ops[q.Get("kind")], Home: q.Get("home"), IdempotencyKey: r.Header.Get("Idempotency-Key"), NoCreate: q.Has("create")}
+		req := client.Request{Op: ops[q.Get("kind")], Home: q.Get("home"), IdempotencyKey: r.Header.Get("Idempotency-Key"), NoCreate: q.Has("create"),
+			Replicated: r.Header.Get("Berth-Durability") != ""}
 		if _, known := ops[q.Get("kind")]; !known {
 			req.Op, req.Method = client.OpCall, q.Get("kind")
 			req.Body, _ = io.ReadAll(r.Body)
@@ -359,6 +360,7 @@ func bridge(listen string, datacenters []string) {
 		h.Set("Berth-Actor-Id", got.ID)
 		h.Set("Berth-Home", got.Home)
 		h.Set("Berth-Host", got.Host)
+		h.Set("Berth-Durability", string(got.Durability))
 		h.Set("Berth-Generation", fmt.Sprint(got.Generation))
 		if e, failed := errors.AsType[*client.Error](err); failed {
 			h.Set("Berth-Actor-Id", e.ID)

@@ -1,0 +1,95 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const replicated = "replicated"
+
+// waits says whether a key is of the kind whose every answer waits for a second datacenter.
+func waits(key string) bool { return strings.HasPrefix(key, "r/") }
+
+// promisesCopy returns the promise under which a run that an answer shows must survive a datacenter, if any.
+func (a *Attempt) promisesCopy(e *Exec) string {
+	switch {
+	case waits(a.Key):
+		return "Y10"
+	case a.Durability != replicated:
+		return ""
+	case e != a.Reply:
+		return "Y9"
+	}
+	return "Y1"
+}
+
+// durabilities checks what each answer says that it got.
+func (v *verdict) durabilities() {
+	for _, a := range v.Attempts {
+		asks := a.Replicated || waits(a.Key)
+		if a.Code == "not_replicated" && !asks {
+			v.fail("Y7", "a call was refused for the sake of a copy that it had not asked for", a)
+		}
+		if a.Code == "held_for_restore" && v.Losses != nil && !slices.ContainsFunc(v.Losses, func(l *Loss) bool { return a.Sent < l.Released }) {
+			v.fail("Y4", "an actor waits for an operator, though its home's state was copied", a)
+		}
+		if !a.ok() || !a.call() || a.Durability == "" && a.Sent < v.Mixed { // the last release says nothing, so its callers are promised nothing
+			continue
+		}
+		v.counts["answers that were "+a.Durability]++
+		if a.Durability != replicated && (asks || a.Durability != "local") {
+			v.fail("Y2", "an answer does not say that it got what was asked for", a)
+		}
+		p := v.phaseOf(a)
+		if a.Durability == replicated && a.Garbled == "" && a.Reply.What != "get" && slices.Equal(p.Minority, []string{a.Reply.DC}) && p.Start < a.Reply.At && a.Done < p.End {
+			v.fail("Y2", "a write was called replicated, though its home could reach nobody", a)
+		}
+	}
+}
+
+// copies checks that each answer has all that a replicated answer had shown before it was asked for. It is no excuse that the actor was told.
+func (h *history) copies() {
+	for _, s := range h.sights {
+		if s.copied == "" {
+			continue
+		}
+		if h.counts["replicated answers held to all later ones"]++; slices.ContainsFunc(h.Faults, func(f *Fault) bool {
+			return f.From > s.done && slices.Contains([]string{"lose", "wipe", "rollback"}, f.Verb) && s.at.DC != "" && h.Lost[s.at.DC] != 0 && strings.HasPrefix(f.Name, s.at.DC)
+		}) && h.swept {
+			h.counts["replicated answers that were read again after their home's loss"]++
+		}
+		if i := slices.IndexFunc(h.sights, func(b *sight) bool { return b.sent > s.done && !holds(b.at, s.at) }); i >= 0 {
+			h.failAt(s.copied, 0, fmt.Sprintf("a replicated write is missing\n      %v\n      %v\n      %v", s.at, s.by, h.sights[i].by))
+			return
+		}
+	}
+}
+
+// recent checks the oldest of some writes that an actor was told it had lost.
+func (h *history) recent(first, told *Exec, why string) {
+	if h.Losses == nil {
+		return
+	}
+	acknowledged, last := h.saved[first], &Loss{}
+	for _, l := range h.Losses {
+		switch {
+		case l.At > told.At || l.At+sec < first.At:
+		case l.Released != 0 && l.Released < told.At && told.Due == 0:
+			h.counts["actors with no copy that an operator let start afresh"]++
+			return
+		case l.Since <= acknowledged:
+			h.oldestLost = max(h.oldestLost, l.At-acknowledged)
+			return
+		default:
+			last = l
+		}
+	}
+	item := "Y3"
+	if last.Released != 0 && told.Due == 0 {
+		item = "Y11"
+	}
+	h.failAt(item, 0, fmt.Sprintf("%v before the loss of %s, %s\n      %v", (last.At-acknowledged).Round(ms), last.DC, why, told))
+}
