@@ -30,6 +30,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	s.namespaceTraffic(out)
 	s.events(out)
 	s.shards(out)
+	s.standby(out)
 	s.replicas(out)
 	s.actors(out)
 	s.usage(out)

@@ -4,10 +4,11 @@ import "berth.dev/berth/internal/wire"
 
 // onStandbyFrame hands a message about copies of actors' state to the end that it is for: the holder, the sender or recovery.
 func (l *Leader) onStandbyFrame(from wire.DC, body wire.Message) {
-	switch body.(type) {
+	switch m := body.(type) {
 	case *wire.Deltas, *wire.FindCopy, *wire.FetchCopy, *wire.ReleaseCopies:
 		l.holder.Receive(from, body)
 	case *wire.DeltasAck:
+		l.sender.OnAck(from, m)
 	case *wire.SpareCopies:
 	case *wire.FoundCopy, *wire.FetchedCopy:
 		l.home.Recovery.Receive(from, body)

@@ -13,11 +13,12 @@ type Stats struct {
 	Undecided int                  // versions in flight, reads and marks
 	// CopiedUntil is as in wire.LeaderReport.
 	CopiedUntil []uint64
+	Standby     *wire.StandbyReport // nil if no namespace is copied
 }
 
 // Stats describes the leader as it is now.
 func (l *Leader) Stats() *Stats {
-	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil()}
+	return &Stats{Standings: l.dir.Standings(), Undecided: l.dir.Pending(), CopiedUntil: l.copiedUntil(), Standby: l.sender.Report()}
 }
 
 // copiedUntil says what a declaration that a silent datacenter is lost would keep of its actors' state.

@@ -1080,7 +1080,9 @@ type LeaderReport struct {
 	Quarantined []*Suspect `protobuf:"bytes,130,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// By datacenter, for those that it does not hear: its copies of their actors have every write that was answered before this
 	// time, in milliseconds since 1970. 0 if it lacks some of a namespace that has a standby.
-	CopiedUntil   []uint64 `protobuf:"varint,180,rep,packed,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
+	CopiedUntil []uint64 `protobuf:"varint,180,rep,packed,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
+	// Not set if no namespace is copied.
+	Standby       *StandbyReport `protobuf:"bytes,175,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,119 @@ func (x *LeaderReport) GetCopiedUntil() []uint64 {
 	return nil
 }
 
+func (x *LeaderReport) GetStandby() *StandbyReport {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+// StandbyReport says how far a shard's standby is behind.
+type StandbyReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not, no other datacenter has been in reach since the shard needed one.
+	Chosen     bool   `protobuf:"varint,1,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Datacenter uint32 `protobuf:"varint,2,opt,name=datacenter,proto3" json:"datacenter,omitempty"`
+	// The age of the oldest write that the standby may lack.
+	LagMs uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The actors that are known to be ahead of it.
+	Queued uint32 `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
+	// It refuses copies for lack of disk space.
+	NoRoom bool `protobuf:"varint,5,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	// Some namespace has yet to be copied in full. So many of the keys of such namespaces have been looked at.
+	Seeding       bool   `protobuf:"varint,6,opt,name=seeding,proto3" json:"seeding,omitempty"`
+	KeysSeeded    uint64 `protobuf:"varint,7,opt,name=keys_seeded,json=keysSeeded,proto3" json:"keys_seeded,omitempty"`
+	KeysToSeed    uint64 `protobuf:"varint,8,opt,name=keys_to_seed,json=keysToSeed,proto3" json:"keys_to_seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyReport) Reset() {
+	*x = StandbyReport{}
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyReport) ProtoMessage() {}
+
+func (x *StandbyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyReport.ProtoReflect.Descriptor instead.
+func (*StandbyReport) Descriptor() ([]byte, []int) {
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StandbyReport) GetChosen() bool {
+	if x != nil {
+		return x.Chosen
+	}
+	return false
+}
+
+func (x *StandbyReport) GetDatacenter() uint32 {
+	if x != nil {
+		return x.Datacenter
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetQueued() uint32 {
+	if x != nil {
+		return x.Queued
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
+}
+
+func (x *StandbyReport) GetSeeding() bool {
+	if x != nil {
+		return x.Seeding
+	}
+	return false
+}
+
+func (x *StandbyReport) GetKeysSeeded() uint64 {
+	if x != nil {
+		return x.KeysSeeded
+	}
+	return 0
+}
+
+func (x *StandbyReport) GetKeysToSeed() uint64 {
+	if x != nil {
+		return x.KeysToSeed
+	}
+	return 0
+}
+
 // HostReport is about a host that is connected to the reporter, as of its last heartbeat.
 type HostReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1209,7 +1324,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1336,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[14]
+	mi := &file_berth_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1349,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostReport) GetHost() uint64 {
@@ -1328,7 +1443,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1455,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[15]
+	mi := &file_berth_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1468,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tally) GetOp() Op {
@@ -1410,7 +1525,7 @@ type Omens struct {
 
 func (x *Omens) Reset() {
 	*x = Omens{}
-	mi := &file_berth_v1_admin_proto_msgTypes[16]
+	mi := &file_berth_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1537,7 @@ func (x *Omens) String() string {
 func (*Omens) ProtoMessage() {}
 
 func (x *Omens) ProtoReflect() protoreflect.Message {
-	mi := &file_berth_v1_admin_proto_msgTypes[16]
+	mi := &file_berth_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1550,7 @@ func (x *Omens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omens.ProtoReflect.Descriptor instead.
 func (*Omens) Descriptor() ([]byte, []int) {
-	return file_berth_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_berth_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Omens) GetNowUnixMs() int64 {
@@ -1600,7 +1715,7 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xbb\x02\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\xef\x02\n" +
 	"\fLeaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1612,7 +1727,21 @@ const file_berth_v1_admin_proto_rawDesc = "" +
 	"doubted_at\x18{ \x01(\x04R\tdoubtedAt\x12\x18\n" +
 	"\avouched\x182 \x01(\bR\avouched\x124\n" +
 	"\vquarantined\x18\x82\x01 \x03(\v2\x11.berth.v1.SuspectR\vquarantined\x12\"\n" +
-	"\fcopied_until\x18\xb4\x01 \x03(\x04R\vcopiedUntil\"\x9d\x02\n" +
+	"\fcopied_until\x18\xb4\x01 \x03(\x04R\vcopiedUntil\x122\n" +
+	"\astandby\x18\xaf\x01 \x01(\v2\x17.berth.v1.StandbyReportR\astandby\"\xec\x01\n" +
+	"\rStandbyReport\x12\x16\n" +
+	"\x06chosen\x18\x01 \x01(\bR\x06chosen\x12\x1e\n" +
+	"\n" +
+	"datacenter\x18\x02 \x01(\rR\n" +
+	"datacenter\x12\x15\n" +
+	"\x06lag_ms\x18\x03 \x01(\x04R\x05lagMs\x12\x16\n" +
+	"\x06queued\x18\x04 \x01(\rR\x06queued\x12\x17\n" +
+	"\ano_room\x18\x05 \x01(\bR\x06noRoom\x12\x18\n" +
+	"\aseeding\x18\x06 \x01(\bR\aseeding\x12\x1f\n" +
+	"\vkeys_seeded\x18\a \x01(\x04R\n" +
+	"keysSeeded\x12 \n" +
+	"\fkeys_to_seed\x18\b \x01(\x04R\n" +
+	"keysToSeed\"\x9d\x02\n" +
 	"\n" +
 	"HostReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\x06R\x04host\x12\x12\n" +
@@ -1656,7 +1785,7 @@ func file_berth_v1_admin_proto_rawDescGZIP() []byte {
 	return file_berth_v1_admin_proto_rawDescData
 }
 
-var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_berth_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_berth_v1_admin_proto_goTypes = []any{
 	(*List)(nil),             // 0: berth.v1.List
 	(*Listed)(nil),           // 1: berth.v1.Listed
@@ -1672,42 +1801,44 @@ var file_berth_v1_admin_proto_goTypes = []any{
 	(*NamespaceTraffic)(nil), // 11: berth.v1.NamespaceTraffic
 	(*LinkReport)(nil),       // 12: berth.v1.LinkReport
 	(*LeaderReport)(nil),     // 13: berth.v1.LeaderReport
-	(*HostReport)(nil),       // 14: berth.v1.HostReport
-	(*Tally)(nil),            // 15: berth.v1.Tally
-	(*Omens)(nil),            // 16: berth.v1.Omens
-	(*Error)(nil),            // 17: berth.v1.Error
-	(*Entry)(nil),            // 18: berth.v1.Entry
-	(*Members)(nil),          // 19: berth.v1.Members
-	(*Versions)(nil),         // 20: berth.v1.Versions
-	(*Loss)(nil),             // 21: berth.v1.Loss
-	(*Suspect)(nil),          // 22: berth.v1.Suspect
-	(Op)(0),                  // 23: berth.v1.Op
+	(*StandbyReport)(nil),    // 14: berth.v1.StandbyReport
+	(*HostReport)(nil),       // 15: berth.v1.HostReport
+	(*Tally)(nil),            // 16: berth.v1.Tally
+	(*Omens)(nil),            // 17: berth.v1.Omens
+	(*Error)(nil),            // 18: berth.v1.Error
+	(*Entry)(nil),            // 19: berth.v1.Entry
+	(*Members)(nil),          // 20: berth.v1.Members
+	(*Versions)(nil),         // 21: berth.v1.Versions
+	(*Loss)(nil),             // 22: berth.v1.Loss
+	(*Suspect)(nil),          // 23: berth.v1.Suspect
+	(Op)(0),                  // 24: berth.v1.Op
 }
 var file_berth_v1_admin_proto_depIdxs = []int32{
-	17, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
+	18, // 0: berth.v1.Listed.error:type_name -> berth.v1.Error
 	2,  // 1: berth.v1.Listed.actors:type_name -> berth.v1.Listing
-	17, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
-	18, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
+	18, // 2: berth.v1.Inspected.error:type_name -> berth.v1.Error
+	19, // 3: berth.v1.Inspected.entries:type_name -> berth.v1.Entry
 	12, // 4: berth.v1.Report.links:type_name -> berth.v1.LinkReport
 	13, // 5: berth.v1.Report.leaders:type_name -> berth.v1.LeaderReport
-	14, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
-	15, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
+	15, // 6: berth.v1.Report.hosts:type_name -> berth.v1.HostReport
+	16, // 7: berth.v1.Report.tallies:type_name -> berth.v1.Tally
 	11, // 8: berth.v1.Report.traffic:type_name -> berth.v1.NamespaceTraffic
-	19, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
-	16, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
+	20, // 9: berth.v1.Report.members:type_name -> berth.v1.Members
+	17, // 10: berth.v1.Report.omens:type_name -> berth.v1.Omens
 	8,  // 11: berth.v1.Report.memory:type_name -> berth.v1.MemoryReport
-	20, // 12: berth.v1.Report.versions:type_name -> berth.v1.Versions
+	21, // 12: berth.v1.Report.versions:type_name -> berth.v1.Versions
 	9,  // 13: berth.v1.MemoryReport.shares:type_name -> berth.v1.MemoryShare
 	10, // 14: berth.v1.NamespaceTraffic.total:type_name -> berth.v1.Traffic
 	10, // 15: berth.v1.NamespaceTraffic.subjects:type_name -> berth.v1.Traffic
-	21, // 16: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
-	22, // 17: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
-	23, // 18: berth.v1.Tally.op:type_name -> berth.v1.Op
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 16: berth.v1.LeaderReport.losses:type_name -> berth.v1.Loss
+	23, // 17: berth.v1.LeaderReport.quarantined:type_name -> berth.v1.Suspect
+	14, // 18: berth.v1.LeaderReport.standby:type_name -> berth.v1.StandbyReport
+	24, // 19: berth.v1.Tally.op:type_name -> berth.v1.Op
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_berth_v1_admin_proto_init() }
@@ -1726,7 +1857,7 @@ func file_berth_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_berth_v1_admin_proto_rawDesc), len(file_berth_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,7 +63,7 @@ func (r *Recoverer) onPage(m *wire.FetchedCopy) {
 	r.write(j, m.Entries, len(m.Next) == 0)
 	if j.stage == fetching && f.expected <= 0 {
 		f.expected = math.MaxInt // any further page of this request asks for no more
-		r.t.Then(func() { // so it goes no faster than the disks
+		r.t.Then(func() {        // so it goes no faster than the disks
 			if r.jobs[m.Key] == j && j.stage == fetching {
 				r.askForPages(j)
 			}

@@ -139,10 +139,11 @@ func (s *Table) Blank(c Copy) bool {
 
 // IsPartial reports whether an entry says that the rest of its copy count for nothing.
 func IsPartial(key, value []byte) bool {
-	var note wire.Restoration
-	if string(key) == wire.RestorationKey {
-		lead.Decode(value, &note)
+	if string(key) != wire.RestorationKey {
+		return false
 	}
+	var note wire.Restoration
+	lead.Decode(value, &note)
 	return note.Partial
 }
 

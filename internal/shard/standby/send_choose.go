@@ -1,0 +1,139 @@
+package standby
+
+import (
+	"cmp"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// A standby that is replaced must be seeded with all of the home's state, so an ordinary outage is waited out.
+	defaultStandbyTimeout = 10 * time.Minute
+	// The first choice waits until each datacenter has been timed so often, or for this long after the first has answered.
+	tripsToChoose, chooseWithin = 2, 2 * time.Second
+	// Round trips that differ by less count as equal, so that a home's shards agree although each measures for itself.
+	sameTrip = 5 * time.Millisecond
+	// maxSeats is above the number of any datacenter.
+	maxSeats = 32
+)
+
+// choice is what a sender knows towards picking a standby.
+type choice struct {
+	since   time.Duration // when a datacenter was first in reach while there was no standby, or 0
+	stalled time.Duration // for how long the standby has taken nothing while another was in reach
+}
+
+// allowed reports whether a datacenter may hold this home's copies.
+func (s *Sender) allowed(dc wire.DC) bool { return dc != s.t.DC() && s.dir.Lost()&(1<<dc) == 0 }
+
+// InReach reports whether some datacenter that may hold a copy has been heard of late.
+func (s *Sender) InReach() bool {
+	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
+		if s.allowed(dc) && s.dir.Hears(dc) {
+			return true
+		}
+	}
+	return false
+}
+
+// nearest returns the allowed datacenter in reach with the shortest round trip, but for those that skip names.
+func (s *Sender) nearest(skip func(wire.DC) bool) (best wire.DC, found bool) {
+	var shortest time.Duration
+	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
+		if !s.allowed(dc) || !s.dir.MayTell(dc) || skip(dc) {
+			continue
+		}
+		if trip, _ := s.dir.RoundTrip(dc); !found || trip+sameTrip < shortest {
+			best, shortest, found = dc, trip, true
+		}
+	}
+	return best, found
+}
+
+// timedAll reports whether the nearest datacenter can be told from one that only happened to answer first.
+func (s *Sender) timedAll() bool {
+	for dc := range wire.DC(len(s.t.Cluster.Datacenters)) {
+		if !s.allowed(dc) {
+			continue
+		}
+		if _, trips := s.dir.RoundTrip(dc); trips < tripsToChoose {
+			return s.t.Now >= s.choice.since+chooseWithin
+		}
+	}
+	return true
+}
+
+// reviewStream takes up the saved stream, or begins another if either end may have lost data since. The standby stays the same
+// where it can, since it then has most of the copies already.
+func (s *Sender) reviewStream() {
+	var saved *wire.Stream
+	if streams := s.t.Progress.Streams; len(streams) > 0 && s.allowed(streams[0].Standby) {
+		saved = streams[0]
+	}
+	switch {
+	case saved != nil && saved.Life == s.t.Life(s.t.DC()) && saved.StandbyLife == s.t.Life(saved.Standby) && s.dir.Serving():
+		s.follow(saved)
+	case saved != nil && s.dir.MayTell(saved.Standby):
+		s.beginStream(saved.Standby)
+	default:
+		s.follow(nil)
+	}
+}
+
+// reviewStandby chooses a standby if there is none, or if the present one has taken nothing for too long. It runs at each tick.
+func (s *Sender) reviewStandby() {
+	streams := s.t.Progress.Streams
+	has := len(streams) > 0 && s.allowed(streams[0].Standby)
+	next, found := s.nearest(func(dc wire.DC) bool { return has && dc == streams[0].Standby })
+	switch {
+	case has && s.main.open() && !s.main.noRoom:
+		s.choice = choice{}
+	case !found: // it is this home that is cut off, and the standby may well be the first to be heard again
+	case has:
+		s.choice.stalled += sendEvery
+		if s.choice.stalled >= cmp.Or(s.t.StandbyTimeout, defaultStandbyTimeout) {
+			s.beginStream(next)
+		}
+	default:
+		s.choice.since = cmp.Or(s.choice.since, s.t.Now)
+		if s.timedAll() {
+			s.beginStream(next)
+		}
+	}
+}
+
+// beginStream numbers a stream by a beat and by this datacenter, so that no other has had that number.
+func (s *Sender) beginStream(to wire.DC) {
+	s.t.Note("began a stream to a standby")
+	s.t.Beat()
+	stream := &wire.Stream{
+		Number: s.t.OwnBeat()*maxSeats + uint64(s.t.DC()), Life: s.t.Life(s.t.DC()), Standby: to, StandbyLife: s.t.Life(to),
+	}
+	s.t.Progress.Streams, s.choice = []*wire.Stream{stream}, choice{}
+	s.t.SaveProgress()
+	s.follow(stream)
+}
+
+// follow starts over on a stream, which may be nil. Nothing that an earlier one's standby has acknowledged counts for it.
+func (s *Sender) follow(stream *wire.Stream) {
+	if stream == s.stream {
+		return
+	}
+	s.main.close()
+	s.stream, s.main = stream, newOutbound(s)
+	if stream != nil {
+		s.main.address(stream.Standby, stream.Number)
+	}
+	if s.detour != nil && stream != nil && s.detour.to == stream.Standby {
+		s.closeDetour()
+	}
+	for _, ns := range s.ordered {
+		s.resume(ns)
+	}
+	for _, w := range s.waits.all {
+		if w.done != nil && s.waitable(w.binding) {
+			s.main.attach(w)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package standby
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	maxWaiters = 16 << 10
+	// An actor that has gone by the detour stays in its queue for this long, so that its next Saves follow as deltas.
+	detourLife = 30 * time.Second
+)
+
+// Copied says that a state is on disk in another datacenter.
+type Copied struct {
+	// Revision is nil if the actor has no state to copy.
+	Revision *wire.Revision
+	// Beat is that of the frame which the holder acknowledged, or 0 if that was some time ago.
+	Beat   uint64
+	Holder wire.DC
+
+	number states.SaveNumber
+}
+
+// waiter waits for a holder to have a state, or a later one of the same binding.
+type waiter struct {
+	binding *wire.Binding
+	number  states.SaveNumber
+	// If afterBeat is not 0, only the standby counts, and only in a frame with a later beat.
+	afterBeat uint64
+	expires   time.Duration
+	detoured  *outbound
+	done      func(Copied, bool) // nil once it is over
+}
+
+// waits is a sender's waiters.
+type waits struct {
+	all  []*waiter
+	open int
+	// Waiters are answered at the end of an event, since each may come straight back.
+	answers []func()
+	// failed has a bit for each datacenter that has been tried as a detour in this silence, and has been silent too.
+	failed uint32
+}
+
+// Await calls done once an actor's state as of now is on disk in a second datacenter, or with false if that cannot be had
+// within wire.MaxTimeout. The state is sent at once, and to the next nearest datacenter if the standby is silent.
+// Done may be called before Await returns.
+func (s *Sender) Await(b *wire.Binding, done func(Copied, bool)) {
+	s.review()
+	if !s.waitable(b) {
+		done(Copied{}, false)
+		return
+	}
+	number := s.states.Last(b.Id)
+	if copied, ok := s.alreadyCopied(b, number); ok {
+		done(copied, true)
+		return
+	}
+	s.wait(&waiter{binding: b, number: number, done: done})
+}
+
+// Confirm is Await for a holder that would give up its spare copy. Only the present standby counts, and only by an answer
+// to a frame that has yet to be sent. Nothing is hurried for it.
+func (s *Sender) Confirm(b *wire.Binding, done func(Copied, bool)) {
+	s.review()
+	if !s.waitable(b) || !s.main.open() || s.waits.open >= maxWaiters/2 || len(s.main.all) >= s.main.maxActors()*3/4 {
+		done(Copied{}, false)
+		return
+	}
+	s.wait(&waiter{binding: b, number: s.states.Last(b.Id), afterBeat: s.t.OwnBeat(), done: done})
+}
+
+func (s *Sender) waitable(b *wire.Binding) bool {
+	if !s.dir.Owns(b) || s.copied[wire.NamespaceOf(b.Key)] == nil {
+		return false
+	}
+	present := s.main.actors[b.Key]
+	if present != nil {
+		return states.Of(present.binding) == states.Of(b)
+	}
+	now := s.dir.Binding(b.Key)
+	return s.dir.Owns(now) && states.Of(now) == states.Of(b)
+}
+
+func (s *Sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copied, bool) {
+	if a := s.detour.find(b.Key); a != nil && a.caughtUp() && s.detour.reachable() {
+		return a.acked, true
+	}
+	if a := s.main.actors[b.Key]; a != nil {
+		return a.acked, a.caughtUp()
+	}
+	scanned := s.copied[wire.NamespaceOf(b.Key)].scanned() && !s.Withheld(b)
+	if number == (states.SaveNumber{}) {
+		return Copied{}, scanned
+	}
+	return Copied{Revision: number.Revision(b), Holder: s.main.to}, scanned
+}
+
+func (s *Sender) wait(w *waiter) {
+	if !s.InReach() || s.waits.open >= maxWaiters {
+		w.done(Copied{}, false)
+		return
+	}
+	w.expires = s.t.Now + wire.MaxTimeout
+	s.waits.all, s.waits.open = append(s.waits.all, w), s.waits.open+1
+	s.main.attach(w)
+	s.divert(w)
+}
+
+// attach has an actor sent for a waiter.
+func (o *outbound) attach(w *waiter) {
+	s := o.s
+	ns := s.copied[wire.NamespaceOf(w.binding.Key)]
+	isNew := o.actors[w.binding.Key] == nil
+	a := o.check(w.binding, ns, ns.mark)
+	if o == s.detour {
+		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
+	}
+	a.waiters = append(a.waiters, w)
+	if w.afterBeat != 0 {
+		a.probe = true
+		return
+	}
+	o.list(a)
+	s.stepBy(s.t.Now) // after the other frames of this turn, whose actors can then share a frame
+}
+
+// awaited reports whether a caller waits for the actor.
+func (a *queued) awaited() bool {
+	return slices.ContainsFunc(a.waiters, func(w *waiter) bool { return w.done != nil && w.afterBeat == 0 })
+}
+
+// divert also sends a waiter's actor by the detour, if the standby takes nothing.
+func (s *Sender) divert(w *waiter) {
+	if w.afterBeat != 0 || !s.standbyFails() {
+		return
+	}
+	if s.detour == nil {
+		to, found := s.nearest(func(dc wire.DC) bool { return s.main.addressed && dc == s.main.to || s.waits.failed&(1<<dc) != 0 })
+		if !found {
+			s.waits.failed = 0
+			return
+		}
+		s.t.Note("sent state round a silent standby")
+		s.detour = newOutbound(s)
+		s.detour.address(to, 0)
+	}
+	if w.detoured != s.detour && s.waitable(w.binding) {
+		w.detoured = s.detour
+		s.detour.attach(w)
+	}
+}
+
+// standbyFails allows a new leader the time to hear from its standby.
+func (s *Sender) standbyFails() bool {
+	return s.main.noRoom || s.main.silent() || !s.main.reachable() && s.t.Now >= s.main.answeredAt+silentAfter
+}
+
+func (s *Sender) closeDetour() {
+	s.detour.close()
+	s.detour = nil
+}
+
+// reviewWaiters runs at each tick.
+func (s *Sender) reviewWaiters() {
+	switch d := s.detour; {
+	case d == nil:
+	case !d.open() || d.noRoom:
+		s.waits.failed |= 1 << d.to
+		s.closeDetour()
+	case len(d.all) == 0:
+		s.waits.failed = 0
+		s.closeDetour()
+	}
+	inReach := s.InReach()
+	for _, w := range s.waits.all {
+		if s.t.Now >= w.expires || !inReach {
+			s.waits.finish(w, Copied{}, false)
+		} else if w.done != nil {
+			s.divert(w)
+		}
+	}
+	s.waits.all = slices.DeleteFunc(s.waits.all, (*waiter).over)
+}
+
+func (w *waiter) over() bool { return w.done == nil }
+
+// satisfy ends the waits that an actor's latest acknowledgement covers.
+func (k *waits) satisfy(a *queued) {
+	for _, w := range a.waiters {
+		if !w.number.After(a.acked.number) && a.acked.Beat > w.afterBeat {
+			k.finish(w, a.acked, true)
+		}
+	}
+	a.waiters = slices.DeleteFunc(a.waiters, (*waiter).over)
+}
+
+func (k *waits) refuse(waiters []*waiter) {
+	for _, w := range waiters {
+		k.finish(w, Copied{}, false)
+	}
+}
+
+func (k *waits) finish(w *waiter, copied Copied, ok bool) {
+	if done := w.done; done != nil {
+		w.done, k.open = nil, k.open-1
+		k.answers = append(k.answers, func() { done(copied, ok) })
+	}
+}
+
+func (k *waits) answer() {
+	answers := k.answers
+	k.answers = nil
+	for _, answer := range answers {
+		answer()
+	}
+}
