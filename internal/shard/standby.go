@@ -10,6 +10,7 @@ func (l *Leader) onStandbyFrame(from wire.DC, body wire.Message) {
 	case *wire.DeltasAck:
 		l.sender.OnAck(from, m)
 	case *wire.SpareCopies:
+		l.releaser.OnSpare(from, m)
 	case *wire.FoundCopy, *wire.FetchedCopy:
 		l.home.Recovery.Receive(from, body)
 	}

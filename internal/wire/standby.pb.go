@@ -565,9 +565,11 @@ type CopyRecord struct {
 	// The highest number that has been given to a copy or a transfer of this actor here, or 0.
 	LastCopy uint64 `protobuf:"varint,15,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
 	// Oldest first.
-	SetAside      []*CopySetAside `protobuf:"bytes,16,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SetAside []*CopySetAside `protobuf:"bytes,16,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// Unless this is set, no copy or page of the actor here has a slot of receipts, and so none needs to be deleted.
+	MayHaveReceipts bool `protobuf:"varint,17,opt,name=may_have_receipts,json=mayHaveReceipts,proto3" json:"may_have_receipts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyRecord) Reset() {
@@ -710,6 +712,13 @@ func (x *CopyRecord) GetSetAside() []*CopySetAside {
 		return x.SetAside
 	}
 	return nil
+}
+
+func (x *CopyRecord) GetMayHaveReceipts() bool {
+	if x != nil {
+		return x.MayHaveReceipts
+	}
+	return false
 }
 
 // CopySetAside is a copy that gave way to a state which may lack some of its writes. Only `berth backup salvage` reads it.
@@ -1676,7 +1685,7 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\aNO_ROOM\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\x11\n" +
-	"\rPAGES_MISSING\x10\x05\"\xf8\x03\n" +
+	"\rPAGES_MISSING\x10\x05\"\xa4\x04\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
@@ -1696,7 +1705,8 @@ const file_berth_v1_standby_proto_rawDesc = "" +
 	"\btransfer\x18\r \x01(\v2\x12.berth.v1.TransferR\btransfer\x12\x12\n" +
 	"\x04home\x18\x0e \x01(\rR\x04home\x12\x1b\n" +
 	"\tlast_copy\x18\x0f \x01(\x04R\blastCopy\x123\n" +
-	"\tset_aside\x18\x10 \x03(\v2\x16.berth.v1.CopySetAsideR\bsetAside\"\xc1\x01\n" +
+	"\tset_aside\x18\x10 \x03(\v2\x16.berth.v1.CopySetAsideR\bsetAside\x12*\n" +
+	"\x11may_have_receipts\x18\x11 \x01(\bR\x0fmayHaveReceipts\"\xc1\x01\n" +
 	"\fCopySetAside\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\x04R\x04copy\x12.\n" +
 	"\brevision\x18\x02 \x01(\v2\x12.berth.v1.RevisionR\brevision\x12%\n" +

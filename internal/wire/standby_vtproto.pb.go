@@ -192,6 +192,7 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.Transfer = m.Transfer.CloneVT()
 	r.Home = m.Home
 	r.LastCopy = m.LastCopy
+	r.MayHaveReceipts = m.MayHaveReceipts
 	if rhs := m.SetAside; rhs != nil {
 		tmpContainer := make([]*CopySetAside, len(rhs))
 		for k, v := range rhs {
@@ -959,6 +960,18 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveReceipts {
+		i--
+		if m.MayHaveReceipts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.SetAside) > 0 {
 		for iNdEx := len(m.SetAside) - 1; iNdEx >= 0; iNdEx-- {
@@ -2125,6 +2138,9 @@ func (m *CopyRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayHaveReceipts {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3871,6 +3887,26 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveReceipts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveReceipts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

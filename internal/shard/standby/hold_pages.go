@@ -40,6 +40,7 @@ func (h *Holder) takePage(o offer, r *wire.CopyRecord) wire.DeltaRefusal_Reason 
 		return wire.DeltaRefusal_PAGES_MISSING
 	}
 	h.t.Note("took a page of a copy")
+	noteReceipts(r, o.Entries)
 	if o.Base == nil {
 		h.states.Write(pagesOf(r), o.Entries...)
 	} else {

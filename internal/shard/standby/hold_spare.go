@@ -17,8 +17,8 @@ const (
 	streamSilence = 5 * time.Second
 	// maxSuspects bounds the keys that wait to be asked about. The sweep finds any others.
 	maxSuspects = 1 << 14
-	// MaxSpares is how many copies a shard asks about at each tick.
-	MaxSpares = 256
+	// maxSpares is how many copies a shard asks about at each tick.
+	maxSpares = 256
 )
 
 // Keep turns the state of an actor that has left this home into a copy, and reports whether it has. Otherwise the caller
@@ -50,6 +50,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	h.states.EraseUncopied(own)
 	due, has := h.states.Read(own, wire.DueKey)
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
+	r.MayHaveReceipts = true
 	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion}, h.records.age(), max(r.Setting, setting.Version)
 	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
 	if next.Version == old.Version+1 && next.Generation == lastGeneration && int(old.Home) < len(next.LeftAt) {
@@ -60,8 +61,8 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	return true
 }
 
-// Release gives up each copy that is below what its home's standby has acknowledged.
-func (h *Holder) Release(acknowledged []*wire.CopyVersion) {
+// release gives up each copy that is below what its home's standby has acknowledged.
+func (h *Holder) release(acknowledged []*wire.CopyVersion) {
 	for _, v := range acknowledged {
 		r := h.records.get(v.Key)
 		if !r.HasState() || r.Id != v.Id || r.Transfer.GetApplying() || !below(r, v.Revision, v.Beat) {
@@ -76,15 +77,12 @@ func (h *Holder) Release(acknowledged []*wire.CopyVersion) {
 	}
 }
 
-// OnSpare sets what to call with the spare copies of actors that are now homed in this very datacenter.
-func (h *Holder) OnSpare(local func(*wire.SpareCopies)) { h.spares.local = local }
-
 // spares asks homes about the copies that seem to be spare.
 type spares struct {
 	t       *lead.Term
 	dir     *directory.Directory
 	records *records
-	local   func(*wire.SpareCopies)
+	local   func(*wire.SpareCopies) // for actors that are now homed in this very datacenter
 
 	streamedAt []time.Duration // by home
 	suspects   []string
@@ -120,7 +118,7 @@ func (s *spares) ask() {
 		return
 	}
 	byHome := make([]wire.SpareCopies, len(s.streamedAt))
-	n := min(len(s.suspects), MaxSpares)
+	n := min(len(s.suspects), maxSpares)
 	for _, key := range s.suspects[:n] {
 		delete(s.suspected, key)
 		if r := s.records.get(key); s.spare(r) {

@@ -292,3 +292,12 @@ func TestOnlyAChangeRestartsTheWaitForBriefReceipts(t *testing.T) {
 		t.Errorf("after a Save the copy has been unchanged for %d ms", got)
 	}
 }
+
+func TestABriefReceiptThatTakesTheSlotOfAKeptOneEndsIt(t *testing.T) {
+	r := newHolderRig(t)
+	r.expect(taken, r.delta(nil, r.at(1, 1), "ua=1"))
+	r.expect(taken, r.delta(r.at(1, 1), r.at(1, 2), "r1=kept"))
+	r.holds(r.at(1, 2), "r1=kept", "ua=1")
+	r.expect(taken, r.delta(r.at(1, 2), r.at(1, 3), "r1"))
+	r.holds(r.at(1, 3), "ua=1")
+}

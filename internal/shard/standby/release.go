@@ -1,0 +1,65 @@
+package standby
+
+import (
+	"time"
+
+	"berth.dev/berth/internal/base/timer"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// Releaser is a home's answer to the holders of spare copies. It lets one go only once the present standby has acknowledged
+// the actor's state anew. What the standby said earlier does not count: it may have been the one to release its copy since.
+type Releaser struct {
+	t      *lead.Term
+	dir    *directory.Directory
+	sender *Sender
+	local  *Holder
+
+	confirmed [][]*wire.CopyVersion // by holder; those of one turn share a frame
+	sending   timer.Timer
+}
+
+// NewReleaser also answers this datacenter's own holder.
+func NewReleaser(t *lead.Term, dir *directory.Directory, sender *Sender, local *Holder) *Releaser {
+	r := &Releaser{t: t, dir: dir, sender: sender, local: local, confirmed: make([][]*wire.CopyVersion, len(t.Cluster.Datacenters))}
+	r.sending.Fire = r.send
+	local.spares.local = func(m *wire.SpareCopies) { r.OnSpare(t.DC(), m) }
+	return r
+}
+
+// OnSpare takes a holder's question. It leaves out what cannot be released yet, and the holder asks again.
+func (r *Releaser) OnSpare(holder wire.DC, m *wire.SpareCopies) {
+	if standby, has := r.sender.Standby(); !has || standby == holder {
+		return
+	}
+	for _, spare := range m.Copies[:min(len(m.Copies), maxSpares)] {
+		b := r.dir.Binding(spare.Key)
+		if !r.dir.Owns(b) || b.Id != spare.Id {
+			continue
+		}
+		r.sender.Confirm(b, func(copied Copied, ok bool) {
+			if ok && copied.Revision != nil && copied.Holder != holder {
+				r.confirmed[holder] = append(r.confirmed[holder], &wire.CopyVersion{Key: b.Key, Id: b.Id, Revision: copied.Revision, Beat: copied.Beat})
+				r.t.Timers.Set(&r.sending, r.t.Now)
+			}
+		})
+	}
+}
+
+func (r *Releaser) send() {
+	for i, copies := range r.confirmed {
+		holder, now := wire.DC(i), copies[:min(len(copies), maxSpares)]
+		if r.confirmed[i] = copies[len(now):]; len(r.confirmed[i]) > 0 {
+			r.t.Timers.Set(&r.sending, r.t.Now+time.Millisecond)
+		}
+		switch {
+		case len(now) == 0:
+		case holder == r.t.DC():
+			r.local.release(now)
+		case r.dir.MayTell(holder):
+			r.t.Send(wire.LeaderAddr(holder), &wire.ReleaseCopies{Beat: r.dir.BeatFor(holder), Copies: now})
+		}
+	}
+}
