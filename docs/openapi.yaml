@@ -980,6 +980,14 @@ components:
                 type: string
                 format: date-time
                 description: Only while none of its nodes answers. Other datacenters have every write that it answered before this time, in the namespaces that have a standby. Absent if some shard has no complete copy in reach.
+              standby:
+                type: object
+                description: Where the state of its actors is copied. Absent if none of its nodes answers, or if no namespace is copied.
+                required: [datacenters, lag_seconds]
+                properties:
+                  datacenters: {type: array, items: {type: string}, description: "Usually one, but each shard chooses for itself. Empty if none has been in reach."}
+                  lag_seconds: {type: number, description: The age of the oldest write that the standby may lack.}
+                  seeded_percent: {type: integer, description: Only while some namespace has yet to be copied in full.}
         links:
           description: One for each pair of datacenters.
           type: array

@@ -137,6 +137,14 @@ groups:
           summary: '{{ $labels.dc }} lacks {{ $value | humanize }} decisions of {{ $labels.home }}.'
           description: Until it has them, get-or-create of that home's actors crosses the wide area. After a cut this should fall by itself.
 
+      - alert: BerthStandbyBehind
+        expr: max by (dc) (berth_standby_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The second copy of the state in {{ $labels.dc }} is {{ $value | humanizeDuration }} behind.
+          description: If that datacenter is destroyed now, its writes of that time may be lost. `berth status` says whether the standby is out of reach, full, or being seeded.
+
   - name: berth-machines
     rules:
       - alert: BerthWritesRefusedForSpace

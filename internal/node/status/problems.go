@@ -28,6 +28,7 @@ func (a *assembly) diagnose() {
 			a.diagnoseMoves(dc)
 			a.diagnoseHosts(dc)
 			a.diagnoseWarnings(dc)
+			a.diagnoseStandby(dc)
 			a.diagnoseLosses(dc)
 			a.diagnoseDoubts(dc)
 			a.diagnoseQuarantines(dc)

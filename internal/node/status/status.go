@@ -72,6 +72,8 @@ type Datacenter struct {
 	// CopiedUntil is set only while it is silent. Other datacenters have every write that it answered before this time,
 	// in the namespaces that have a standby.
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
+	// Standby is not set if it is silent, or copies no namespace.
+	Standby *Standby `json:"standby,omitempty"`
 }
 
 // Link joins two datacenters, and is Up, Cut or Unknown.

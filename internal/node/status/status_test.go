@@ -65,6 +65,11 @@ func (s *scene) apply(t *testing.T, line string) {
 				t.Fatal(err)
 			}
 			r.Leaders[0].Losses = append(r.Leaders[0].Losses, loss)
+		case "standby":
+			r.Leaders[0].Standby = new(wire.StandbyReport)
+			if err := prototext.Unmarshal([]byte(rest), r.Leaders[0].Standby); err != nil {
+				t.Fatal(err)
+			}
 		case "doubts":
 			r.Leaders[0].DoubtedAt = 700_000
 		case "leads":

@@ -59,6 +59,7 @@ func (g *generator) measure(ctx context.Context, m *meter) {
 	m.start(ctx)
 	m.proxyLateness(ctx)
 	sentBefore, receivedBefore := g.traffic()
+	nodesBefore := m.cluster.nodeMetrics(ctx)
 	for t := start; t < end && ctx.Err() == nil; {
 		t = min(g.now()+meterEvery, end)
 		g.await(ctx, t)
@@ -67,12 +68,13 @@ func (g *generator) measure(ctx context.Context, m *meter) {
 	usage, unread := m.stop()
 	late := m.proxyLateness(ctx)
 	sent, received := g.traffic()
+	copyLags := copyLagsBetween(nodesBefore, m.cluster.nodeMetrics(ctx))
 	g.mu.Lock()
 	for i := range g.facts.Machines { // only its own so far
 		g.facts.Machines[i].SentMBPerS = float64(sent-sentBefore) / 1e6 / (end - start).Seconds()
 		g.facts.Machines[i].ReceivedMBPerS = float64(received-receivedBefore) / 1e6 / (end - start).Seconds()
 	}
-	g.facts.Usage, g.facts.ProxyLateness = usage, late
+	g.facts.Usage, g.facts.ProxyLateness, g.facts.CopyLags = usage, late, copyLags
 	g.mu.Unlock()
 	if len(unread) > 0 && ctx.Err() == nil {
 		g.note("the CPU of %d processes, such as %s, could not be read and is left out", len(unread), unread[0])

@@ -67,10 +67,10 @@ func count[T any](items []T, counts func(T) bool) (n int) {
 }
 
 func datacenters(s *status.Status) table {
-	t := table{{"DATACENTER", "STATE", "NODES READY", "SHARDS SERVING", "HOSTS", "AWAKE ACTORS"}}
+	t := table{{"DATACENTER", "STATE", "NODES READY", "SHARDS SERVING", "HOSTS", "AWAKE ACTORS", "STANDBY"}}
 	for _, d := range s.Datacenters {
 		if d.State == status.Unreachable || d.State == status.Lost {
-			t.add(d.Name, d.State, "?", "?", "?", "?")
+			t.add(d.Name, d.State, "?", "?", "?", "?", "?")
 			continue
 		}
 		var hosts, awake uint64
@@ -86,9 +86,20 @@ func datacenters(s *status.Status) table {
 			fmt.Sprintf("%d/%d",
 				count(s.Shards, func(s status.Shard) bool { return s.DC == d.Name && s.State == status.Serving }),
 				len(s.Shards)/len(s.Datacenters)),
-			hosts, awake)
+			hosts, awake, standbyOf(d.Standby))
 	}
 	return t
+}
+
+func standbyOf(s *status.Standby) string {
+	if s == nil {
+		return "none"
+	}
+	where := cmp.Or(strings.Join(s.Datacenters, " and "), "none in reach")
+	if s.SeededPercent != nil && len(s.Datacenters) > 0 {
+		return fmt.Sprintf("%s, %d%% seeded", where, *s.SeededPercent)
+	}
+	return fmt.Sprintf("%s, %.1f s behind", where, s.LagSeconds)
 }
 
 func links(s *status.Status) table {

@@ -40,6 +40,7 @@ type Facts struct {
 	Usage      map[string]Usage   `json:"usage"`
 	// ProxyLateness is what the delay proxy added to a crossing in the timed phases. It is part of the waits.
 	ProxyLateness *Percentiles `json:"proxy_lateness_ms,omitempty"`
+	CopyLags      CopyLags     `json:"copied_within_s,omitempty"`
 	// Samples has each process's readings by its name. New moves them into the report's timeline.
 	Samples map[string]Series `json:"samples,omitempty"`
 
@@ -143,6 +144,7 @@ func (f *Facts) Add(other Facts) {
 	for role, usage := range other.Usage {
 		f.Usage[role] = f.Usage[role].Plus(usage)
 	}
+	f.CopyLags = f.CopyLags.plus(other.CopyLags)
 	f.ProxyLateness = cmp.Or(f.ProxyLateness, other.ProxyLateness)
 	samples := map[string]Series{}
 	maps.Copy(samples, f.Samples)

@@ -36,6 +36,9 @@ func (r *Report) String() string {
 	r.printMachines(&b)
 	fmt.Fprintf(&b, "The nodes' folders held at most %d MiB, for %d MiB of replicated bindings and state. The largest compaction debt was %d MiB.\n",
 		r.Space.PeakDiskBytes>>20, r.Space.LiveBytes>>20, r.Space.PeakDebtBytes>>20)
+	if lag := r.StandbyLagP99S; lag != nil {
+		fmt.Fprintf(&b, "99%% of the writes were in a second datacenter within %v s.\n", *lag)
+	}
 	if late := r.ProxyLateness; late != nil {
 		fmt.Fprintf(&b, "The proxy delivered late by %.2f at p50, %.2f at p99, %.1f at most.\n", late.P50, late.P99, late.Max)
 	}

@@ -30,6 +30,8 @@ type Report struct {
 	CPUUSPerOp     float64 `json:"cpu_us_per_op"`    // nodes and hosts
 	// SpaceAmplification is Space.PeakDiskBytes over Space.LiveBytes, from time 0 on.
 	SpaceAmplification float64 `json:"space_amplification"`
+	// StandbyLagP99S is absent if nothing was copied. See CopyLags.
+	StandbyLagP99S *float64 `json:"standby_lag_p99_s,omitempty"`
 
 	Facts
 	Space    Space        `json:"space"`
@@ -127,6 +129,7 @@ func New(facts Facts, history *check.History) (*Report, error) {
 	if answered := r.Timed.Ops - r.Timed.Failed; answered > 0 {
 		r.CPUUSPerOp = (r.Usage[RoleNode].CPUS + r.Usage[RoleHost].CPUS) * 1e6 / float64(answered)
 	}
+	r.StandbyLagP99S = r.CopyLags.p99()
 	r.Check = check.Check(history)
 	r.Violations = r.Check.Violations + r.WrongAnswers
 	return r, nil

@@ -1,0 +1,79 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/wire"
+)
+
+// worryingLag is well above what an election or a burst of writes causes.
+const worryingLag = 10 * time.Second
+
+// Standby is where a datacenter's actors are copied, and how far behind that is.
+type Standby struct {
+	// Datacenters is usually one, but each shard chooses for itself. It is empty if none has been in reach.
+	Datacenters []string `json:"datacenters"`
+	LagSeconds  float64  `json:"lag_seconds"`
+	// SeededPercent is set while some namespace has yet to be copied in full.
+	SeededPercent *int `json:"seeded_percent,omitempty"`
+
+	noRoom bool
+}
+
+// standby sums up the shards of a datacenter. It returns nil if none of them copies anything.
+func (a *assembly) standby(dc wire.DC) *Standby {
+	var (
+		s              *Standby
+		seeding        bool
+		seeded, toSeed uint64
+	)
+	for _, node := range a.cluster.NodesOf(dc) {
+		for _, l := range a.reports[node].GetLeaders() {
+			r := l.Standby
+			if r == nil {
+				continue
+			}
+			if s == nil {
+				s = &Standby{Datacenters: []string{}}
+			}
+			if r.Chosen {
+				s.Datacenters = append(s.Datacenters, a.dcName(r.Datacenter))
+			}
+			s.LagSeconds, s.noRoom = max(s.LagSeconds, float64(r.LagMs)/1000), s.noRoom || r.NoRoom
+			seeding, seeded, toSeed = seeding || r.Seeding, seeded+r.KeysSeeded, toSeed+r.KeysToSeed
+		}
+	}
+	if s == nil {
+		return nil
+	}
+	slices.Sort(s.Datacenters)
+	s.Datacenters = slices.Compact(s.Datacenters)
+	if seeding { // the last actors that it has found may still be on their way
+		s.SeededPercent = new(int(min(99, 100*seeded/max(1, toSeed))))
+	}
+	return s
+}
+
+// diagnoseStandby says nothing of a standby that is out of reach, or of shards that do not serve. Those are reported anyway.
+func (a *assembly) diagnoseStandby(dc wire.DC) {
+	d := a.Datacenters[dc]
+	s := d.Standby
+	if s == nil || len(s.Datacenters) == 0 || slices.ContainsFunc(s.Datacenters, func(name string) bool { return a.Named(name).State != OK }) {
+		return
+	}
+	to, lag := list(s.Datacenters), time.Duration(s.LagSeconds)*time.Second
+	switch {
+	case s.noRoom:
+		a.report(Warning, d.Name, fmt.Sprintf("%s refuses the copies of %s's actors for lack of disk space. They are %v behind.", to, d.Name, lag),
+			fmt.Sprintf("Give the nodes of %s more disk space. If this lasts ten minutes, another datacenter becomes the standby.", to))
+	case lag < worryingLag:
+	case s.SeededPercent != nil:
+		a.report(Warning, d.Name, fmt.Sprintf("%s is copying its actors' state to %s, and is %d%% done. Until then some of it may have no second copy.", d.Name, to, *s.SeededPercent),
+			"This ends by itself. If it stands still, look for actors whose recovery waits for a datacenter.")
+	default:
+		a.report(Warning, d.Name, fmt.Sprintf("The copies of %s's actors in %s are %v behind. If %s is destroyed now, its writes of that time may be lost.", d.Name, to, lag, d.Name),
+			"After a cut or an election this passes by itself. If it grows, the link or the standby's disks are too slow for the writes.")
+	}
+}
