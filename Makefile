@@ -12,7 +12,7 @@ E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build browser typescript lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: build browser nginx typescript lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
 .PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
@@ -41,7 +41,7 @@ check-sim:
 # So only the simulator runs beside them: it has no clock, and does not mind the lowest priority.
 test:
 	$(call stage,check-generated check-journal)
-	$(call stage,lint browser test-typescript)
+	$(call stage,lint browser nginx test-typescript)
 	$(call stage,test-units test-pure)
 	$(call stage,test-e2e test-sim)
 	$(call stage,test-mutants)
@@ -83,6 +83,10 @@ sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json
 browser: test/e2e/browser/node_modules
 	@test/e2e/browser/install-chromium.sh
 
+nginx: bin/nginx
+bin/nginx:
+	@test/e2e/install-nginx.sh
+
 test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 	npm --prefix test/e2e/browser ci --no-audit --no-fund
 	@touch $@
@@ -92,7 +96,7 @@ test/e2e/browser/node_modules: test/e2e/browser/package-lock.json
 # The simulators fill every core for hours. At the usual priority they would starve the real processes beside them.
 SIMULATORS := test/sim internal/store internal/shard/consensus internal/shard internal/ops/check
 SOAK := go test -count=1 -timeout=0 -p 2
-soak: browser typescript
+soak: browser nginx typescript
 	$(MAKE) $(TOGETHER) --keep-going soak-processes soak-simulators
 
 soak-processes:

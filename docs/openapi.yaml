@@ -7,8 +7,15 @@ info:
     Call named stateful workers (actors) by key. Every node of every datacenter serves all of this.
 
     Each part of a path is percent-encoded, and paths are never cleaned, so a key may hold `/`, or be `.` or `..`.
-    (Many HTTP clients clean those last two themselves; curl needs `--path-as-is`.) Unknown query parameters and
-    unknown JSON fields are refused. A request that cannot be served is answered within 10 s.
+    (Many HTTP clients clean those last two themselves; curl needs `--path-as-is`.)
+
+    **Behind a proxy, put the key in the query.** Every path here with `/actors/{name}/{key}` can be written with
+    `/actor/{name}` in its place and the parameter `berth-key`, as in `/v1/namespaces/acme/actor/doc/call/read?berth-key=ann%2Fnotes`.
+    Many proxies decode and clean paths, which turns one key into another with no error. The SDKs, the command and the console
+    use this form for any key with more than `a-z`, `0-9`, `-` and `_`.
+
+    Unknown query parameters and unknown JSON fields are refused. So are `Content-Encoding`, `Content-Range`, `If-Match`,
+    `If-None-Match` and `If-Unmodified-Since`, except on a GET. A request that cannot be served is answered within 10 s.
 
     What is not well-formed HTTP, such as a path with a `%` that two hex digits do not follow, gets 400 `bad_request`,
     and the connection closes. A request that stalls or ends before it is whole gets 504 `timeout`, 503 `unavailable`, or no answer.

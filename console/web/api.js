@@ -60,10 +60,9 @@ export const parse = (text) =>
 /** The URL of a path on a node. With no name, that is the one which served the page. */
 export const on = (node, path) => (node ? `dev/nodes/${node}${path}` : path);
 
-export function actorPath({ namespace, name, key }) {
-  if (key === "." || key === "..") {
-    throw new Failure("refused", "A browser cannot put this key in a URL. Use `berth actor`.");
-  }
+/** The path and query of one of an actor's routes. Only a plain key goes in the path, since a proxy could make another of any other. */
+export function actorPath({ namespace, name, key }, route = "") {
   const [n, a, k] = [namespace, name, key].map(encodeURIComponent);
-  return `/namespaces/${n}/actors/${a}/${k}`;
+  if (/^[a-z0-9_-]+$/.test(key)) return `/namespaces/${n}/actors/${a}/${k}${route}`;
+  return `/namespaces/${n}/actor/${a}${route}${route.includes("?") ? "&" : "?"}berth-key=${k}`;
 }

@@ -32,9 +32,8 @@ async function look(o) {
   const page = new URLSearchParams({ limit: ENTRIES, ...(o.cursors.length && { cursor: o.cursors.at(-1) }) });
   let [seen, failure] = [o.seen, null];
   try {
-    const path = actorPath(o.actor);
-    o.dc ??= (await json(ask(`/v1${path}`)).catch(() => null))?.home;
-    seen = await json(ask(`/v1/admin${path}?${page}`, { dc: o.dc }));
+    o.dc ??= (await json(ask(`/v1${actorPath(o.actor)}`)).catch(() => null))?.home;
+    seen = await json(ask(`/v1/admin${actorPath(o.actor, `?${page}`)}`, { dc: o.dc }));
   } catch (error) {
     failure = error;
   }
@@ -51,7 +50,7 @@ async function change(o, route, { id = o.seen.id, ...options }, describe) {
   if (route.startsWith("/call/")) headers["Berth-Attempt"] = "repeat";
   const began = performance.now();
   try {
-    const response = await ask(`/v1${actorPath(o.actor)}${route}`, { method: "POST", headers, ...options });
+    const response = await ask(`/v1${actorPath(o.actor, route)}`, { method: "POST", headers, ...options });
     o.outcome = { ...describe(response), took: performance.now() - began };
   } catch (failure) {
     o.outcome = { failure, took: performance.now() - began };

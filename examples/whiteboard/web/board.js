@@ -33,7 +33,7 @@ export class Board {
   #url;
   #on;
 
-  /** `url()` says where to connect next. `on` has change(), cursor(cursor) and left(id). */
+  /** `url()` says where to connect next, and ends in a query. `on` has change(), cursor(cursor) and left(id). */
   constructor(url, on) {
     this.#url = url;
     this.#on = on;
@@ -58,7 +58,7 @@ export class Board {
     this.#hangUp();
     const query = new URLSearchParams({ edition: this.#edition, from: this.marks.length, "berth-refusal": "close" });
     this.#asked = performance.now();
-    this.#socket = Object.assign(new WebSocket(`${this.#url()}?${query}`), {
+    this.#socket = Object.assign(new WebSocket(`${this.#url()}&${query}`), {
       onopen: () => {
         this.#sent = 0;
         this.#ping();

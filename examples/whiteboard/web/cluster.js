@@ -5,7 +5,9 @@ const nodes = processes.filter((process) => process.role === "node");
 
 export const datacenters = [...new Set(nodes.map((node) => node.dc))];
 
-const path = (board) => `/v1/namespaces/default/actors/whiteboard/${encodeURIComponent(board)}`;
+/** The key goes in the query, where no proxy changes it. */
+const path = (board, route) =>
+  `/v1/namespaces/default/actor/whiteboard/${route}?berth-key=${encodeURIComponent(board)}`;
 
 /** Any node will do. Taking them in turn gets past one that is down. */
 let turn = 0;
@@ -14,11 +16,11 @@ function nextNode(datacenter) {
   return near[turn++ % near.length];
 }
 
-export const socketURL = (board, via) => `${nextNode(via).url.replace("http", "ws")}${path(board)}/connect`;
+export const socketURL = (board, via) => `${nextNode(via).url.replace("http", "ws")}${path(board, "connect")}`;
 
 /** Gives a board a new home. It goes through the relay in `berth dev`, which says so if the node is down. */
 export async function move(board, home) {
-  const url = `/dev/nodes/${nextNode(home).name}${path(board)}/move`;
+  const url = `/dev/nodes/${nextNode(home).name}${path(board, "move")}`;
   const response = await fetch(url, { method: "POST", body: JSON.stringify({ home }) });
   if (response.status === 502) throw new Error(await response.text());
   if (!response.ok) throw new Error((await response.json()).detail);

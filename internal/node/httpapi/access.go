@@ -25,16 +25,21 @@ func (h *handler) admit(w http.ResponseWriter, r *http.Request, route *route, t 
 	if err == nil {
 		err = charge(w, r, h.gate, pass, route.upgrades && wantsSocket(r))
 	}
-	switch {
-	case err == nil:
-		meterOf(r).used(limit.Small) // its headers; large ones have been paid for
-		return pass
-	case route.upgrades && wantsSocket(r):
-		refuseSocket(w, r, err)
-	default:
-		refuse(w, err)
+	if err != nil {
+		refuseRoute(w, r, route, err)
+		return nil
 	}
-	return nil
+	meterOf(r).used(limit.Small) // its headers; large ones have been paid for
+	return pass
+}
+
+// refuseRoute refuses a request in the way that its caller can read.
+func refuseRoute(w http.ResponseWriter, r *http.Request, route *route, why *wire.Error) {
+	if route.upgrades && wantsSocket(r) {
+		refuseSocket(w, r, why)
+	} else {
+		refuse(w, why)
+	}
 }
 
 func (h *handler) check(r *http.Request, route *route, t target) (*auth.Pass, *wire.Error) {

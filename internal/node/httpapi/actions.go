@@ -25,7 +25,11 @@ func (h *handler) serveAdmitted(w http.ResponseWriter, r *http.Request, route *r
 		r.Body = body
 	}
 	route.serve(h, answer, r, t)
-	t.pass.LogAction(h.backend.Log(), route.pattern, "path", r.URL.Path, "body", string(body.text), "from", r.RemoteAddr, "status", answer.status)
+	path := r.URL.Path
+	if route.keyInQuery {
+		path += "?" + keyParameter + "=" + t.key
+	}
+	t.pass.LogAction(h.backend.Log(), route.pattern, "path", path, "body", string(body.text), "from", r.RemoteAddr, "status", answer.status)
 }
 
 // isAction is true of a route that changes the cluster or a binding, or shows actors' state or a node's memory.

@@ -37,7 +37,7 @@ type Socket interface {
 
 // SocketHandler serves only the routes that open WebSockets.
 func SocketHandler(c Connector) http.Handler {
-	return &handler{connector: c, gate: c.Gate(), routes: socketRoutes}
+	return &handler{connector: c, gate: c.Gate(), routes: withTwins(slices.Clone(socketRoutes))}
 }
 
 // serveSocket asks the actor first, so that a refusal can be an HTTP error.
@@ -194,7 +194,7 @@ func refuseSocket(w http.ResponseWriter, r *http.Request, why *wire.Error) {
 // parseConnect returns the request, and the query without Berth's own parameters.
 func parseConnect(r *http.Request, t target) (*wire.Request, string, *wire.Error) {
 	key, badName := t.joinedKey()
-	query, err := url.ParseQuery(r.URL.RawQuery)
+	query, err := url.ParseQuery(strings.ReplaceAll(r.URL.RawQuery, ";", "%3B")) // RFC 3986 allows what ParseQuery refuses
 	switch {
 	case badName != nil:
 		return nil, "", badName

@@ -7,10 +7,12 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,7 +67,7 @@ type Backend interface {
 // Handler serves the whole interface. Do not mount it on an http.ServeMux, which
 // cleans paths, and so would redirect some keys to others.
 func Handler(b Backend, metrics http.Handler) http.Handler {
-	return &handler{backend: b, connector: b, gate: b.Gate(), metrics: metrics, routes: routes}
+	return &handler{backend: b, connector: b, gate: b.Gate(), metrics: metrics, routes: withTwins(slices.Clone(routes))}
 }
 
 type handler struct {
@@ -101,7 +103,13 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) (admitted bool) 
 	case r.Method != http.MethodGet && abandoned(r): // a gateway checks its own requests, but an operator's pass none
 		refuse(w, wire.Errorf(wire.CodeTimeout, "the request's deadline had passed when the node read it"))
 	default:
-		if t.pass = h.admit(w, r, route, t); t.pass != nil {
+		var err *wire.Error
+		if route.keyInQuery {
+			t.key, err = takeKey(r.URL)
+		}
+		if err = cmp.Or(err, checkIgnoredHeaders(r)); err != nil {
+			refuseRoute(w, r, route, err)
+		} else if t.pass = h.admit(w, r, route, t); t.pass != nil {
 			h.serveAdmitted(w, r, route, t)
 		}
 	}

@@ -20,6 +20,8 @@ type route struct {
 	need     auth.Right
 	serve    serveFunc
 	upgrades bool // to a WebSocket
+
+	keyInQuery bool // it is the twin of the route that its pattern shows
 }
 
 // A serveFunc runs only once the caller is known to have the route's right to the target.

@@ -53,6 +53,28 @@ func parseRequest(w http.ResponseWriter, r *http.Request, t target, op wire.Op) 
 	return req, nil
 }
 
+// conditions are headers that ask for a request to be carried out only in part, or only in some cases.
+var conditions = []string{"Content-Range", "If-Match", "If-None-Match", "If-Unmodified-Since"}
+
+// checkIgnoredHeaders refuses a header that changes what a request means, and that Berth does not obey.
+// Otherwise an actor would save a gzipped body as it is, or be destroyed in spite of an If-Match.
+func checkIgnoredHeaders(r *http.Request) *wire.Error {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead { // these have no body, and a whole answer is always right
+		return nil
+	}
+	for _, coding := range r.Header["Content-Encoding"] {
+		if coding != "" && !strings.EqualFold(coding, "identity") {
+			return badRequest("Berth does not unpack a body with the Content-Encoding %.32q: send it unpacked, or without that header for the actor to unpack", coding)
+		}
+	}
+	for _, name := range conditions {
+		if r.Header[name] != nil {
+			return badRequest("Berth does not obey %s; to reach only one actor ID, use %s", name, headerActorID)
+		}
+	}
+	return nil
+}
+
 func parseHeaders(h http.Header, req *wire.Request) *wire.Error {
 	// An empty header is most likely an unset variable, and must not pass for none.
 	for _, name := range []string{headerActorID, headerAttempt, headerFence, headerIdempotencyKey, headerTicket, headerTimeout} {

@@ -197,7 +197,7 @@ func (e *eventWriter) write(text []byte) {
 		setActorHeaders(e.w, e.opening)
 		setHeader(e.w, headerDurability, e.opening.Durability())
 		setHeader(e.w, "Content-Type", eventStream)
-		setHeader(e.w, "Cache-Control", "no-store")
+		setHeader(e.w, "Cache-Control", "no-store, no-transform") // a proxy that compresses would hold parts back
 		setHeader(e.w, "X-Accel-Buffering", "no")
 	}
 	e.begun, e.wroteAt = true, time.Now()

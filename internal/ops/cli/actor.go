@@ -20,10 +20,8 @@ type Actor struct{ Namespace, Name, Key string }
 
 func (a Actor) String() string { return printable(a.Name + "/" + a.Key) }
 
-// path lacks its "/v1", which is also how the operator's routes start.
-func (a Actor) path() string {
-	return "/namespaces/" + url.PathEscape(a.Namespace) + "/actors/" + url.PathEscape(a.Name) + "/" + url.PathEscape(a.Key)
-}
+// target returns the path and query of one of the actor's routes. They follow "/v1", or "/v1/admin".
+func (a Actor) target(route string) string { return httpapi.ActorTarget(a.Namespace, a.Name, a.Key, route) }
 
 // Action is a request that may take effect. Its ID and IdempotencyKey are optional.
 type Action struct {
@@ -61,7 +59,7 @@ func (s *Session) send(ctx context.Context, a Action, method, suffix string, bod
 	if a.Durability != "" {
 		header.Set("Berth-Durability", a.Durability)
 	}
-	header, body, err := s.do(ctx, request{method, "/v1" + a.path() + suffix, header, body})
+	header, body, err := s.do(ctx, request{method, "/v1" + a.target(suffix), header, body})
 	durability := header.Get("Berth-Durability")
 	if err == nil && a.Durability == wire.DurabilityReplicated && durability != a.Durability { // an older node ignores the request
 		err = &Problem{Code: wire.CodeNotReplicated, Detail: wire.UnconfirmedCopy, Retryable: true, Executed: "maybe", ID: header.Get("Berth-Actor-Id")}

@@ -84,7 +84,7 @@ func (s *Session) Get(ctx context.Context, a Actor, p Paging) error {
 	var all httpapi.Inspection
 	err := p.each(url.Values{}, func(query string) (int, string, error) {
 		var page httpapi.Inspection
-		err := s.get(ctx, "/v1/admin"+a.path()+query, &page)
+		err := s.get(ctx, "/v1/admin"+a.target(query), &page)
 		if all.ID == "" {
 			all = page
 		} else {
@@ -106,7 +106,7 @@ func (s *Session) Get(ctx context.Context, a Actor, p Paging) error {
 
 func (s *Session) lookUp(ctx context.Context, a Actor) error {
 	var o outcome
-	err := s.get(ctx, "/v1"+a.path()+"?consistent=true", &o)
+	err := s.get(ctx, "/v1"+a.target("?consistent=true"), &o)
 	if err == nil {
 		defer fmt.Fprintln(s.Notes, "\nIts host and state are shown only to an admin's token.")
 	}

@@ -145,7 +145,7 @@ test("a stream, and its cancellation", async () => {
 test("a stream's handler starts once, though a browser sends it twice", async (t) => {
   const [near, far] = [nodesOf("us-east")[0]?.url as string, nodesOf("eu-west")[0]?.url as string];
   const resending: typeof fetch = async (to, init) => {
-    if (!String(to).endsWith("/call/endless")) return fetch(to, init);
+    if (!new URL(String(to)).pathname.endsWith("/call/endless")) return fetch(to, init);
     const connection = new AbortController();
     const first = await fetch(to, { ...init, signal: connection.signal });
     if (!first.ok) return first;
@@ -175,7 +175,7 @@ test("a stream that a browser sends again after it has finished is broken, and t
   let resend = true;
   const resending: typeof fetch = async (to, init) => {
     const first = await fetch(to, init);
-    if (!resend || !first.ok || !String(to).endsWith("/call/words")) return first;
+    if (!resend || !first.ok || !new URL(String(to)).pathname.endsWith("/call/words")) return first;
     await first.text(); // which is lost with its connection
     return fetch(to, init);
   };

@@ -95,7 +95,7 @@ test("an actor is found, called, moved and destroyed, and its key is only text",
   await fact(page, "Generation", /^[1-9]/);
   await screenshot(page, "actor");
   await page.getByLabel("Method").fill("subtract");
-  const [sent] = await Promise.all([page.waitForRequest("**/call/subtract"), click(page, "Call")]);
+  const [sent] = await Promise.all([page.waitForRequest("**/call/subtract?*"), click(page, "Call")]);
   await see(page, ".answer", "unknown_method");
   // The browser may have sent it twice.
   assert.equal(sent.headers()["berth-attempt"], "repeat");

@@ -1,5 +1,4 @@
 import { BerthError } from "../errors.js";
-import { isWellFormed } from "../input.js";
 import type { Errand, Pursuer } from "../retry/pursue.js";
 import { type Calls, callStubs, type Streams, streamStubs } from "../stubs.js";
 import { keyScope, SCOPE_CHANGED } from "../token.js";
@@ -7,6 +6,7 @@ import { readParts } from "./events.js";
 import { type Answer, needWhole } from "./http.js";
 import type { Attempt, Nodes } from "./nodes.js";
 import { Socket, type SocketOptions } from "./socket.js";
+import { type Locator, locate, segment } from "./target.js";
 import type { Durability, Operation, Outcome, Transport } from "./transport.js";
 
 const MAX_TIMEOUT = 10_000;
@@ -84,7 +84,7 @@ export class ActorHandle<D> {
   readonly #options: ActorOptions;
   readonly #name: string;
   readonly #key: string;
-  readonly #path: string;
+  readonly #target: Locator;
 
   /** @internal */
   constructor(shared: Connections, name: string, key: string, options: ActorOptions) {
@@ -92,14 +92,14 @@ export class ActorHandle<D> {
     this.#options = options;
     this.#name = name;
     this.#key = key;
-    this.#path = `/v1/namespaces/${segment(shared.namespace)}/actors/${segment(name)}/${segment(key)}`;
+    this.#target = locate(shared.namespace, name, key);
   }
 
   /** Opens a WebSocket that reconnects by itself. */
   connect(options: SocketOptions = {}): Socket {
     const creates = this.#creates && !this.#options.id;
     const create = creates ? (signal: AbortSignal) => this.getOrCreate({ signal }) : undefined;
-    return new Socket(this.#shared.nodes, `${this.#path}/connect`, { ...this.#options, create }, options);
+    return new Socket(this.#shared.nodes, this.#target("/connect"), { ...this.#options, create }, options);
   }
 
   /** Returns the key's actor, creating it if there is none. Callers that race, anywhere, get the same. */
@@ -253,13 +253,13 @@ export class ActorHandle<D> {
   ) {
     const { signal, idempotencyKey = this.#shared.nextKey() } = options;
     checkIdempotencyKey(idempotencyKey);
-    const path = this.#path + request.path;
+    const path = this.#target(request.path);
     const { nodes, pursuer } = this.#shared;
     let lastToken: string | undefined;
     let ticket: string | undefined;
     const errand = (onSend: () => void): Errand<T> => ({
       ...this.#limits(options),
-      key: this.#path,
+      key: this.#target(""),
       pin: this.#options.id,
       mayResend: nodes.mayResend,
       resolve: async (left) => (await this.#find(create ? "create" : "consistent", left, signal)).id,
@@ -296,7 +296,7 @@ export class ActorHandle<D> {
 
   /** Of all the requests that carry a ticket, only one starts its stream's handler. */
   async #ticket(left: number, signal: AbortSignal | undefined): Promise<string> {
-    const request = { method: "POST", path: `${this.#path}/ticket`, left, signal } as const;
+    const request = { method: "POST", path: this.#target("/ticket"), left, signal } as const;
     try {
       return await this.#shared.nodes.send(request, async (response) => {
         const { ticket } = JSON.parse(await response.text());
@@ -310,7 +310,7 @@ export class ActorHandle<D> {
 
   #find(how: "create" | "consistent" | "routine", left: number, signal: AbortSignal | undefined) {
     if (how === "create") return this.#create(left, signal);
-    return this.#ask({ method: "GET", path: `${this.#path}?consistent=${how === "consistent"}` }, left, signal);
+    return this.#ask({ method: "GET", path: this.#target(`?consistent=${how === "consistent"}`) }, left, signal);
   }
 
   /** It creates only after a tombstone that it names, so that an attempt which comes late cannot bring a key back. */
@@ -320,7 +320,7 @@ export class ActorHandle<D> {
     for (let tombstone = "0"; ; left = deadline - performance.now()) {
       const body = JSON.stringify({ home: this.#options.home, tombstone });
       try {
-        return await this.#ask({ method: "PUT", path: this.#path, body, onSend }, left, signal);
+        return await this.#ask({ method: "PUT", path: this.#target(""), body, onSend }, left, signal);
       } catch (error) {
         if (!(error instanceof BerthError)) throw error;
         doubt ||= error.executed === "maybe";
@@ -397,11 +397,4 @@ export function idempotencyKeys(): () => string {
     prefix ??= randomText();
     return prefix + (made++).toString(36);
   };
-}
-
-function segment(part: string): string {
-  // A URL parser resolves the last two however they are escaped, which would name some other route.
-  if (part === "" || part === "." || part === "..") throw new BerthError("bad_request", `a URL cannot hold "${part}"`);
-  if (!isWellFormed(part)) throw new BerthError("bad_request", "a key or name cannot hold half of a surrogate pair");
-  return encodeURIComponent(part);
 }
