@@ -1,12 +1,12 @@
 # In Go, a type's own encoding changed a value with no error
 
-**Open in part.** It is what [typed-state-loses-fields](typed-state-loses-fields.md) left.
+It is what [typed-state-loses-fields](typed-state-loses-fields.md) left.
 
 **How it showed.** A type's `MarshalJSON` kept only the first two elements of a list, or rounded a number. A call that added a third element succeeded, and the next call did not find it.
 
 **The cause.** A type with its own encoding was compared with what it read back as by encoding both, which hides whatever the encoding loses. Only a field that came back empty was noticed.
 
-**The fix.** `actor/altered.go` compares the values themselves, unexported fields too. If a value that the handler changed would read back with another length, order or value, the call fails, saves nothing, and names the field.
+**The first fix.** `actor/altered.go` compares the values themselves, unexported fields too. If a value that the handler changed would read back with another length, order or value, the call fails, saves nothing, and names the field.
 Times are compared as instants. A type of another module that has an encoding, such as `big.Int`, `json.RawMessage`, `net.IP` or `url.URL`, is compared by that encoding, since it may hold one value in several forms.
 
 That holds for a field that the handler has cleared, or left empty in a value that it has made: a flag with `omitempty` that a decoder sets by default is the usual case.
@@ -17,18 +17,28 @@ A review found that this took an encoder's marks on a key for the handler's chan
 `TestAKeyHasNotChangedBecauseTheEncoderMarksIt` and `TestTheWorkOnManyKeysGrowsInProportion` failed then.
 A key that points to a value of the program's is not read: `TestTheProgramsOwnValueIsNotReadBehindAKey`.
 
-**What is still open.** An encoding may still alter, with no error:
+**What that left open.** An encoding could still alter, with no error:
 
 - a value that the handler did not change, as one does that cuts `Used` down to a `Limit` that the handler has lowered. To refuse that would refuse every write of a type that stamps its version as it is encoded, or builds an index as it is decoded.
   Encoding the unchanged state as well would show which fields are stamps. But an index follows from the handler's other changes just as `Used` does.
   Refusing was tried: it mended that case, and failed the writes of a stamped version, a count, a rebuilt index and a time of loading, in five tests.
-  No rule can do better. A type that cuts `Used` by mistake and one that does so on purpose are the same code, and a handler that sets `Used` to the value that it had leaves no trace;
+  No rule can do better by itself. A type that cuts `Used` by mistake and one that does so on purpose are the same code, and a handler that sets `Used` to the value that it had leaves no trace;
 - what is inside a type of another module, whose fields the program can neither read nor tag. Comparing those fields was tried, and refused a `json.RawMessage` for its white space. Only the type knows which of its forms are one value.
   A tester of the clients showed two such cases in the standard library. A nil `json.RawMessage` without `omitempty` comes back as the four bytes `null`.
   A `time.Time` in a named zone comes back as the same instant at a fixed offset, so adding months to it no longer follows summer time. Refusing either would refuse a new actor with such a field, or every time in such a zone.
 
+**The second fix.** Since a mistake and an intention are the same code, the program now says which it is. After a write, every field must read back as the handler left it, changed or not.
+A field tagged `berth:"derived"` keeps the weaker check. Eleven fields in this package's own tests needed the tag, and no example did.
+A time in a zone whose offset changes is refused, and so is a nil `json.RawMessage`. A field of that type without `omitempty` is refused when the host starts, since the type shows it. Each error says what to change.
+Any other module's type is still taken to be what its encoding says, since nothing else defines its value.
+
+The first design refused a named zone even if the program's own encoding kept it, and held a call that saves nothing to the strict check as well. Both now pass.
+It also proposed a release that only logs. That would have kept a known wrong result as the default.
+
+The check costs nothing more for a state that reads back deeply equal, since it does not run.
+
 **Tests.** `TestAnEncodingThatDropsElementsIsRefused` and `TestAnEncodingThatFillsAClearedFieldIsRefused`, with mutants, `TestAnEncodingThatGivesBackAnotherValueIsRefused`, `TestAnEncodingThatAltersAKeyWithAPointerIsRefused` and `TestAnEncodingMayChangeTheFormOfAValue`.
-`TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused` is expected to fail.
+`TestAnEncodingThatAltersAFieldWhichTheHandlerHasNotChangedIsRefused`, with a mutant, `TestWhatTheStandardLibraryDoesNotReadBackIsRefused` and `TestAKindWhoseTypeShowsThatItWouldNotReadBackIsRefused` failed before the second fix.
 
 **Found in review.** A map that the handler had not changed was refused if the decoder rebuilt it with as many keys, but other ones, as it does an index after a rename.
 It is now passed over, as any other unchanged value is. `TestADecoderMayRebuildAMapThatTheHandlerHasNotChanged` failed before.

@@ -17,6 +17,8 @@ Comparing channels by identity was tried, and lost a write: a handler closed a c
 Trusting what reflection can see would likewise pass over a change inside a closure, and [that has lost writes before](own-encoding-trusted.md).
 Comparing the two encodings without regard to order would lose a handler's reordering of a list that is kept there. A failed call is better than either.
 
+Refusing functions, channels and atomic pointers when a host starts would remove it. That was not done: it would stop programs that keep their state in a `sync.Map` or behind an atomic pointer, which work, for the sake of a call that fails loudly and loses nothing.
+
 **Test.** `TestAStateWithAFunctionCanBeReadThoughItsDecoderAndEncoderBothVary` is expected to fail.
 
 **Attacked.** [Random calls on a cluster](moved-pointer-is-lost.md) lost no write behind an atomic pointer, and no read failed. With that pointer and a set whose encoding varies, reads were saved as writes at `7af3364f`, and no longer are.
