@@ -28,7 +28,8 @@ type vouchFlags struct {
 }
 
 type declareLostCmd struct {
-	DC string `arg:"" name:"dc" help:"The datacenter that is lost."`
+	DC   string `arg:"" name:"dc" help:"The datacenter that is lost."`
+	JSON bool   `help:"Print JSON, for an error too."`
 	vouchFlags
 }
 
@@ -39,6 +40,7 @@ started again on its old disk, its actors will exist twice.
 
 An actor that has no copy is held, until you restore a backup or run "berth restore release %[1]s --afresh".`
 	session := c.session()
+	session.JSON = c.JSON
 	if !c.Yes {
 		dc, err := session.Outlook(ctx, c.DC)
 		if err != nil {
@@ -51,7 +53,7 @@ An actor that has no copy is held, until you restore a backup or run "berth rest
 	if err := c.confirm(c.DC, risk); err != nil {
 		return err
 	}
-	return session.DeclareLost(ctx, c.DC)
+	return session.End(session.DeclareLost(ctx, c.DC))
 }
 
 type vouchCmd struct {

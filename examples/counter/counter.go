@@ -22,7 +22,7 @@ func Kind() actor.Kind {
 }
 
 // startAfresh counts from zero again, even if the disks have left an older count: one that went back a little could be
-// taken for the true one. Only a count that an operator has chosen to restore is kept.
+// taken for the true one. A count is kept only if it is from a backup, or is the newest that any datacenter had a copy of.
 func startAfresh(ctx *actor.Context, s *state) error {
 	if _, restored := ctx.BackupTime(); !restored {
 		s.Count = 0

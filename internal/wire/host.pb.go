@@ -704,7 +704,8 @@ type State struct {
 	Key  string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	// The session in which the generation was placed. A host takes the page in no other.
 	Session uint64 `protobuf:"varint,9,opt,name=session,proto3" json:"session,omitempty"`
-	// If the state is marked as older: an operator restored it from a backup. Otherwise it is what a loss of data left.
+	// If the state is marked as older: an operator restored it from a backup, or it is the newest of the datacenters' copies.
+	// Otherwise it is only what a loss of data left.
 	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	// An operator has accepted the loss, so an actor with no hook for lost state goes on: with its older state, or with none.
 	Accepted bool   `protobuf:"varint,110,opt,name=accepted,proto3" json:"accepted,omitempty"`

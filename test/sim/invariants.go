@@ -158,6 +158,7 @@ func same(a, b *wire.Binding) bool { return bytes.Equal(wire.Marshal(a), wire.Ma
 // It also passes on what bears on leases.
 func (t *term) inspectFrame(f wire.Frame) {
 	g, w, from := t.group, t.group.w, t.leader.node
+	t.inspectWithheld(f.Body)
 	var told []*wire.Binding
 	switch m := f.Body.(type) {
 	case *wire.Lease:

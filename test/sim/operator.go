@@ -48,6 +48,7 @@ type admin struct {
 	released bool          // for good
 	asked    bool          // for a release
 	accepted map[acceptance]bool
+	adopted  map[string]bool   // by ID: a declaration of loss has accepted the state that it was recovered with
 	wentOnIn map[string]uint64 // by ID: the last generation that took up older state, or none, with no hook
 
 	askedAfresh bool              // for a release that starts actors afresh
@@ -62,7 +63,7 @@ type acceptance struct {
 }
 
 func (w *world) noteAccepted(m *wire.State) {
-	if !w.admin.asked && !w.operator.hasRestored(m.Id) {
+	if !w.admin.asked && !w.operator.hasRestored(m.Id) && !w.admin.adopted[m.Id] {
 		w.failf("not told: the state of %s is said to be accepted, and no operator has done that", m.Id)
 	}
 	if w.admin.accepted == nil {

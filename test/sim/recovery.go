@@ -181,6 +181,7 @@ func (w *world) healAll() {
 	w.settleLosses()
 	alive := slices.DeleteFunc(slices.Clone(w.datacenters), func(dc *datacenter) bool { return dc.loss != nil })
 	w.await(recoveryTime, "no progress", w.unanswered)
+	w.awaitRecoveries(alive)
 	w.awaitAlarms(alive)
 	for _, dc := range alive { // a release covers no loss that has yet to show, and damaged disks show theirs only once the store runs
 		w.await(recoveryTime, "no progress", dc.storeProblem)

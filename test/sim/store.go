@@ -144,7 +144,7 @@ func (g *group) snapshot() durable { return durable{data: g.data.clone(), electe
 func (g *group) apply(b kv.Batch) {
 	g.w.witness(xxhash.Sum64(b[:min(len(b), digested)]))
 	g.suspect = g.suspect && len(b) == 0
-	endsSessions, clearsFeed := false, false
+	endsSessions, clearsFeed, unrecovered := false, false, g.beforeCommit(b)
 	err := b.Each(func(op kv.Op, key, value []byte) {
 		clearsFeed = clearsFeed || op == kv.DeleteRange && string(key) == string(rune(lead.Feed))
 		endsSessions = endsSessions || op != kv.Put && lead.Table(key[0]) == lead.Sessions
@@ -156,6 +156,7 @@ func (g *group) apply(b kv.Batch) {
 	}
 	g.inspectUsage(b)
 	g.inspectCopies(b)
+	g.inspectRecoveries(unrecovered)
 	if endsSessions { // as the end of a rejoin does too
 		g.inspectSessions()
 	}

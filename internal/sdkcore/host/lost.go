@@ -49,7 +49,7 @@ func (c *Call) StateAsOf() (_ time.Time, ok bool) {
 	return time.UnixMilli(int64(c.actor.stateAsOf)), true
 }
 
-// BackupTime is StateAsOf, but only for state that was restored from a backup.
+// BackupTime is StateAsOf, but only for state that was restored from a backup, or recovered from a copy.
 func (c *Call) BackupTime() (_ time.Time, ok bool) {
 	if !c.actor.restored {
 		return time.Time{}, false

@@ -154,7 +154,7 @@ func (h *Home) readState(a *actor, from []byte, blank bool) *wire.State {
 	m.Beat, m.Seal = h.savedBeat, h.t.Seal(h.savedBeat) // this host may show writes whose own host never heard of their commit
 	if m.Lost {
 		note := h.states.Note(states.Of(a.binding))
-		m.Restored, m.Accepted = note.Token != 0, note.Accepted || a.afresh
+		m.Restored, m.Accepted = note.Token != 0 || note.NewestCopy, note.Accepted || a.afresh
 	}
 	var last states.SaveNumber
 	if !blank {

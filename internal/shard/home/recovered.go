@@ -31,11 +31,10 @@ func (r recovered) Unrecovered(b *wire.Binding, floor uint64) bool {
 }
 
 func (r recovered) Revision(b *wire.Binding) *wire.Revision {
-	own, last := states.Of(b), r.h.states.Last(b.Id)
-	if r.h.states.Note(own).Partial || last == (states.SaveNumber{}) && r.h.states.Blank(own) {
+	if r.h.states.Note(states.Of(b)).Partial { // that may be yet to commit
 		return nil
 	}
-	return last.Revision(b)
+	return r.h.states.Revision(b)
 }
 
 func (r recovered) Keep(b *wire.Binding, copied bool) {
@@ -57,7 +56,8 @@ func (r recovered) Replace(b *wire.Binding, with recovery.Copy) recovery.Writer 
 	if blank := h.states.Blank(own); !blank || was.Partial {
 		partial.Replacing = was.Replacing || !blank && !was.Afresh
 		h.outboxes.Erase(b) // it may have forgotten messages that its clients have seen
-		h.eraseForRestore(b)
+		h.unlistAlarm(b)
+		h.states.EraseRestorable(own) // with no new number, which would end the wait for recovery
 	}
 	w := &copyWriter{h: h, binding: b, copy: with, partial: partial, asOf: max(1, with.CompleteUntil)}
 	return w.write

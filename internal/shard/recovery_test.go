@@ -1,0 +1,510 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+const (
+	// receiptsExpire is a little longer than a copy waits after its last Save.
+	receiptsExpire = 31 * time.Second
+	// copyTime is enough for a few pages to reach the standby, and for the watermark to follow.
+	copyTime = 2 * time.Second
+)
+
+// newCopiedStage has five datacenters, and one actor in a that has been filled with 1s and copied.
+func newCopiedStage(t *testing.T, pages int) *backupStage {
+	t.Parallel()
+	s := &backupStage{stage: newStageOf(t, fiveNames, 3), T: t}
+	s.onRing = func(*host, *wire.Ring) {}
+	s.setStandby(true)
+	s.write(s.call(0), 1, pages)
+	s.run(copyTime)
+	return s
+}
+
+// standbyOf returns the datacenter to which another sends its actors' state.
+func (s *backupStage) standbyOf(home wire.DC) wire.DC {
+	s.Helper()
+	streams := s.leaders[home].t.Progress.Streams
+	if len(streams) == 0 {
+		s.Fatalf("%c has no standby", fiveNames[home])
+	}
+	return streams[0].Standby
+}
+
+// anyBut returns the last datacenter that is in reach, and is none of those given.
+func (s *backupStage) anyBut(others ...wire.DC) wire.DC {
+	dc := wire.DC(len(s.leaders) - 1)
+	for s.cut[dc] || slices.Contains(others, dc) {
+		dc--
+	}
+	return dc
+}
+
+// destroyDatacenter cuts one off for good, and declares it lost after a while.
+func (s *backupStage) destroyDatacenter(dc wire.DC, declaredAfter time.Duration) {
+	s.Helper()
+	s.cut[dc] = true
+	s.run(declaredAfter)
+	s.declareLost(s.anyBut(), dc)
+}
+
+// tryCall returns a datacenter's answer to one attempt at a call.
+func (s *backupStage) tryCall(dc wire.DC, key string) *wire.Answer {
+	s.Helper()
+	return s.ask(dc, &wire.Ask{Seq: 1, Op: wire.Op_CALL, Key: key}).(*wire.Answer)
+}
+
+// stored returns all the entries that an actor's present home has of it.
+func (s *backupStage) stored(key string) []*wire.Entry {
+	b := s.leaders[s.anyBut()].dir.Binding(key)
+	entries, _ := states.Open(s.leaders[b.Home].t).Page(states.Of(b), []byte(wire.RestorationKey+"\x00"), 1<<30)
+	return entries
+}
+
+func (s *backupStage) wantPages(with byte, pages int) {
+	s.Helper()
+	for i := range pages {
+		if value := entryOf(s.stored(savedKey), fmt.Sprint("u", i)); len(value) != wire.PageBytes || value[0] != with {
+			s.Fatalf("not recovered: page %d has %d bytes, starts with %.1q, and should be of %ds", i, len(value), value, with)
+		}
+	}
+}
+
+func (s *backupStage) wantMarkBetween(from, to uint64) {
+	s.Helper()
+	if mark := markOf(s.stored(savedKey)); mark < from || mark > to {
+		s.Fatalf("wrong time: the state is marked with %d, and not with a time from %d to %d", mark, from, to)
+	}
+}
+
+// withoutTheSweep keeps a datacenter from adopting orphans by itself, since nobody hears its claims.
+func (s *backupStage) withoutTheSweep(dc wire.DC) {
+	s.drops = func(f wire.Frame) bool {
+		_, consensus := f.Body.(*wire.Consensus)
+		return consensus && f.From.DC() == dc
+	}
+}
+
+func TestAnOrphanComesBackWithItsState(t *testing.T) {
+	for _, pages := range []int{0, 1, 20} {
+		for _, atHolder := range []bool{true, false} {
+			t.Run(fmt.Sprintf("pages=%d,atHolder=%v", pages, atHolder), func(t *testing.T) {
+				s := newCopiedStage(t, pages)
+				was, adopter, lostAt := s.latest(), s.standbyOf(0), s.wall()
+				if !atHolder {
+					s.withoutTheSweep(adopter)
+					adopter = s.anyBut(adopter)
+				}
+				s.destroyDatacenter(0, receiptsExpire)
+				began := s.now
+				woken := s.call(adopter).woken
+				if took := s.now - began; took > time.Second {
+					t.Errorf("slow: the call took %v", took)
+				}
+				if woken.Id != was.Id || !woken.Accepted || !woken.Restored {
+					t.Fatalf("not recovered: it wakes as %s, accepted=%v, restored=%v", woken.Id, woken.Accepted, woken.Restored)
+				}
+				s.wantPages(1, pages)
+				s.wantMarkBetween(lostAt-1000, lostAt)
+				if entryOf(s.stored(savedKey), string([]byte{wire.ConnectionPrefix, 1})) != nil {
+					t.Error("a connection has outlived its datacenter")
+				}
+			})
+		}
+	}
+}
+
+func TestAnOrphanRingsAndIsCopiedAgainWithNoCall(t *testing.T) {
+	s := newCopiedStage(t, savedPages)
+	var rungIn []wire.DC
+	s.onRing = func(h *host, _ *wire.Ring) { rungIn = append(rungIn, h.dc) }
+	s.destroyDatacenter(0, prologue)
+	s.run(time.Minute)
+	home := s.latest().Home
+	if !slices.Contains(rungIn, home) || home == 0 {
+		t.Fatalf("lost alarm: it is homed in %c, and has rung in %v", fiveNames[home], rungIn)
+	}
+	s.destroyDatacenter(home, receiptsExpire)
+	s.run(copyTime)
+	s.wantPages(1, savedPages)
+}
+
+func TestACopyIsNotUsedWhileACallThatItSavedMayBeRepeated(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.write(s.call(0), 2, 1)
+	savedAt := s.now
+	s.run(time.Second)
+	s.destroyDatacenter(0, prologue)
+	s.run(time.Second)
+	for home := s.latest().Home; s.tryCall(home, savedKey).Error != nil; s.run(200 * tick) {
+		if s.now > savedAt+receiptsExpire+time.Second {
+			t.Fatalf("not recovered: %v", s.tryCall(home, savedKey).Error)
+		}
+	}
+	if s.now < savedAt+30*time.Second {
+		t.Fatalf("too soon: it runs %v after its last Save, without that call's receipt", s.now-savedAt)
+	}
+	s.wantPages(2, 1)
+}
+
+func TestARecoveryWaitsForEveryDatacenterThatIsNotLost(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	standby := s.standbyOf(0)
+	s.cut[standby] = true
+	s.destroyDatacenter(0, receiptsExpire)
+	home := s.anyBut()
+	wantWaiting := func(what string, err *wire.Error) {
+		t.Helper()
+		if err.GetCode() != wire.CodeUnavailable || !strings.Contains(err.Detail, fmt.Sprintf("until %c,", fiveNames[standby])) {
+			t.Fatalf("not held: %s gets the error %v", what, err)
+		}
+	}
+	wantWaiting("a call", s.tryCall(home, savedKey).Error)
+	for m := (&wire.Hold{Afresh: true}); m != nil; {
+		m = m.Follow(s.ask(home, m).(*wire.Held))
+	}
+	s.run(copyTime)
+	wantWaiting("a call after a release", s.tryCall(home, savedKey).Error)
+	wantWaiting("a move", s.moveTo(s.anyBut(home)))
+	wantWaiting("an inspection", s.ask(home, &wire.Inspect{Key: savedKey, Id: s.latest().Id}).(*wire.Inspected).Error)
+
+	s.cut[standby] = false
+	s.run(prologue)
+	s.wantPages(1, 1)
+}
+
+func TestAHomeTakesBackWhatItsDisksLost(t *testing.T) {
+	for name, lose := range map[string]func(*backupStage, disk){
+		"old disks":   (*backupStage).putBack,
+		"empty disks": func(s *backupStage, _ disk) { s.wipe() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCopiedStage(t, savedPages)
+			old := s.copyDisk(0)
+			s.run(5 * time.Second)
+			s.write(s.call(0), 2, savedPages-1)
+			s.say(s.call(0), &wire.Save{ // the last page must not come back with the old disks
+				Term: s.call(0).term, Key: savedKey, Id: s.latest().Id, Generation: s.call(0).woken.Generation, Seq: 3,
+				Entries: []*wire.Entry{{Key: []byte("u2"), Deleted: true}},
+			})
+			s.run(copyTime)
+			before := s.wall()
+			lose(s, old)
+			lostBy := s.wall()
+			s.run(receiptsExpire)
+			s.wantPages(2, savedPages-1) // with no call
+			s.wantMarkBetween(before-1000, lostBy)
+			if entryOf(s.stored(savedKey), "u2") != nil {
+				t.Fatal("wrong recovery: an entry that was deleted is back")
+			}
+			if woken := s.call(0).woken; woken.Accepted {
+				t.Fatal("not told: no operator has accepted the loss")
+			}
+			s.hold(false)
+			if woken := s.wakeAgain(0); !woken.Accepted {
+				t.Fatal("the release has not accepted the loss")
+			}
+		})
+	}
+}
+
+func TestAnAlarmThatOnlyTheCopyHasRings(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.create(kind + "other")
+	s.run(copyTime)
+	old := s.copyDisk(0)
+	h := s.create(kind+"other", []*wire.Entry{{Key: []byte(wire.DueKey), Value: []byte(lead.Number(1))}})
+	s.putBack(old)
+	rung := false
+	s.onRing = func(_ *host, m *wire.Ring) { rung = rung || m.Id == h.woken.Id && m.Key == kind+"other" }
+	s.run(receiptsExpire)
+	if !rung {
+		t.Fatal("lost alarm")
+	}
+}
+
+func receiptSlot(number, class byte, call string) *wire.Entry {
+	slot := make(kv.Batch, wire.ReceiptHeader)
+	slot[0] = class
+	slot.Add(kv.Put, []byte(call), nil)
+	return &wire.Entry{Key: []byte{wire.ReceiptPrefix, number}, Value: slot}
+}
+
+func TestAHomeKeepsItsOwnStateIfTheCopyIsNoNewer(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	brief := receiptSlot(1, wire.BriefReceipts, "call")
+	s.create(kind+"other", []*wire.Entry{brief})
+	s.run(copyTime)
+	s.putBack(s.copyDisk(0))
+	if err := s.tryCall(0, kind+"other").Error; err != nil {
+		t.Fatalf("held up: it has its receipts, and still gets the error %v", err)
+	}
+	if entries := s.stored(kind + "other"); entryOf(entries, string(brief.Key)) == nil || markOf(entries) == 0 {
+		t.Fatalf("wrong recovery: the state is %v", entries)
+	}
+}
+
+// A host reuses the slot of a receipt that has expired. A copy that kept the old one would answer a new call from it.
+func TestARecoveryRevivesNoExpiredReceipt(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	key, age := kind+"other", &wire.Entry{Key: []byte{wire.AgeKey}, Value: []byte("later")}
+	h := s.create(key, []*wire.Entry{receiptSlot(1, 1, "expired"), receiptSlot(2, 1, "kept")})
+	s.run(copyTime)
+	s.say(h, &wire.Save{
+		Term: h.term, Key: key, Id: h.woken.Id, Generation: h.woken.Generation, Seq: 2,
+		Entries: []*wire.Entry{age, receiptSlot(1, wire.BriefReceipts, "brief")},
+	})
+	s.run(copyTime)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	if text := fmt.Sprint(s.stored(key)); strings.Contains(text, "expired") || !strings.Contains(text, "kept") || !strings.Contains(text, "later") {
+		t.Fatalf("wrong recovery: the state is %s", text)
+	}
+}
+
+// dropDeltas keeps all that is sent from now on from the standby.
+func (s *backupStage) dropDeltas() {
+	s.drops = func(f wire.Frame) bool {
+		_, deltas := f.Body.(*wire.Deltas)
+		return deltas
+	}
+}
+
+func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing.T) {
+	const key = kind + "new"
+	written := []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}}
+	for name, c := range map[string]struct {
+		story func(*backupStage)
+		held  bool
+	}{
+		"it was created in the last moment": {story: func(s *backupStage) { s.dropDeltas(); s.create(key, written) }},
+		"the standby was off": {held: true, story: func(s *backupStage) {
+			s.setStandby(false)
+			s.create(key, written)
+			s.run(copyTime)
+		}},
+		"the standby had only just been turned on again": {held: true, story: func(s *backupStage) {
+			s.setStandby(false)
+			s.create(key, written)
+			s.run(copyTime)
+			s.dropDeltas()
+			s.setStandby(true)
+		}},
+		"it had moved": {held: true, story: func(s *backupStage) {
+			s.dropDeltas()
+			other := s.anyBut(s.standbyOf(0))
+			b := s.getOrCreate(other, "new").Binding
+			s.ask(other, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: key, Id: b.Id, Version: b.Version, Home: 0, Token: 7})
+			s.run(time.Second)
+			s.create(key, written)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCopiedStage(t, 0)
+			seededBy := s.wall()
+			c.story(s)
+			s.destroyDatacenter(0, receiptsExpire)
+			answer := s.tryCall(s.anyBut(), key)
+			if held := answer.Error.GetCode() == wire.CodeHeld; held != c.held {
+				t.Fatalf("wrong hold: the answer is {%v}", answer)
+			}
+			if entries := s.stored(key); !c.held && (len(entries) != 1 || markOf(entries) > seededBy || !s.hosts[wire.Addr(answer.Host)].woken.Accepted) {
+				t.Fatalf("not told: it starts with %v, and was created after %d", entries, seededBy)
+			}
+		})
+	}
+}
+
+func TestAnActorThatIsHeldStaysHeldThroughASecondLoss(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.setStandby(false)
+	s.run(copyTime)
+	s.destroyDatacenter(0, prologue)
+	s.setStandby(true)
+	home := s.anyBut()
+	for range 2 {
+		if err := s.tryCall(home, savedKey).Error; err.GetCode() != wire.CodeHeld {
+			t.Fatalf("not held: in %c the error is %v", fiveNames[home], err)
+		}
+		if s.run(copyTime); home == 4 {
+			s.destroyDatacenter(home, receiptsExpire)
+			s.run(copyTime)
+			home = s.latest().Home
+		}
+	}
+}
+
+func TestANamespaceWithNoStandbyWaitsForNobody(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.setStandby(false)
+	s.run(copyTime)
+	s.putBack(s.copyDisk(0))
+	s.cut[0] = true
+	s.run(prologue)
+	if err := s.tryCall(0, savedKey).Error; err != nil {
+		t.Fatalf("held up: %v", err)
+	}
+}
+
+func TestAHomeThatHasLostDataWaitsToHearWhetherThereIsAStandby(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	old := s.copyDisk(0)
+	s.write(s.call(0), 2, 1)
+	s.run(receiptsExpire)
+	s.standby[0] = nil
+	s.putBack(old)
+	if err := s.tryCall(0, savedKey).Error; err.GetCode() != wire.CodeUnavailable {
+		t.Fatalf("not held: the error is %v", err)
+	}
+	s.standby[0] = s.standby[1]
+	s.run(copyTime)
+	s.wantPages(2, 1)
+}
+
+func TestAMoveEndsAnAdoption(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	from := s.latest().Home
+	to, silent := s.anyBut(from), s.anyBut(from, s.anyBut(from))
+	s.cut[silent] = true
+	s.run(prologue)
+	if err := s.moveTo(to); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.tryCall(to, savedKey).Error; err != nil || s.latest().Adoption != nil {
+		t.Fatalf("held up: it is {%v}, and its call gets the error %v", s.latest(), err)
+	}
+}
+
+// The actor leaves a, writes elsewhere, and comes back. Its old copy is still in a's stream, whose watermark moves on.
+func TestAWatermarkDatesOnlyACopyOfTheBindingThatWasReplaced(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	other := s.anyBut(s.standbyOf(0))
+	s.drops = func(f wire.Frame) bool {
+		_, deltas := f.Body.(*wire.Deltas)
+		return deltas && f.From.DC() == other
+	}
+	if err := s.moveTo(other); err != nil {
+		t.Fatal(err)
+	}
+	s.write(s.call(other), 2, 1)
+	writtenAt := s.wall()
+	s.run(2 * copyTime)
+	s.dropDeltas()
+	if err := s.moveTo(0); err != nil {
+		t.Fatal(err)
+	}
+	s.cut[other] = true
+	s.destroyDatacenter(0, receiptsExpire)
+	s.destroyDatacenter(other, 0)
+	s.run(prologue)
+	s.wantPages(1, 1)
+	s.wantMarkBetween(1, writtenAt)
+}
+
+func TestAKeysNextActorIsNotGivenTheLastOnesCopy(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	standby := s.standbyOf(0)
+	s.cut[standby] = true
+	s.run(prologue)
+	s.change(wire.Op_DESTROY)
+	s.call(0)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.cut[standby] = false
+	s.run(prologue)
+	s.tryCall(standby, savedKey)
+	if entryOf(s.stored(savedKey), "u0") != nil {
+		t.Fatal("wrong recovery: it has the state of an actor that was destroyed")
+	}
+}
+
+func TestAnAdoptionTeachesItsDeclaration(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	s.leaders[0].dir.Learn(s.latest())
+	if s.leaders[0].Waiting() == nil {
+		t.Fatal("the lost home goes on without the actor")
+	}
+}
+
+func TestTheNextLeaderFinishesARecovery(t *testing.T) {
+	const pages = 20
+	s := newCopiedStage(t, pages)
+	old := s.copyDisk(0)
+	s.write(s.call(0), 2, pages)
+	s.run(receiptsExpire)
+	fetched := 0
+	s.drops = func(f wire.Frame) bool {
+		if _, ok := f.Body.(*wire.FetchedCopy); !ok {
+			return false
+		}
+		fetched++
+		return fetched > 3
+	}
+	s.putBack(old)
+	if fetched <= 3 {
+		t.Fatal("no pages were fetched")
+	}
+	s.drops = nil
+	s.electOn(0, s.disk(0))
+	s.run(prologue)
+	s.wantPages(2, pages)
+}
+
+func TestOnlyABackupThatIsNewerThanTheCopyReplacesIt(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	older := s.homeBackUp()
+	s.write(s.call(0), 2, 1)
+	s.run(copyTime)
+	s.dropDeltas()
+	s.write(s.call(0), 3, 1)
+	s.run(time.Second)
+	newer := s.homeBackUp()
+	s.run(receiptsExpire)
+	s.wipe()
+	s.run(copyTime)
+	if verdict := s.homeRestore(older, 1, 10); verdict != wire.Verdict_NEWER {
+		t.Fatalf("wrong verdict: %v", verdict)
+	}
+	s.wantPages(2, 1)
+	if verdict := s.homeRestore(newer, 2, 10); verdict != wire.Verdict_RESTORED {
+		t.Fatalf("wrong verdict: %v", verdict)
+	}
+	s.wantPages(3, 1)
+}
+
+func TestOrphansAreAdoptedByUrgency(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	written := &wire.Entry{Key: []byte("u"), Value: []byte("v")}
+	for i := range 150 {
+		s.create(fmt.Sprint(kind, "idle", i), []*wire.Entry{written})
+	}
+	s.create(kind+"z-due", []*wire.Entry{{Key: []byte(wire.DueKey), Value: []byte(lead.Number(s.wall() + 6*60_000))}})
+	s.run(5*time.Minute + copyTime)
+	s.create(kind+"y-busy", []*wire.Entry{written})
+	s.run(copyTime)
+	var order []string
+	s.drops = func(f wire.Frame) bool {
+		if m, ok := f.Body.(*wire.Consensus); ok && !slices.Contains(order, m.Key) {
+			order = append(order, m.Key)
+		}
+		return false
+	}
+	s.destroyDatacenter(0, receiptsExpire)
+	s.run(copyTime)
+	if want := []string{savedKey, kind + "z-due", kind + "y-busy"}; len(order) != 153 || !slices.Equal(order[:3], want) {
+		t.Fatalf("wrong order: %d orphans were adopted, beginning with %q", len(order), order[:min(3, len(order))])
+	}
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// This file requires, of a seed with standbySeeds, that:
+//
+//   - An actor that awaits recovery is not run, moved or sent to a holder.
+//   - A recovery ends with a state that some home has committed, and no datacenter that it had to ask has a newer one.
+//   - The time that the actor is given is earlier than every answered write that it lacks.
+//   - Once faults stop, and with no call to prompt it, every actor is recovered, and every orphan that has a copy is adopted.
+
+// generationsPerLife is the directory's, so that these checks need none of its code.
+const generationsPerLife = 1_000_000_000
+
+// receiptLife is for how long after its last Save a copy may not be used.
+const receiptLife = 30 * time.Second
+
+// lossLife returns the life after the shard's last loss of data, or 0.
+func (d *disk) lossLife() (life uint32) {
+	var all wire.Losses
+	d.record(lead.Losses, "", &all)
+	for _, loss := range all.Losses {
+		life = max(life, loss.Life)
+	}
+	return life
+}
+
+// unrecovered reports whether an actor of this disk's home has lost state, and has had no new number since.
+func (d *disk) unrecovered(b *wire.Binding) bool {
+	last, _ := d.Get(states.LastKey(b.Id))
+	return d.precedesRecovery(b, states.ParseNumber(last))
+}
+
+func (d *disk) precedesRecovery(b *wire.Binding, n states.SaveNumber) bool {
+	lives := uint64(max(d.lossLife(), b.HomeLife) - b.HomeLife)
+	return (b.Adoption != nil || lives > 0) && !n.After(states.SaveNumber{Generation: b.Generation + lives*generationsPerLife})
+}
+
+// own returns a key's binding if the group is its actor's home, and otherwise nil.
+func (g *group) own(key string) *wire.Binding {
+	if b := g.data.binding(key); b.Live() && b.Home == g.dc.index && b.HomeLife >= g.data.firstLife(b.Home) {
+		return b
+	}
+	return nil
+}
+
+// awaitsRecovery is true only if the standby has been on all along. Otherwise a node may rightly take it for off.
+func (g *group) awaitsRecovery(key string) bool {
+	b := g.own(key)
+	return g.w.plan.standby.used && !g.w.plan.standby.switched && b != nil && g.data.unrecovered(b)
+}
+
+// inspectWithheld takes a frame that a leader sends.
+func (t *term) inspectWithheld(body wire.Message) {
+	g := t.group
+	if !g.w.plan.standby.used || g.current != t || !g.intact() {
+		return
+	}
+	switch m := body.(type) {
+	case *wire.State:
+		if g.awaitsRecovery(m.Key) && g.own(m.Key).Id == m.Id {
+			g.w.failf("not recovered: %s runs %s", g.dc.name, m.Id)
+		}
+	case *wire.Copy:
+		if g.awaitsRecovery(m.Binding.Key) {
+			g.w.failf("not recovered: %s moves %s", g.dc.name, m.Binding.Id)
+		}
+	case *wire.Deltas:
+		for _, d := range m.Deltas {
+			b, n := g.own(d.Key), states.SaveNumber{Generation: d.Revision.GetGeneration(), Seq: d.Revision.GetSeq()}
+			if b.GetId() == d.Id && b.Generation == d.Revision.GetArrival() && !g.w.plan.standby.switched && g.data.precedesRecovery(b, n) {
+				g.w.failf("not recovered: %s sends {%v} of %s", g.dc.name, d.Revision, d.Id)
+			}
+		}
+	}
+}
+
+// unrecoveredActor is one just before a commit that may end its recovery.
+type unrecoveredActor struct {
+	binding *wire.Binding
+	own     *wire.Revision
+}
+
+// beforeCommit lists the actors whose recovery a batch may end.
+func (g *group) beforeCommit(batch kv.Batch) (actors []unrecoveredActor) {
+	if !g.w.plan.standby.used || !changesCopies(batch) {
+		return nil
+	}
+	for _, e := range g.data.table(lead.Bindings) {
+		if key := e.key[1:]; g.awaitsRecovery(key) {
+			actors = append(actors, unrecoveredActor{g.own(key), g.data.revision(g.own(key))})
+		}
+	}
+	return actors
+}
+
+// inspectRecoveries follows that commit.
+func (g *group) inspectRecoveries(actors []unrecoveredActor) {
+	for _, a := range actors {
+		if b := a.binding; g.own(b.Key).GetVersion() == b.Version && !g.data.unrecovered(b) {
+			g.inspectRecovery(b, a.own)
+		}
+	}
+}
+
+func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
+	w, newest := g.w, own
+	for _, dc := range w.datacenters {
+		r := dc.groups[g.shard].data.copyRecord(b.Key)
+		if r.HasState() && r.Id == b.Id && !dc.damaged && r.Revision.Compare(newest) > 0 && len(w.revisions[revisedAt(b.Id, r.Revision)]) > 0 {
+			newest = r.Revision
+		}
+	}
+	var note wire.Restoration
+	g.data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
+	if !note.NewestCopy || g.data.revision(b) == nil {
+		if newest.Compare(own) > 0 {
+			w.failf("not recovered: %s goes on with {%v} of %s, though some datacenter has {%v}", g.dc.name, own, b.Id, newest)
+		}
+		return
+	}
+	if b.Adoption != nil && g.data.lossLife() <= b.HomeLife {
+		if w.admin.adopted == nil {
+			w.admin.adopted = map[string]bool{}
+		}
+		w.admin.adopted[b.Id] = true
+	}
+	taken := note.Revision
+	if taken.Compare(own) < 0 { // it has kept its own, whose note may name the state before an earlier loss
+		taken = own
+	}
+	if taken.Compare(newest) < 0 {
+		w.failf("not recovered: %s takes {%v} of %s, though some datacenter has {%v}", g.dc.name, taken, b.Id, newest)
+	}
+	state := withoutMark(slices.DeleteFunc(g.data.contents(states.Of(b)), func(e entry) bool { return !states.Copied([]byte(e.key)) }))
+	if difference := state.differs(withoutMark(w.revisions[revisedAt(b.Id, taken)])); difference != "" {
+		w.failf("wrong recovery: %s takes {%v} of %s, and %s", g.dc.name, taken, b.Id, difference)
+	}
+	if taken.Compare(own) != 0 {
+		w.note("sim: a recovery took a copy")
+		mark, _ := g.data.Get([]byte(string(lead.States) + statePrefix(b) + wire.OlderKey))
+		w.inspectRecoveredTime(b, taken, state, lead.ParseNumber(mark))
+	}
+}
+
+func withoutMark(state contents) contents {
+	return slices.DeleteFunc(slices.Clone(state), func(e entry) bool { return e.key == wire.OlderKey })
+}
+
+// inspectRecoveredTime goes by when a host let each result go, which is before its caller had it.
+func (w *world) inspectRecoveredTime(b *wire.Binding, taken *wire.Revision, state contents, mark uint64) {
+	if w.operator != nil {
+		w.operator.lossTimes[int64(mark)] = true
+	}
+	if w.alarms.on { // wall clocks are wrong
+		return
+	}
+	asOf := time.UnixMilli(int64(mark)).Sub(genesis)
+	stored, _ := (&disk{state}).Get([]byte(string(wire.UserPrefix) + counterKey))
+	for _, e := range w.executions {
+		madeBySave := taken.Seq < states.AfterSaves
+		lacks := e.Generation > taken.Generation || e.Generation == taken.Generation && madeBySave && e.Wrote > parseResult(stored).count
+		if e.ID == check.IDOf(b.Id) && e.Released && e.Wrote > 0 && lacks && e.End < asOf {
+			w.failf("wrong time: %s is recovered as of %v, without the count %d that generation %d answered at %v", b.Id, asOf, e.Wrote, e.Generation, e.End)
+		}
+	}
+}
+
+// awaitRecoveries comes once faults have stopped.
+func (w *world) awaitRecoveries(alive []*datacenter) {
+	if !w.standbyOn() {
+		return
+	}
+	w.awaitRejoins(alive)
+	w.await(receiptLife+2*recoveryTime, "not recovered", func() string {
+		for _, dc := range alive {
+			for _, g := range dc.groups {
+				for _, e := range g.data.table(lead.Bindings) {
+					key := e.key[1:]
+					if b := g.own(key); b != nil && g.data.unrecovered(b) && g.asleep(key) {
+						return dc.name + " does not recover " + key
+					}
+					if b := g.data.binding(key); b.Live() && b.HomeLife < g.data.firstLife(b.Home) && g.data.copyRecord(key).HasState() {
+						return dc.name + " does not adopt " + key
+					}
+				}
+			}
+		}
+		return ""
+	})
+}
+
+func (g *group) asleep(key string) bool {
+	var p wire.Placement
+	g.data.record(lead.Placements, key, &p)
+	return !g.data.record(lead.Sessions, lead.Number(p.Session), new(wire.Session))
+}
