@@ -178,6 +178,9 @@ func (g *group) wakes(key string, p *wire.Placement) bool {
 
 // inspectErasure comes before a restore erases what an actor has.
 func (w *world) inspectErasure(g *group, prefix string) {
+	if g.replacesByRecovery(prefix) {
+		return
+	}
 	if !g.data.blank(prefix) && !g.data.older(prefix) && !w.unchangedWithoutHook(g, prefix) && !w.unchangedAgent(g, prefix) &&
 		!w.stillEmpty(g, prefix) {
 		w.failf("restored over newer state: %s", prefix[:wire.IDLength])

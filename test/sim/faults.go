@@ -129,7 +129,7 @@ func (w *world) end(f *fault) {
 }
 
 func (w *world) undoFaults() {
-	w.ambushes = nil
+	w.ambushes, w.outcasts = nil, 0
 	for _, f := range w.faults {
 		w.end(f)
 	}

@@ -16,9 +16,13 @@ const (
 	pollEvery    = 250 * time.Millisecond
 )
 
-// await runs the world until nothing is lacking. The limit has room for a first quarantine, and grows only for a longer one.
+// await runs the world until nothing is lacking. The limit has room for a first quarantine, and grows only for a longer one,
+// or while a recovery must wait for receipts to expire.
 func (w *world) await(limit time.Duration, complaint string, lacking func() string) {
-	for deadline := w.now + limit; lacking() != ""; w.runFor(pollEvery) {
+	for began, deadline := w.now, w.now+limit; lacking() != ""; w.runFor(pollEvery) {
+		if w.now < began+longestReceiptWait && w.waitsForReceipts() {
+			deadline = max(deadline, w.now+limit)
+		}
 		if deadline = max(deadline, w.longQuarantinesEnd()-firstQuarantine+limit); w.now >= deadline {
 			w.failf("%s: %s", complaint, lacking())
 		}
@@ -92,6 +96,7 @@ func (w *world) healQuorum() {
 	for _, dc := range w.datacenters {
 		if !slices.Contains(quorum, dc) {
 			w.inflict(w.cut(check.Cut, dc.set(), w.everyone()&^dc.set()))
+			w.outcasts |= dc.set()
 		}
 	}
 	if g := w.awaitingWitness(quorum); g != nil {
@@ -149,7 +154,7 @@ func (e errands) serveAmong(quorum []*datacenter, k *key) {
 	e.run(fmt.Sprint("serve ", k.name, " from ", from.name, " in a quorum"), func(report func(bool)) {
 		w.ask(from, k, wire.Op_CALL, func(_ *wire.Reply, answered bool) {
 			b := w.latest[k.name]
-			if away := b.Live() && !slices.Contains(quorum, w.datacenters[b.Home]); !answered && !away {
+			if away := b.Live() && !slices.Contains(quorum, w.datacenters[b.Home]); !answered && !away && !w.recoveryIsCutOff(k) {
 				report(false)
 				return
 			}
@@ -160,7 +165,7 @@ func (e errands) serveAmong(quorum []*datacenter, k *key) {
 
 func (e errands) serveOwn(dc *datacenter, k *key) {
 	e.run(fmt.Sprint("serve ", k.name, " in cut-off ", dc.name), func(report func(bool)) {
-		if !dc.serves(k) {
+		if !dc.serves(k) || e.w.recoveryIsCutOff(k) {
 			report(true)
 			return
 		}

@@ -46,6 +46,7 @@ func (w *world) troubleStandby() {
 	if !w.plan.standby.used {
 		return
 	}
+	w.watchRecoveries()
 	w.whileTurmoil(3*w.plan.faultGap, func() {
 		w.ambushes = append(w.ambushes, ambush{pick(w, w.plan.faults...), reflect.TypeOf(pick(w, standbySteps...))})
 	})

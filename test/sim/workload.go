@@ -27,7 +27,8 @@ type key struct {
 	ids     []string // that callers have been told, oldest first
 	waiting [maxDCs]int
 
-	reserved bool // for a drill
+	reserved     bool          // for a drill
+	recoveringAt time.Duration // see watchRecoveries
 }
 
 // operation is one thing that a caller wants, and the record of it.
@@ -221,6 +222,9 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 	}
 	if w.inspectRefusal(op, reply.Error); op.quarantined && reply.Error.Retryable() && code != check.StaleActor {
 		op.Code = check.Quarantined
+	}
+	if op.metRecovery() {
+		op.Code = check.Recovering
 	}
 	if op.held && reply.Error.Retryable() && code != check.StaleActor {
 		op.Code = check.Held // however its last attempt ended

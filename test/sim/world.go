@@ -27,8 +27,9 @@ type world struct {
 	network     network
 	hosts       map[wire.Addr]*host // every one that ever ran
 
-	turmoil  bool // callers and faults are at work
-	drilling bool // but only the faults of a drill
+	turmoil  bool      // callers and faults are at work
+	outcasts check.DCs // that healQuorum has left cut off
+	drilling bool      // but only the faults of a drill
 	keys     []*key
 	ops      []*operation
 	faults   []*fault

@@ -189,13 +189,14 @@ const (
 	ActorTimeout
 	DiskFull
 	Quarantined // unavailable, because hosts really died during the actor's trials; only the simulator can tell
+	Recovering  // unavailable, while the actor's state awaited its recovery from a copy; likewise
 	Other       // any other error; none of them is retryable
 )
 
 var codeNames = []string{
 	"ok", wire.CodeNotFound, wire.CodeStaleActor, wire.CodeStateLost, wire.CodeHeld,
 	wire.CodeUnavailable, wire.CodeNoMajority, wire.CodeNoHost, wire.CodeOverloaded, wire.CodeTimeout,
-	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "quarantined", "other",
+	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "quarantined", "recovering", "other",
 }
 
 // CodeOf translates the code of an error. The empty string is OK.

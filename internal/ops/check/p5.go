@@ -15,6 +15,7 @@ const (
 	unlearned     verdict = "excused: sent across a cut to an actor whose destroy its datacenter may not have learned"
 	beingRerouted verdict = "excused: a link had only just been cut"
 	reportedLoss  verdict = "excused: its home lost the actor's state"
+	recovering    verdict = "excused: its home lost the actor's state, which was yet to be recovered from a copy"
 	quarantined   verdict = "excused: its actor was quarantined, after hosts had died during its trials"
 
 	inActor       verdict = "unexcused: the actor failed"
@@ -59,6 +60,8 @@ func (k *key) judge(op *Op) verdict {
 		return inActor
 	case op.Code == Quarantined:
 		return quarantined
+	case op.Code == Recovering && k.mayHaveLostState(-Forever, op.Answered):
+		return recovering
 	case c.down.Has(op.Origin):
 		return originDown
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):

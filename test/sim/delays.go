@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/wire"
+)
+
+// The promises let two things delay the recovery of an actor's state: a datacenter that is neither in reach nor declared lost,
+// and the 30 s for which a copy's last Save may be repeated. This file finds both from the disks, and not from what Berth says.
+
+// longestReceiptWait bounds how long the checks wait for that, since a shard's age stands still while it has no leader.
+const longestReceiptWait = 4 * receiptLife
+
+// awaitsRecovery returns the binding of a key's actor if its home's disks show that it must be recovered, and otherwise nil.
+func (w *world) awaitsRecovery(key string) *wire.Binding {
+	b := w.latest[key]
+	if !w.plan.standby.used || !b.Live() {
+		return nil
+	}
+	home := w.datacenters[b.Home]
+	mayBeOn := slices.ContainsFunc(home.nodes, func(n *node) bool { return w.standbySetting.at(n.addr, w.now).Of(namespace).On })
+	if !mayBeOn || !home.groups[wire.ShardOf(key, w.plan.shards)].data.unrecovered(b) {
+		return nil
+	}
+	return b
+}
+
+// recoveryIsCutOff reports whether an actor's recovery needs an answer that healQuorum keeps from it.
+func (w *world) recoveryIsCutOff(k *key) bool {
+	b := w.awaitsRecovery(k.name)
+	if b == nil {
+		return false
+	}
+	data := w.datacenters[b.Home].groups[k.shard].data
+	return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+		lost := data.seat(dc.index).GetLife() < data.firstLife(dc.index)
+		replaced := directory.Adoption(b) != nil && b.Adoption.Home == dc.index && data.lossLife() <= b.HomeLife
+		return dc.index != b.Home && !lost && !replaced && w.outcasts&(dc.set()|w.datacenters[b.Home].set()) != 0
+	})
+}
+
+// waitsForReceipts reports whether some actor must be recovered from a copy that has changed in the last 30 s.
+func (w *world) waitsForReceipts() bool {
+	if !w.plan.standby.used {
+		return false
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(w.latest)), func(key string) bool {
+		b := w.awaitsRecovery(key)
+		if b == nil {
+			return false
+		}
+		shard := wire.ShardOf(key, w.plan.shards)
+		own := w.datacenters[b.Home].groups[shard].data.revision(b)
+		return slices.ContainsFunc(w.datacenters, func(dc *datacenter) bool {
+			data := dc.groups[shard].data
+			r := data.copyRecord(key)
+			return r.HasState() && r.Revision.Compare(own) > 0 && data.age() < time.Duration(r.ChangedAt)*time.Millisecond+receiptLife
+		})
+	})
+}
+
+func (d *disk) age() time.Duration {
+	if value, ok := d.Get([]byte{byte(lead.Ages)}); ok {
+		return time.Duration(lead.ParseNumber(value))
+	}
+	return 0
+}
+
+// watchRecoveries notes when each key's actor last awaited its recovery.
+func (w *world) watchRecoveries() {
+	w.every(raftTick, func() {
+		for _, k := range w.keys {
+			if w.awaitsRecovery(k.name) != nil {
+				k.recoveringAt = w.now
+			}
+		}
+	})
+}
+
+// metRecovery reports whether an operation, which has just failed, was refused or held up by its actor's recovery.
+// That the recovery ends in time is for await to require.
+func (op *operation) metRecovery() bool {
+	return (op.Code == check.Unavailable || op.Code == check.Timeout) && op.key.recoveringAt >= op.Sent
+}
+
+// replacesByRecovery reports whether the state under a prefix awaits recovery, so that inspectRecovery judges what takes its place.
+func (g *group) replacesByRecovery(prefix string) bool {
+	return slices.ContainsFunc(g.data.table(lead.Bindings), func(e entry) bool {
+		b := g.own(e.key[1:])
+		return b != nil && statePrefix(b) == prefix && g.w.plan.standby.used && g.data.unrecovered(b)
+	})
+}
