@@ -48,6 +48,7 @@ func (d *disk) precedesRecovery(b *wire.Binding, n states.SaveNumber) bool {
 // own returns a key's binding if the group is its actor's home, and otherwise nil.
 func (g *group) own(key string) *wire.Binding {
 	if b := g.data.binding(key); b.Live() && b.Home == g.dc.index && b.HomeLife >= g.data.firstLife(b.Home) {
+		b.Key = key
 		return b
 	}
 	return nil
@@ -96,8 +97,8 @@ func (g *group) beforeCommit(batch kv.Batch) (actors []unrecoveredActor) {
 		return nil
 	}
 	for _, e := range g.data.table(lead.Bindings) {
-		if key := e.key[1:]; g.awaitsRecovery(key) {
-			actors = append(actors, unrecoveredActor{g.own(key), g.data.revision(g.own(key))})
+		if b := g.own(e.key[1:]); b != nil && g.data.unrecovered(b) {
+			actors = append(actors, unrecoveredActor{b, g.data.revision(b)})
 		}
 	}
 	return actors
@@ -123,7 +124,7 @@ func (g *group) inspectRecovery(b *wire.Binding, own *wire.Revision) {
 	var note wire.Restoration
 	g.data.record(lead.States, statePrefix(b)+wire.RestorationKey, &note)
 	if !note.NewestCopy || g.data.revision(b) == nil {
-		if newest.Compare(own) > 0 {
+		if newest.Compare(own) > 0 && !w.plan.standby.switched {
 			w.failf("not recovered: %s goes on with {%v} of %s, though some datacenter has {%v}", g.dc.name, own, b.Id, newest)
 		}
 		return
