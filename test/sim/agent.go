@@ -116,6 +116,9 @@ func (h *host) runAgent(c *hosting.Call, shard *hosting.Shard) {
 	if _, done := c.Get(q.done(step)); done {
 		w.failf("took effect twice: %s runs step %d of quest %d, which it has saved", m.Id, step, q.number)
 	}
+	if q.replicated && !m.Replicated {
+		w.failf("not replicated: %s runs step %d of quest %d as a local call", m.Id, step, q.number)
+	}
 	if c.Streaming() {
 		if w.agents.streamed[m.IdempotencyKey] {
 			w.failf("streamed twice: %s starts quest %d again", m.Id, q.number)

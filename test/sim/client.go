@@ -90,6 +90,7 @@ func (c *client) exchange(shard wire.Shard, request *wire.Request, deadline time
 // once makes one attempt with no idempotency key, as a caller over HTTP does.
 func (c *client) once(shard wire.Shard, in attempt.Intent, timeout time.Duration, done func(*wire.Reply)) {
 	request := &wire.Request{Op: in.Op, Key: in.Key, Id: in.Pin, Home: in.Home, Method: in.Method, Body: in.Body, NoCreate: in.NoCreate}
+	request.Replicated = in.Replicated
 	c.submitOnce(shard, request, timeout, done)
 }
 

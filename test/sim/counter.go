@@ -60,6 +60,7 @@ func (w *world) counterKind() *hosting.Kind {
 func (w *world) handle(c *hosting.Call, op *operation, writes bool, execution int) []byte {
 	stored, _ := c.Get(counterKey)
 	r := parseResult(stored)
+	w.noteFound(c.Request.Id, execution, r)
 	r.execution = uint32(execution)
 	// With no hook to tell the actor, the operator's acceptance is the report of the loss.
 	r.lost = r.lost || !w.plan.restores && w.admin.accepted[acceptance{c.Request.Id, c.Request.Generation}] || w.startedAfresh(c.Request, stored)

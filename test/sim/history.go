@@ -158,6 +158,7 @@ func (g *group) extendHistory(c *commit) {
 func (g *group) endHistory() {
 	c := &commit{parent: g.history.last, proposal: &proposal{when: g.w.now}, current: true, since: g.w.now}
 	c.batch.Add(kv.DeleteRange, []byte{0}, []byte{0xff})
+	g.noteLoss()
 	g.history.last, g.current, g.data, g.suspect = c, nil, new(disk), true
 }
 
@@ -183,6 +184,7 @@ func (g *group) inspectBranch(n *node, c *commit, term uint64) {
 func (g *group) replaceHistory(c *commit, dropped []*commit) {
 	w, h, fork := g.w, g.history, dropped[0].parent
 	g.inspectLoss()
+	g.noteLoss()
 	for _, d := range dropped {
 		d.current = false
 		h.hidesLoss = h.hidesLoss || len(d.batch) > 0

@@ -22,6 +22,7 @@ type quest struct {
 	parts, padding int
 	gap            time.Duration
 	writes, fails  bool
+	replicated     bool
 	readEvery      time.Duration
 	leaveAfter     int // parts; 0 to stay
 
@@ -119,6 +120,8 @@ func (c *client) seek(intent attempt.Intent, done func(reply *wire.Reply, inDoub
 func (c *client) embark(q *quest) {
 	intent := attempt.Intent{Op: wire.Op_CALL, Key: q.path[0], Method: method, Body: q.body(0), Stream: q.parts > 0}
 	intent.IdempotencyKey = wire.NewID(c.w.Uint64)
+	q.replicated = !intent.Stream && c.w.wantsReplicated(q.number)
+	intent.Replicated = q.replicated
 	c.logf("begins quest %+v", *q)
 	answered := c.w.want(intent.Key, c.dc)
 	c.seek(intent, func(reply *wire.Reply, inDoubt bool) {

@@ -201,6 +201,7 @@ func (w *world) healAll() {
 			e.do(pick(w, alive...), k, wire.Op_CALL)
 		}
 	})
+	w.requireReplicated(alive)
 	if w.plan.sockets {
 		w.settleSockets(alive)
 	}

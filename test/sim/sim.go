@@ -12,14 +12,14 @@
 // A run has three acts. Callers work while faults strike (workload.go, faults.go, loss.go).
 // Then a quorum heals and must make progress, and then everything does (recovery.go).
 // Throughout, invariants.go and leases.go compare what is said and run with what is on the disks,
-// and at the end package check judges the record against P1 to P7. From SocketSeeds on there are WebSockets too (visitors.go), and deeds.go checks P8.
+// and at the end package check judges the record against P1 to P7 and P9. From SocketSeeds on there are WebSockets too (visitors.go), and deeds.go checks P8.
 // A seed with the bit alarmSeeds adds alarms, which alarm.go checks; one with agentSeeds adds streams, hooks and calls
 // between actors (agent.go, quests.go); one with deploySeeds gives hosts versions (deploy.go);
 // one with linkSeeds cuts and stalls single links and holds leaders up while they change (links.go, stall.go), and asks
 // again about calls that have succeeded (hindsight.go); one with conditionSeeds has calls that write only in some states;
 // one with longSeeds has time for many losses (plan.go);
 // one with afreshSeeds has releases that start actors afresh (afresh.go);
-// one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks;
+// one with standbySeeds copies state to a second datacenter (standby.go), which copies.go checks, and has calls wait for that (replicated.go);
 // one with surgeSeeds overloads a datacenter (surge.go);
 // and one with restoreSeeds adds backups and restores (operator.go), which backups.go checks.
 package sim

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"berth.dev/berth/internal/wire"
@@ -13,6 +15,7 @@ type standbySetting struct {
 
 type standbyChange struct {
 	settings *wire.StandbySettings
+	madeAt   time.Duration
 	heardAt  map[wire.Addr]time.Duration // by node. One that is added later knows it from its start.
 }
 
@@ -20,13 +23,17 @@ type standbyChange struct {
 func (w *world) setStandby(on bool, spread time.Duration) {
 	s := &w.standbySetting
 	record := &wire.Namespace{Name: namespace, Standby: wire.ChooseStandby(on), StandbyVersion: uint64(len(s.changes) + 1)}
-	change := standbyChange{wire.NewStandbySettings(record), map[wire.Addr]time.Duration{}}
+	change := standbyChange{wire.NewStandbySettings(record), w.now, map[wire.Addr]time.Duration{}}
 	if spread > 0 {
 		for _, node := range w.cluster.Nodes() {
 			change.heardAt[node] = w.now + w.upTo(spread)
 		}
 	}
 	s.changes = append(s.changes, change)
+}
+
+func (c standbyChange) heardByAll() time.Duration {
+	return slices.Max(append(slices.Collect(maps.Values(c.heardAt)), c.madeAt))
 }
 
 // at returns the latest settings that a node has heard of.

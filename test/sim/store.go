@@ -136,6 +136,7 @@ func (g *group) replace(with durable) {
 	if g.endTerm(); last != nil && last.leader.node.state == dead {
 		g.w.forgetSaves(before) // they committed only now, with no leader to hear of it or read them, and no snapshot has them
 	}
+	g.noteLoss()
 	g.durable = durable{data: with.data.clone(), elected: with.elected, suspect: true}
 }
 
@@ -157,6 +158,7 @@ func (g *group) apply(b kv.Batch) {
 	g.inspectUsage(b)
 	g.inspectCopies(b)
 	g.inspectRecoveries(unrecovered)
+	g.inspectReplicated(b)
 	if endsSessions { // as the end of a rejoin does too
 		g.inspectSessions()
 	}

@@ -185,6 +185,9 @@ func (w *world) vary(op *operation) {
 	if !call {
 		return
 	}
+	if w.wantsReplicated(int(op.Number)) {
+		op.askReplicated()
+	}
 	if !w.oneIn(3) {
 		op.Flags |= check.Write
 	}
@@ -252,6 +255,7 @@ func (w *world) record(op *operation, reply *wire.Reply) {
 		}
 		w.recordDecline(op, result.execution)
 		w.lookBack(op, reply)
+		w.recordReplicated(op, reply)
 		op.Generation, op.Host, op.Count = reply.Generation, hostNumber(reply.Host), result.count
 		op.HostVersion = w.hostVersion(reply.Host)
 		if result.lost {

@@ -44,6 +44,7 @@ type world struct {
 	admin    admin
 
 	standbySetting standbySetting
+	replicated     replicated
 	revisions      map[revised]contents // every state that a home has committed, if the seed has standbySeeds
 
 	shortOfMemory   bool // the seed has memorySeeds

@@ -1,4 +1,4 @@
-// Package check decides whether the record of a run kept Berth's promises, P1 to P7.
+// Package check decides whether the record of a run kept Berth's promises, P1 to P7 and P9.
 //
 // It knows nothing of how Berth works inside. It sees what callers sent and were told, which faults were
 // injected, and, from a simulator, what handlers ran. The load generator and the simulator share it, so that
@@ -95,6 +95,7 @@ func (w *worker) checkKey(k *key) {
 	k.noLostEdits()
 	k.acknowledgedIsSaved()
 	k.faultsCostOnlyTime()
+	k.replicatedSurvives()
 	k.cutOffServesItsOwn(&w.result.Failures)
 
 	w.result.Keys++

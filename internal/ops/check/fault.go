@@ -54,6 +54,8 @@ const (
 	Lose      FaultKind = "lose"
 	// Hold is an operator's, for a restore. It is in no datacenter, and excuses only the code Held.
 	Hold FaultKind = "hold"
+	// NoStandby is an operator's too: some node took the namespace's standby for off. It is in no datacenter.
+	NoStandby FaultKind = "no_standby"
 )
 
 // DC is a datacenter's index in the cluster's list.

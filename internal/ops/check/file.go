@@ -21,7 +21,7 @@ type (
 	}
 )
 
-const fileFormat = "berth history 2"
+const fileFormat = "berth history 3"
 
 // Encode writes the history.
 func (h *History) Encode(w io.Writer) error {

@@ -148,7 +148,7 @@ var kindNames = []string{
 func (k Kind) String() string { return kindNames[k] }
 
 // Flags are the yes-or-no facts of an operation.
-type Flags uint8
+type Flags uint16
 
 const (
 	// Write marks a call that asked to add 1 to the counter, whatever came of it.
@@ -167,6 +167,10 @@ const (
 	Placed
 	// OutcomeQuery marks an attempt that asked whether a destroyed actor had saved the call.
 	OutcomeQuery
+	// WantsReplicated marks a call that asked to be answered only once its state was in two datacenters.
+	WantsReplicated
+	// Replicated marks an answer which said that its state was.
+	Replicated
 )
 
 // Code is OK, or the code of an error.
@@ -190,13 +194,14 @@ const (
 	DiskFull
 	Quarantined // unavailable, because hosts really died during the actor's trials; only the simulator can tell
 	Recovering  // unavailable, while the actor's state awaited its recovery from a copy; likewise
-	Other       // any other error; none of them is retryable
+	NotReplicated
+	Other // any other error; none of them is retryable
 )
 
 var codeNames = []string{
 	"ok", wire.CodeNotFound, wire.CodeStaleActor, wire.CodeStateLost, wire.CodeHeld,
 	wire.CodeUnavailable, wire.CodeNoMajority, wire.CodeNoHost, wire.CodeOverloaded, wire.CodeTimeout,
-	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "quarantined", "recovering", "other",
+	wire.CodeActorError, wire.CodeActorPanic, wire.CodeActorTimeout, wire.CodeDiskFull, "quarantined", "recovering", wire.CodeNotReplicated, "other",
 }
 
 // CodeOf translates the code of an error. The empty string is OK.

@@ -16,6 +16,7 @@ const (
 	beingRerouted verdict = "excused: a link had only just been cut"
 	reportedLoss  verdict = "excused: its home lost the actor's state"
 	recovering    verdict = "excused: its home lost the actor's state, which was yet to be recovered from a copy"
+	noStandby     verdict = "excused: it asked to be replicated, and its home had no standby in reach"
 	quarantined   verdict = "excused: its actor was quarantined, after hosts had died during its trials"
 
 	inActor       verdict = "unexcused: the actor failed"
@@ -64,6 +65,8 @@ func (k *key) judge(op *Op) verdict {
 		return recovering
 	case c.down.Has(op.Origin):
 		return originDown
+	case op.Has(WantsReplicated) && k.mayLackAStandby(op, &c):
+		return noStandby
 	case (op.Code == StaleActor || c.cutAt(c.everyone)) && k.changeUnderWay(op):
 		return changing
 	case !change && !c.hostless.Has(op.Origin) && k.whereabouts().own(op):

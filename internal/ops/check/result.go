@@ -21,10 +21,11 @@ const (
 	P5 Promise = "P5"
 	P6 Promise = "P6"
 	P7 Promise = "P7"
+	P9 Promise = "P9" // P8 is about sockets, which a history does not record
 )
 
 // Promises lists them in order.
-var Promises = []Promise{P1, P2, P3, P4, P5, P6, P7}
+var Promises = []Promise{P1, P2, P3, P4, P5, P6, P7, P9}
 
 var titles = map[Promise]string{
 	P1: "one actor per key",
@@ -34,6 +35,7 @@ var titles = map[Promise]string{
 	P5: "a cut-off datacenter serves its own",
 	P6: "no lost edits",
 	P7: "faults cost time, never a right answer",
+	P9: "a replicated answer outlives its home",
 }
 
 // Title is the promise in a few words.

@@ -68,6 +68,7 @@ func (w *world) describe(op *Op) string {
 	}
 	say(true, "#%d %v", op.Number, op.Kind)
 	say(op.Has(Write), " (write)")
+	say(op.Has(WantsReplicated), " (replicated)")
 	say(op.Has(Sweep), " (final sweep)")
 	say(op.Pin != 0, " of %v", op.Pin)
 	say(op.Kind == Move, " to %s", w.name(op.To))
@@ -93,6 +94,9 @@ func outcome(code Code, flags Flags, id ID) string {
 func (w *world) describeFault(f Fault) string {
 	if f.Kind == Hold {
 		return "hold for a restore"
+	}
+	if f.Kind == NoStandby {
+		return "the standby is off"
 	}
 	s := fmt.Sprintf("%s in %s", f.Kind, w.names(f.In))
 	if f.cuts() {

@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"berth.dev/berth/internal/base/kv"
+	"berth.dev/berth/internal/ops/check"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// In a seed with standbySeeds, some calls ask to be replicated. Package check holds their answers to P9, which covers the loss
+// of one datacenter. This file sees every disk, and so requires more of the state that each such answer has shown:
+//
+//   - After every commit it is in two datacenters, also during a move or a change of standby. Each datacenter that has lost
+//     data since it was last in two may lower that by one.
+//   - Every handler that runs later finds it, unless two datacenters have lost data since then. If its home's disks went
+//     back, and the home rejoined without hearing from any that has it, it need only be kept.
+//   - Once faults stop, a replicated call to each key succeeds.
+
+const (
+	// A home may answer from what it knows of its standby, and takes this long to notice that the standby has gone.
+	standbySilence = 10 * time.Second
+	// Each later answer covers the earlier ones, but for those that were in two datacenters more recently.
+	promisesPerActor = 3
+)
+
+// replicated is what replicated answers have promised.
+type replicated struct {
+	found    map[uint32]result // by execution: the state that it started from
+	promises []*promise
+	lostAt   map[*group]time.Duration // when each last lost data
+}
+
+// promise is the state that one replicated answer showed.
+type promise struct {
+	op      *operation
+	id      string
+	shown   result
+	setting int           // how often the standby had been turned on or off
+	since   time.Duration // when it was last in two datacenters
+	// unwitnessed says that a home whose disks went back has rejoined without any datacenter that has the state.
+	unwitnessed bool
+}
+
+// wantsReplicated draws nothing, so that the other operations of a seed stay as they are.
+func (w *world) wantsReplicated(number int) bool { return w.plan.standby.used && number%3 == 1 }
+
+func (op *operation) askReplicated() {
+	op.intent.Replicated = true
+	op.Flags |= check.WantsReplicated
+}
+
+// noteLoss is called when a shard's history loses commits.
+func (g *group) noteLoss() {
+	r := &g.w.replicated
+	if r.lostAt == nil {
+		r.lostAt = map[*group]time.Duration{}
+	}
+	r.lostAt[g] = g.w.now
+}
+
+// noteFound takes the state that a handler starts from, which must have all that has been promised of its actor.
+func (w *world) noteFound(id string, execution int, state result) {
+	r := &w.replicated
+	if !w.plan.standby.used {
+		return
+	}
+	if r.found == nil {
+		r.found = map[uint32]result{}
+	}
+	r.found[uint32(execution)] = state
+	for _, p := range r.promises {
+		if p.id == id && !p.unwitnessed && w.inForce(p) && !r.includes(state, p.shown) {
+			w.failf("replicated write lost: %s runs on %+v, after operation %d was shown %+v", id, state, p.op.Number, p.shown)
+		}
+	}
+}
+
+// includes reports whether a state is an earlier one, or was made from it.
+func (r *replicated) includes(state, earlier result) bool {
+	for state.count > earlier.count {
+		state = r.found[state.execution]
+	}
+	return state.count == earlier.count && state.execution == earlier.execution
+}
+
+// recordReplicated takes the reply to a call that has succeeded.
+func (w *world) recordReplicated(op *operation, reply *wire.Reply) {
+	if !reply.Replicated {
+		return
+	}
+	op.Flags |= check.Replicated
+	w.note("sim: a call was answered as replicated")
+	r, shown := &w.replicated, parseResult(reply.Body)
+	if found := r.found[shown.execution]; found.count == shown.count {
+		shown = found // it only read
+	}
+	changes := w.standbySetting.changes
+	if shown.count == 0 || !w.standbyOn() || op.Sent <= changes[len(changes)-1].heardByAll() {
+		return
+	}
+	var earlier []int
+	for i, p := range r.promises {
+		if p.id == reply.Id {
+			earlier = append(earlier, i)
+		}
+	}
+	if len(earlier) == promisesPerActor {
+		r.promises = slices.Delete(r.promises, earlier[0], earlier[0]+1)
+	}
+	p := &promise{op: op, id: reply.Id, shown: shown, setting: len(changes), since: max(1, op.Sent-standbySilence)}
+	r.promises = append(r.promises, p)
+	w.inspectPromise(p)
+}
+
+// inForce reports whether the actor lives, the standby has stayed on, and at most one datacenter has lost data.
+func (w *world) inForce(p *promise) bool {
+	b := w.latest[p.op.key.name]
+	return b.Live() && b.Id == p.id && p.setting == len(w.standbySetting.changes) && len(w.losers(p)) <= 1
+}
+
+// losers lists the datacenters' shards that have lost data since a state was last in two.
+func (w *world) losers(p *promise) (losers []*group) {
+	for _, dc := range w.datacenters {
+		if g := dc.groups[p.op.key.shard]; w.replicated.lostAt[g] >= p.since {
+			losers = append(losers, g)
+		}
+	}
+	return losers
+}
+
+// inspectReplicated follows each commit.
+func (g *group) inspectReplicated(b kv.Batch) {
+	r := &g.w.replicated
+	r.promises = slices.DeleteFunc(r.promises, func(p *promise) bool { return !g.w.inForce(p) })
+	for _, p := range r.promises {
+		if p.op.key.shard == g.shard && (changesCopies(b) || r.lostAt[g] >= p.since) {
+			g.w.inspectPromise(p)
+		}
+	}
+}
+
+func (w *world) inspectPromise(p *promise) {
+	if !w.inForce(p) {
+		return
+	}
+	var holders []*datacenter
+	setAside := false
+	for _, dc := range w.datacenters {
+		current, old := w.replicated.holds(dc.groups[p.op.key.shard], p)
+		if setAside = setAside || old; current {
+			holders = append(holders, dc)
+		}
+	}
+	losers := w.losers(p)
+	for _, g := range losers {
+		heard := func(dc *datacenter) bool { return dc == g.dc || g.data.seat(dc.index).GetUnsurveyed() == nil }
+		if !p.unwitnessed && len(holders) > 0 && !g.data.progress().Rejoining && !slices.ContainsFunc(holders, heard) {
+			w.note("sim: a shard rejoined without any holder of a replicated write")
+			p.unwitnessed = true
+		}
+	}
+	switch {
+	case p.unwitnessed && (setAside || len(holders) > 0):
+	case len(holders) >= 2:
+		p.since = w.now
+	case len(holders) < 2-len(losers):
+		w.failf("not replicated: operation %d was shown %+v of %s, which %d datacenters have, though only %d lost data",
+			p.op.Number, p.shown, p.id, len(holders), len(losers))
+	}
+}
+
+// holds reports whether a datacenter has a promised state as its home or its holder, and whether it has set that aside.
+func (r *replicated) holds(g *group, p *promise) (current, setAside bool) {
+	has := func(c contents) bool {
+		stored, _ := (&disk{c}).Get([]byte(string(wire.UserPrefix) + counterKey))
+		return r.includes(parseResult(stored), p.shown)
+	}
+	if b := g.data.binding(p.op.key.name); b.GetId() == p.id && b.Home == g.dc.index && g.data.revision(b) != nil {
+		current = has(g.data.contents(states.Of(b)))
+	}
+	record := g.data.copyRecord(p.op.key.name)
+	if record.GetId() != p.id {
+		return current, false
+	}
+	for _, old := range record.SetAside {
+		setAside = setAside || has(g.data.contents(states.Copy{ID: p.id, Number: old.Copy}))
+	}
+	return current || record.HasState() && has(g.data.copyContents(record)), setAside
+}
+
+// requireReplicated comes once faults have stopped. It also tells the checker when the standby was off.
+func (w *world) requireReplicated(alive []*datacenter) {
+	if !w.plan.standby.used {
+		return
+	}
+	var off time.Duration
+	for _, change := range w.standbySetting.changes {
+		if on := change.settings.Of(namespace).On; !on {
+			off = change.madeAt
+		} else if change.madeAt > 0 {
+			w.history.AddFault(check.Fault{Kind: check.NoStandby, Start: off, End: change.heardByAll()})
+		}
+	}
+	if !w.standbyOn() {
+		w.history.AddFault(check.Fault{Kind: check.NoStandby, Start: off, End: check.Forever})
+		return
+	}
+	w.require(func(e errands) {
+		for _, k := range w.keys {
+			dc := pick(w, alive...)
+			e.run(fmt.Sprint("a replicated call to ", k.name, " from ", dc.name), func(report func(bool)) {
+				op := w.newOperation(dc, k, wire.Op_CALL)
+				op.Flags = check.Sweep
+				op.askReplicated()
+				w.perform(op, func(*wire.Reply) {
+					report(!op.Failed() || op.Code == check.StateLost || op.Code == check.Held && w.mayHold())
+				})
+			})
+		}
+	})
+}
