@@ -13,6 +13,8 @@
 // Overload is the exception: a client retries about a second's worth of requests for that, and
 // then fails the excess at once with [ErrOverloaded], so that it does not add to the load.
 //
+// A call is answered once its state is on two disks of the actor's home. With [Replicated] it waits for a second datacenter too.
+//
 // Requests fail with an [*Error], which says whether they may have taken effect.
 //
 // If a request's context holds an OpenTelemetry span, the request is a child of it, and so on to the actor's handler.

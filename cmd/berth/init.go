@@ -25,6 +25,7 @@ func (*initCmd) Help() string {
 
 Round trips are optional; without them, list the most central datacenter first. So are "namespaces", and "shards",
 which can never change: the default is four for each node of the largest datacenter. Keep it a multiple of the nodes.
+With "standby": false, the state of those namespaces is not copied to a second datacenter.
 
 "http" is served under TLS unless it is on loopback. Start it with http:// or https:// to say otherwise. List under
 "hosts" any names that all nodes answer to, such as a load balancer's.`
