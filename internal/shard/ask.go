@@ -62,6 +62,8 @@ func (a *ask) resolve() {
 		a.query(directory.Routable, a.route)
 	case wire.Op_INQUEST:
 		a.query(directory.Routine, a.outcomeQuery)
+	case wire.Op_AWAIT_COPY:
+		a.query(directory.Routine, a.awaitCopy)
 	default: // a destroy, move or reschedule
 		a.query(directory.Routable, a.change)
 	}

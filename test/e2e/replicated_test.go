@@ -105,7 +105,9 @@ func TestReplicatedWritesOutliveTheirDatacenter(t *testing.T) {
 		s.host(l, survivor)
 		s.serves(s.host(l, home), home, "outer", inner)
 		writers = append(writers, replicatedWriter{s.kind, inner, w.untilRefused(func() replicatedOutcome {
-			return replicatedOverHTTP(s.url("outer")+"/call/relay", fmt.Sprintf(`{"keys": [%q]}`, inner))
+			o := replicatedOverHTTP(s.url("outer")+"/call/relay", fmt.Sprintf(`{"keys": [%q]}`, inner))
+			o.retryable = o.retryable || o.code == wire.CodeActorError // the handler returns its own call's error
+			return o
 		})})
 	}
 
@@ -172,7 +174,7 @@ func TestAReplicatedCallNeedsItsNamespacesStandby(t *testing.T) {
 	w.succeed("namespace", "set", "default", "--standby", "on")
 	// An older command line sends back only the fields that it knows.
 	put := fetch("PUT", w.processes("node", usWest)[0].URL+"/v1/admin/namespaces/default", `{"version": 1, "limits": {"actors": 1000}}`,
-		bearing(w.succeed("token", "admin"))...)
+		bearing(w.succeed("token", "admin", "-n", "*"))...)
 	if listed := w.succeed("namespace", "list"); put.Status != http.StatusOK || !strings.HasSuffix(listed, " on") {
 		t.Errorf("after a change of its limits (%s):\n%s", put.Body, listed)
 	}

@@ -1,0 +1,28 @@
+package shard
+
+import (
+	"berth.dev/berth/internal/shard/directory"
+	"berth.dev/berth/internal/shard/standby"
+	"berth.dev/berth/internal/shard/states"
+	"berth.dev/berth/internal/wire"
+)
+
+// awaitCopy tells a gateway when the state that a host's reply stands on is in a second datacenter.
+//
+// The sender copies the state that the actor has now, so that must have been made from the reply's. It may not have been:
+// since the reply, the disks may have gone back in time, or a restore may have replaced the state. The gateway then repeats the call.
+func (a *ask) awaitCopy(r directory.Result) {
+	l := a.l
+	if !a.ours(r) || !l.states.Last(a.Id).Continues(states.ParseNumber(a.LastSave)) {
+		a.tell(directory.Result{Err: wire.Errorf(wire.CodeStaleRoute, "the actor's state here is no longer the one that was named")})
+		return
+	}
+	l.sender.Await(r.Binding, func(_ standby.Copied, copied bool) {
+		answer := &wire.Answer{Seq: a.Seq, Done: copied}
+		if !copied { // the gateway asks again, and so learns if the actor has left
+			answer.Error = wire.Errorf(wire.CodeNotReplicated, "no other datacenter takes a copy of the actor's state")
+			answer.Error.CutOff = !l.sender.InReach()
+		}
+		l.t.SendNow(a.from, answer)
+	})
+}
