@@ -46,6 +46,11 @@ func (r *run) listen(node, key, token string) (*listener, error) {
 
 // listenAfter reads nothing for a while.
 func (r *run) listenAfter(wait T, node, key, token string) (*listener, error) {
+	return r.listenWith(wait, func(*listener) {}, node, key, token)
+}
+
+// listenWith also does something after each message.
+func (r *run) listenWith(wait T, then func(*listener), node, key, token string) (*listener, error) {
 	address := strings.TrimPrefix(r.nodes[node].URL, "http://")
 	conn, err := net.DialTimeout("tcp", address, patience)
 	if err != nil {
@@ -68,7 +73,7 @@ func (r *run) listenAfter(wait T, node, key, token string) (*listener, error) {
 	go func() {
 		defer close(s.closed)
 		time.Sleep(wait)
-		s.code, _ = readFrames(in, s.write, func(data []byte) { s.heard += string(data) })
+		s.code, _ = readFrames(in, s.write, func(data []byte) { s.heard += string(data); then(s) })
 	}()
 	return s, nil
 }

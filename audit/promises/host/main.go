@@ -215,7 +215,14 @@ func spec(kind string, sleepAfter time.Duration) actor.Kind {
 					name, key, _ := strings.Cut(o.Relation, "/")
 					method := map[bool]string{true: "get", false: "add"}[o.In > 0]
 					var reply []byte
-					if reply, err = c.Call(name, key, method, fmt.Appendf(nil, `{"Op":%d,"Work":%d}`, -o.Op, o.In)); err == nil {
+					inner := fmt.Appendf(nil, `{"Op":%d,"Work":%d}`, -o.Op, o.In)
+					if o.Name == "" {
+						reply, err = c.Call(name, key, method, inner)
+					}
+					for i := 0; o.Name != "" && err == nil && i <= int(e.Gen%3); i++ { // each generation repeats it a different number of times
+						reply, err = c.CallWithID(o.Name, name, key, method, inner)
+					}
+					if err == nil {
 						err = json.Unmarshal(reply, &e.Inner)
 					}
 				}
@@ -429,7 +436,7 @@ func main() {
 	config := actor.Config{Ready: ready, Grace: 3 * time.Second}
 	kinds := []actor.Kind{spec("a", 2*time.Second), spec("b", 2*time.Second), spec("q", 60*time.Millisecond), spec("h", 300*time.Millisecond),
 		spec("s", 300*time.Millisecond), spec("f", 2*time.Second), spec("g", time.Second), spec("n", 2*time.Second), spec("w", 2*time.Second),
-		spec("v", time.Second), spec("z", 300*time.Millisecond), roomKind()}
+		spec("v", time.Second), spec("z", 300*time.Millisecond), roomKind(), rulesKind()}
 	if only := os.Getenv("AUDIT_KIND"); only != "" {
 		kinds, config.TLS = []actor.Kind{spec(only, time.Minute)}, avoiding(os.Args[1]+".avoid")
 	}
