@@ -1,6 +1,10 @@
 package wire
 
-import "berth.dev/berth/internal/base/kv"
+import (
+	"time"
+
+	"berth.dev/berth/internal/base/kv"
+)
 
 // An actor's state is one ordered set of entries, so that all of it is saved, moved and lost together. The first byte
 // of a key says what the entry holds. These are part of the disk format: see docs/host-protocol.md.
@@ -31,6 +35,8 @@ const (
 	ReceiptHeader = 9
 	// BriefReceipts is the first byte of a slot whose idempotency keys were chosen by Berth, not by callers.
 	BriefReceipts = 0
+	// BriefReceiptLife is how long a host keeps those. No promise rests on them after that.
+	BriefReceiptLife = 30 * time.Second
 )
 
 // EachReceipt visits the receipts in a slot. The slices point into it.

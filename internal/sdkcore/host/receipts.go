@@ -21,7 +21,7 @@ const (
 	kept  = brief + 1 // for a call with keep_receipt
 )
 
-var receiptLife = [...]time.Duration{brief: 30 * time.Second, kept: 10 * time.Minute}
+var receiptLife = [...]time.Duration{brief: wire.BriefReceiptLife, kept: 10 * time.Minute}
 
 const (
 	slotHeader = wire.ReceiptHeader // class (1) | the age when it was saved (8), before the batch

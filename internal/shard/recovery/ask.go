@@ -14,9 +14,9 @@ const (
 	// A state of up to inlineBytes comes with the answer. So the answers that wait for others take at most 32 MiB.
 	inlineBytes = 16 << 10
 
-	// receiptLife is how long a host keeps the receipt of a call whose idempotency key Berth chose. A copy lacks those, so it
-	// is used only once they would have expired. Otherwise a repeat of a call that it has saved would take effect again.
-	receiptLife = 30 * time.Second
+	// A copy lacks the receipts of calls whose idempotency keys Berth chose, so it is used only once they would have expired.
+	// Otherwise a repeat of a call that it has saved would take effect again.
+	receiptLife = wire.BriefReceiptLife
 )
 
 // search is what the datacenters have said of one actor.
