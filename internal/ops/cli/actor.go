@@ -21,7 +21,9 @@ type Actor struct{ Namespace, Name, Key string }
 func (a Actor) String() string { return printable(a.Name + "/" + a.Key) }
 
 // target returns the path and query of one of the actor's routes. They follow "/v1", or "/v1/admin".
-func (a Actor) target(route string) string { return httpapi.ActorTarget(a.Namespace, a.Name, a.Key, route) }
+func (a Actor) target(route string) string {
+	return httpapi.ActorTarget(a.Namespace, a.Name, a.Key, route)
+}
 
 // Action is a request that may take effect. Its ID and IdempotencyKey are optional.
 type Action struct {
