@@ -15,7 +15,7 @@ import (
 // of one datacenter. This file sees every disk, and so requires more of the state that each such answer has shown:
 //
 //   - After every commit it is in two datacenters, also during a move or a change of standby. Each datacenter that has lost
-//     data since it was last in two may lower that by one.
+//     data since its home and standby last had it may lower that by one.
 //   - Every handler that runs later finds it, unless two datacenters have lost data since then. If its home's disks went
 //     back, and the home rejoined without hearing from any that has it, it need only be kept.
 //   - Once faults stop, a replicated call to each key succeeds.
@@ -23,7 +23,7 @@ import (
 const (
 	// A home may answer from what it knows of its standby, and takes this long to notice that the standby has gone.
 	standbySilence = 10 * time.Second
-	// Each later answer covers the earlier ones, but for those that were in two datacenters more recently.
+	// Each later answer covers the earlier ones, but for those that have been copied since a loss.
 	promisesPerActor = 3
 )
 
@@ -40,7 +40,7 @@ type promise struct {
 	id      string
 	shown   result
 	setting int           // how often the standby had been turned on or off
-	since   time.Duration // when it was last in two datacenters
+	since   time.Duration // when its home and standby last had it
 	// unwitnessed says that a home whose disks went back has rejoined without any datacenter that has the state.
 	unwitnessed bool
 }
@@ -122,7 +122,7 @@ func (w *world) inForce(p *promise) bool {
 	return b.Live() && b.Id == p.id && p.setting == len(w.standbySetting.changes) && len(w.losers(p)) <= 1
 }
 
-// losers lists the datacenters' shards that have lost data since a state was last in two.
+// losers lists the datacenters' shards that have lost data since a state's home and standby last had it.
 func (w *world) losers(p *promise) (losers []*group) {
 	for _, dc := range w.datacenters {
 		if g := dc.groups[p.op.key.shard]; w.replicated.lostAt[g] >= p.since {
@@ -165,12 +165,24 @@ func (w *world) inspectPromise(p *promise) {
 	}
 	switch {
 	case p.unwitnessed && (setAside || len(holders) > 0):
-	case len(holders) >= 2:
+	case w.hasNoLag(p, holders):
 		p.since = w.now
 	case len(holders) < 2-len(losers):
 		w.failf("not replicated: operation %d was shown %+v of %s, which %d datacenters have, though only %d lost data",
 			p.op.Number, p.shown, p.id, len(holders), len(losers))
 	}
+}
+
+// hasNoLag reports whether a promised state is at its home, and has been sent to that home's present standby. A spare copy
+// does not count, since a standby's last answer before its own loss may yet have that released.
+func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
+	key, home := p.op.key, w.datacenters[w.latest[p.op.key.name].Home]
+	streams := home.groups[key.shard].data.progress().Streams
+	if len(streams) == 0 || !slices.Contains(holders, home) {
+		return false
+	}
+	standby := w.datacenters[streams[0].Standby]
+	return slices.Contains(holders, standby) && standby.groups[key.shard].data.copyRecord(key.name).GetStream() == streams[0].Number
 }
 
 // holds reports whether a datacenter has a promised state as its home or its holder, and whether it has set that aside.
