@@ -163,7 +163,10 @@ func (w *world) inspectPromise(p *promise) {
 			p.unwitnessed = true
 		}
 	}
+	b := w.latest[p.op.key.name]
+	restoring := w.operator != nil && w.datacenters[b.Home].groups[p.op.key.shard].data.partial(statePrefix(b))
 	switch {
+	case restoring && len(holders) > 0: // the home has only some pages of a backup for now, and the file has the rest
 	case p.unwitnessed && (setAside || len(holders) > 0):
 	case w.hasNoLag(p, holders):
 		p.since = w.now
@@ -177,8 +180,9 @@ func (w *world) inspectPromise(p *promise) {
 // does not count, since a standby's last answer before its own loss may yet have that released.
 func (w *world) hasNoLag(p *promise, holders []*datacenter) bool {
 	key, home := p.op.key, w.datacenters[w.latest[p.op.key.name].Home]
-	streams := home.groups[key.shard].data.progress().Streams
-	if len(streams) == 0 || !slices.Contains(holders, home) {
+	progress := home.groups[key.shard].data.progress()
+	streams := progress.Streams
+	if len(streams) == 0 || !slices.Contains(holders, home) || home.groups[key.shard].suspect || progress.Rejoining || w.awaitsRecovery(key.name) != nil {
 		return false
 	}
 	standby := w.datacenters[streams[0].Standby]
