@@ -12,11 +12,21 @@ E2E_RACE = $(if $(SMALL),$(warning under 8 cores, so e2e has no race detector),$
 SHARE := $(if $(SMALL),,-parallel $(shell echo $$(($(CORES) / 3))))
 TEST := go test -timeout $(if $(SMALL),80m,30m)
 
-.PHONY: build browser nginx typescript lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
+.PHONY: build release browser nginx typescript lint generate check-generated journal check-journal fuzz soak soak-processes soak-simulators
 .PHONY: check check-units check-e2e check-sim test test-units test-pure test-e2e test-sim test-mutants test-typescript
 
 build:
 	go build -buildvcs=auto -o bin/berth ./cmd/berth
+
+# A release's packages: the command for each of PLATFORMS, and the TypeScript SDK's tarball. Go fetches its SDK from git.
+PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
+RELEASE = $(shell node -p 'require("./package.json").version')
+release: sdk/typescript/node_modules/.package-lock.json
+	rm -rf bin/release sdk/typescript/dist && mkdir -p bin/release
+	for p in $(PLATFORMS); do \
+		CGO_ENABLED=0 GOOS=$${p%/*} GOARCH=$${p#*/} go build -trimpath -buildvcs=auto -o bin/release/berth-$(RELEASE)-$${p%/*}-$${p#*/} ./cmd/berth || exit; \
+	done
+	npm pack --loglevel=warn --pack-destination bin/release ./sdk/typescript
 
 TOGETHER := --no-print-directory $(if $(SMALL),,-j3)
 # stage makes some targets side by side, and prints how long that took.

@@ -62,8 +62,14 @@ type world struct {
 	*testing.T
 	*dev.Control
 	options dev.Options
-	cluster *dev.Cluster
+	cluster supervisor
 	ctx     context.Context
+}
+
+// supervisor is a *dev.Cluster, or a past release's `berth dev`.
+type supervisor interface {
+	Manifest() dev.Manifest
+	Stop() error
 }
 
 func start(t *testing.T, nodesPerDC int, env ...string) *world {
@@ -89,9 +95,9 @@ func startWith(t *testing.T, options dev.Options) *world {
 }
 
 func (w *world) up() {
-	var err error
-	w.cluster, err = dev.Start(w.ctx, w.options)
+	started, err := dev.Start(w.ctx, w.options)
 	w.must(err)
+	w.cluster = started
 	w.Control = dev.NewControl(w.cluster.Manifest().Control)
 }
 

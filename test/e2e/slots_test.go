@@ -24,7 +24,7 @@ var (
 
 	// longestTests get their ports first. If one started last, it would run alone for most of its time.
 	longestTests = []string{
-		"TestEveryKindOfFaultUnderLoad", "TestGuides",
+		"TestEveryKindOfFaultUnderLoad", "TestGuides", "TestAnUpgradeFailsNoCall",
 		"TestOneDiskThatFillsDropsOutAndComesBackAfterDeletes", "TestDisksThatAllFillRefuseWritesUntilDeletesMakeRoom",
 	}
 	longestWait sync.WaitGroup
