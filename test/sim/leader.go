@@ -126,11 +126,12 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				}
 				t.submit(b)
 			},
-			Note:        n.note,
-			Aside:       func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
-			Secret:      []byte(lead.Number(uint64(now))),
-			Elsewhere:   noQuotas,
-			Standby:     func() *wire.StandbySettings { return n.w.standbySetting.at(n.addr, n.w.now) },
+			Note:              n.note,
+			Aside:             func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
+			Secret:            []byte(lead.Number(uint64(now))),
+			Elsewhere:         noQuotas,
+			Standby:           func() *wire.StandbySettings { return n.w.standbySetting.at(n.addr, n.w.now) },
+			StandbyQueueBytes: n.w.plan.standby.queueBytes, StandbyTimeout: n.w.plan.standby.timeout,
 			CacheBytes:  cacheBytes(l.shard),
 			OutOfMemory: func() bool { return n.pressure >= memory.Tight },
 			Space:       func() *wire.Space { return n.dc.space },

@@ -17,6 +17,10 @@ type standbyPlan struct {
 	used bool
 	// switched says that an operator turns the standby on and off during the run. Otherwise it is on from the start.
 	switched bool
+	// A tiny queue makes a sender forget Saves and actors, and send even a counter in pages. A short timeout makes homes change
+	// their standbys. Each is 0 for the default.
+	queueBytes int
+	timeout    time.Duration
 }
 
 func (w *world) planStandby() {
@@ -24,6 +28,10 @@ func (w *world) planStandby() {
 	p := &w.plan
 	p.standby = standbyPlan{used: true, switched: w.oneIn(6)}
 	p.bigState = p.bigState || w.oneIn(30)
+	if !p.bigState {
+		p.standby.queueBytes = pick(w, 0, 0, 64, 1<<10, 4<<10)
+	}
+	p.standby.timeout = pick(w, 0, 0, 2*time.Second, 5*time.Second)
 	if w.oneIn(3) { // a watermark stands for many actors, most of them asleep
 		p.keys, p.opGap = 6+w.IntN(10), min(p.opGap, 150*ms)
 	}

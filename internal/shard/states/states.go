@@ -79,6 +79,11 @@ func (s *Table) Stored(c Copy, key string, m wire.Message) bool {
 	return s.t.Stored(lead.States, c.prefix()+key, m)
 }
 
+// StoredValue is Read without the writes that are not yet durable. The caller may keep the value.
+func (s *Table) StoredValue(c Copy, key string) ([]byte, bool) {
+	return s.t.StoredValue(lead.States, c.prefix()+key)
+}
+
 // Scan visits the durable entries whose keys start with prefix, from prefix+from on, until visit returns false.
 // Keys come without the prefix, and the slices are valid only during the visit. It may be called aside.
 func (s *Table) Scan(c Copy, prefix string, from []byte, visit func(key, value []byte) bool) {
