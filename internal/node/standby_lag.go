@@ -11,9 +11,10 @@ import (
 )
 
 // standbyQueueBytes is one shard's part of the memory for Saves that wait for the standby. It shrinks as the shards grow in
-// number, so that a cut takes no more of a node's memory with 120 of them than with 12.
+// number, so that a cut takes no more of a node's memory with 120 of them than with 12. A sender may take as much again for
+// its list of actors, and again for the states that it is reading from the store.
 func (n *node) standbyQueueBytes() int {
-	return min(max(int(n.memory.Standby)/n.mostShardsLed(), 1<<20), 16<<20)
+	return min(max(int(n.memory.Standby)/3/n.mostShardsLed(), 64<<10), 16<<20)
 }
 
 // lagBounds are in seconds. They are closest below the one second within which a write should be copied.

@@ -20,8 +20,8 @@ const (
 	listPeriod = 30 * time.Second
 	// A shard keeps at most so many periods, and a leader writes at most so much in each. That bounds them in a cut of any length.
 	maxListPeriods, listBytesPerPeriod = 20, 4 << 20
-	// A catch-up holds at most this many bytes of keys in memory, each with keyOverhead.
-	maxChangedBytes, keyOverhead = 4 << 20, 64
+	// keyOverhead is about what a list takes on disk, and a key in memory, beside its own bytes.
+	keyOverhead = 64
 )
 
 // lists writes and erases the lists of changed keys.
@@ -106,7 +106,7 @@ func (c *changes) gather(s *Sender, u *upload) bool {
 	if room > 0 {
 		c.period++
 	}
-	return c.bytes <= maxChangedBytes && (c.reached == u.to || c.period <= s.lists.period)
+	return c.bytes <= s.main.window() && (c.reached == u.to || c.period <= s.lists.period)
 }
 
 // fill reads on. Each value is of whatever state the store has at the time, so the upload's overlay is made only after the last.

@@ -87,11 +87,11 @@ func (s *Sender) waitable(b *wire.Binding) bool {
 }
 
 func (s *Sender) alreadyCopied(b *wire.Binding, number states.SaveNumber) (Copied, bool) {
-	if a := s.detour.find(b.Key); a != nil && a.caughtUp() && s.detour.reachable() {
+	if a := s.detour.find(b.Key); a != nil && a.caughtUp() && s.detour.open() {
 		return a.acked, true
 	}
-	if a := s.main.actors[b.Key]; a != nil {
-		return a.acked, a.caughtUp()
+	if s.main.actors[b.Key] != nil || s.standbyFails() { // a silent standby may have been destroyed, with all that it had
+		return Copied{}, false
 	}
 	scanned := s.copied[wire.NamespaceOf(b.Key)].scanned() && !s.Withheld(b)
 	if number == (states.SaveNumber{}) {
@@ -121,8 +121,8 @@ func (o *outbound) attach(w *waiter) {
 		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
 	}
 	a.waiters = append(a.waiters, w)
+	a.probe = a.probe || a.caughtUp() || w.afterBeat != 0
 	if w.afterBeat != 0 {
-		a.probe = true
 		return
 	}
 	o.list(a)
