@@ -30,14 +30,14 @@ func (d *Directory) logChange(b *wire.Binding) {
 }
 
 // fillChanges reads a page of the log. Positions have gaps, since each life has a range of its own.
-func (d *Directory) fillChanges(page *wire.Surveyed) {
+func (d *Directory) fillChanges(page *wire.Surveyed, limit int) {
 	if page.Since < d.t.Progress.LogTail {
 		page.Trimmed = true
 		return
 	}
 	size := 0
 	d.t.Scan(lead.Changes, "", []byte(lead.Number(page.Since)), func(key, value []byte) bool {
-		if size >= changePageBytes {
+		if size >= limit {
 			page.NextPosition = lead.ParseNumber(key)
 			return false
 		}

@@ -17,6 +17,7 @@
 //   - witness.go finds out whether it did lose data. vouch.go lets it serve on an operator's word meanwhile.
 //   - founding.go checks that a shard whose disks say that it is new has never run before.
 //   - declare.go gives up on a datacenter that will not come back, and lost.go deals with what it leaves behind.
+//     afterloss.go makes up for its feed.
 //   - hold.go says which actors that have lost their state wait for a restore.
 //   - namespace.go keeps the namespaces' records.
 //   - quota.go counts each namespace's actors and keys, and refuses a create past its quotas.
