@@ -28,6 +28,7 @@ func (l *Leader) onCensus(from wire.Addr, m *wire.Census) {
 		return
 	}
 	answer := l.dir.Census(m)
+	answer.Staleness = int64(l.dir.Staleness())
 	l.t.Confirm(func() { l.t.SendNow(from, answer) })
 }
 

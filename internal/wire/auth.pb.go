@@ -311,7 +311,10 @@ type Namespaces struct {
 	// In the answer to a Canvass: the node is up to date itself.
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	// In the answer to a Canvass: the node leads no shard. An older node never says so.
-	LeadsNothing  bool `protobuf:"varint,6,opt,name=leads_nothing,json=leadsNothing,proto3" json:"leads_nothing,omitempty"`
+	LeadsNothing bool `protobuf:"varint,6,opt,name=leads_nothing,json=leadsNothing,proto3" json:"leads_nothing,omitempty"`
+	// In the answer to a Census: the shard has every record that a majority of datacenters had this many nanoseconds ago.
+	// An older leader leaves it out, and is believed as it was before.
+	Staleness     int64 `protobuf:"varint,7,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +391,13 @@ func (x *Namespaces) GetLeadsNothing() bool {
 	return false
 }
 
+func (x *Namespaces) GetStaleness() int64 {
+	if x != nil {
+		return x.Staleness
+	}
+	return 0
+}
+
 var File_berth_v1_auth_proto protoreflect.FileDescriptor
 
 const file_berth_v1_auth_proto_rawDesc = "" +
@@ -408,7 +418,7 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\"-\n" +
 	"\aCanvass\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xcb\x01\n" +
+	"\x03sum\x18\x02 \x01(\x04R\x03sum\"\xe9\x01\n" +
 	"\n" +
 	"Namespaces\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
@@ -418,7 +428,8 @@ const file_berth_v1_auth_proto_rawDesc = "" +
 	"namespaces\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x04R\x03sum\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12#\n" +
-	"\rleads_nothing\x18\x06 \x01(\bR\fleadsNothingB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
+	"\rleads_nothing\x18\x06 \x01(\bR\fleadsNothing\x12\x1c\n" +
+	"\tstaleness\x18\a \x01(\x03R\tstalenessB\x1fZ\x1dberth.dev/berth/internal/wireb\x06proto3"
 
 var (
 	file_berth_v1_auth_proto_rawDescOnce sync.Once

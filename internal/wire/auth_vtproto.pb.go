@@ -120,6 +120,7 @@ func (m *Namespaces) CloneVT() *Namespaces {
 	r.Sum = m.Sum
 	r.Current = m.Current
 	r.LeadsNothing = m.LeadsNothing
+	r.Staleness = m.Staleness
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]*Namespace, len(rhs))
 		for k, v := range rhs {
@@ -410,6 +411,11 @@ func (m *Namespaces) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Staleness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Staleness))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LeadsNothing {
 		i--
 		if m.LeadsNothing {
@@ -579,6 +585,9 @@ func (m *Namespaces) SizeVT() (n int) {
 	}
 	if m.LeadsNothing {
 		n += 2
+	}
+	if m.Staleness != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Staleness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1290,6 +1299,25 @@ func (m *Namespaces) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeadsNothing = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Staleness", wireType)
+			}
+			m.Staleness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Staleness |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 const (
 	// NamespaceShard keeps every namespace's record, so that one question brings a node all of them.
 	NamespaceShard Shard = 0
@@ -23,3 +25,8 @@ const MaxSubject = 256
 func (m *Namespace) Claim() *Binding {
 	return &Binding{Key: NamespacePrefix + m.Name, Version: m.Version, Destroyed: true, Namespace: m}
 }
+
+// DenialLease is how long a node may say for certain that a namespace or an origin does not exist, from when it had all the
+// records of a majority of the datacenters. An addition is acknowledged only once a majority has had it for that long.
+// Any two majorities meet, so no final refusal follows an acknowledged addition.
+const DenialLease = 3 * time.Second

@@ -62,3 +62,20 @@ func (d *Directory) Define(claim *wire.Binding, expires time.Duration, done func
 	}
 	d.Resolve(q)
 }
+
+// Staleness returns how long ago this shard last had all the records that a majority of the datacenters had.
+//
+// It costs no message. Every datacenter puts every record in its feed, and a freshness lease is taken only with all of that feed.
+// A lease runs from when its grantor was last sure that it led, so a deposed leader cannot hide what its successor has saved.
+func (d *Directory) Staleness() time.Duration {
+	ages := []time.Duration{0}
+	for _, p := range d.peers {
+		age := wire.DenialLease
+		if d.t.Now < p.held.until { // a leader that was deposed long ago grants leases of no length, which say nothing
+			age = d.t.Now + leaseLength - p.held.until
+		}
+		ages = append(ages, age)
+	}
+	slices.Sort(ages)
+	return ages[d.t.Cluster.Majority()-1]
+}
