@@ -245,7 +245,7 @@ func (s *Shard) evict(a *actor) {
 		s.disengage(a)
 	}
 	s.leaveToRunaways(a)
-	s.dropReceipts(a, never)
+	s.receipts -= a.receipts.count()
 	s.dropLocals(a)
 	a.setWatch(nil)
 	delete(s.alarms, a)
@@ -259,7 +259,7 @@ func (s *Shard) evict(a *actor) {
 // arm sees that the timer fires by the time many receipts have expired or the actor should sleep.
 // It never postpones the timer, so that a call seldom touches the heap.
 func (s *Shard) arm(a *actor) {
-	due := a.receipts.nextExpiry()
+	due := max(a.receipts.nextExpiry(), s.now+1) // those that one step has left wait for another
 	if a.work == nil {
 		due = min(due, a.sleepAt())
 	}
@@ -279,7 +279,7 @@ func (s *Shard) onTimer(a *actor) {
 	if a.phase != serving {
 		return
 	}
-	s.dropReceipts(a, s.now)
+	s.dropReceipts(a)
 	switch {
 	case a.work != nil || s.now < a.sleepAt():
 		s.arm(a)

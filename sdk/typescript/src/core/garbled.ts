@@ -4,7 +4,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { AlarmSchema, ConnectionSchema, type Entry, OutboxSchema } from "../wire/messages.js";
 import { view } from "./bytes.js";
-import { decodeSlot } from "./slots.js";
+import { decodeSlot, type SavedSlot } from "./slots.js";
 
 export function garbled(entry: Entry): boolean {
   try {
@@ -12,6 +12,15 @@ export function garbled(entry: Entry): boolean {
     return false;
   } catch {
     return true;
+  }
+}
+
+/** Returns an entry's slot, unless it is none or is garbled. */
+export function readSlot(entry: Entry): SavedSlot | undefined {
+  try {
+    return decodeSlot(entry);
+  } catch {
+    return undefined;
   }
 }
 

@@ -2,31 +2,32 @@
 // so memory holds only which slot has the reply. Receipts expire by the actor's age: its time awake, on any host.
 
 import { toMilliseconds, toNanoseconds } from "../wire/frame.js";
-import type { Entry } from "../wire/messages.js";
 import type { Bytes } from "./bytes.js";
 import type { Call } from "./call.js";
 import { Queue } from "./queue.js";
-import {
-  decodeAge,
-  decodeSlot,
-  fenceKey,
-  type Receipt,
-  type ReceiptClass,
-  type SavedSlot,
-  slotSize,
-  withoutFingerprint,
-} from "./slots.js";
+import { fenceKey, type Receipt, type ReceiptClass, type SavedSlot, slotSize, withoutFingerprint } from "./slots.js";
+import { SplitMap } from "./split-map.js";
 
 const LIFE = [30_000, 600_000] as const;
 /** Expired slots are left to be overwritten, up to this many. */
 const SPARE_SLOTS = 8;
 const MAX_DELETES = 4096;
+/** An actor may have millions, and one step holds up every other actor. So none frees many more than this. */
+const FREED_PER_STEP = 4096;
 
+/** Where a receipt is. */
 export interface Slot {
   readonly number: number;
   readonly savedAt: bigint;
   /** On this host's clock. */
   readonly expires: number;
+}
+
+interface LiveSlot {
+  readonly number: number;
+  readonly savedAt: bigint;
+  /** The age at which it expires. */
+  readonly until: number;
   readonly keys: readonly Bytes[];
   readonly bytes: number;
 }
@@ -41,23 +42,47 @@ export class Receipts {
   bytes = 0;
 
   readonly #allowance: Allowance;
-  readonly #byKey = new Map<Bytes, Slot>();
-  /** By class, oldest first. */
-  readonly #live = [new Queue<Slot>(), new Queue<Slot>()] as const;
+  /** How much of that they have taken. */
+  #taken = 0;
+  readonly #byKey = new SplitMap<LiveSlot>();
+  /** Each is in the order of expiry. A page that is loaded may begin another, so that slots are never sorted as a whole. */
+  #runs: Queue<LiveSlot>[] = [];
+  /** By class: the run that the next slot joins, unless it expires before the last did. */
+  readonly #open: ({ run: Queue<LiveSlot>; until: number } | undefined)[] = [undefined, undefined];
+  /** No slot expires before this age. */
+  #firstExpiry = Number.POSITIVE_INFINITY;
   /** Slots that have expired, and are still on disk. */
-  readonly #spent: Pick<Slot, "number" | "bytes">[] = [];
+  readonly #spent: Pick<LiveSlot, "number" | "bytes">[] = [];
   /** When, on this host's clock, the actor's age was 0. */
-  readonly #born: number;
+  #born: number;
+  /** The highest age that has been loaded. */
+  #savedAge = 0;
   #nextNumber = 0;
 
-  /** Takes the entries that earlier generations saved. */
-  constructor(allowance: Allowance, now: number, entries: readonly Entry[] = []) {
+  constructor(allowance: Allowance, born: number) {
     this.#allowance = allowance;
-    const slots = entries.flatMap((entry) => decodeSlot(entry) ?? []).sort((a, b) => Number(a.savedAt - b.savedAt));
-    const savedAge = entries.reduce((age, entry) => decodeAge(entry) ?? age, 0);
-    this.#born = now - Math.max(savedAge, toMilliseconds(slots.at(-1)?.savedAt ?? 0n));
-    for (const slot of slots) this.#enter(slot);
+    this.#born = born;
+  }
+
+  /** Takes one page's slots. All at once, millions would hold up the host for longer than its lease. */
+  load(slots: SavedSlot[]): void {
+    for (const slot of slots.sort((a, b) => Number(a.savedAt - b.savedAt))) this.#enter(slot);
+    this.#savedAge = Math.max(this.#savedAge, toMilliseconds(slots.at(-1)?.savedAt ?? 0n));
+  }
+
+  /** Follows the last page, with the age that was saved apart from the slots. The actor's age goes on from now. */
+  resume(savedAge: number, now: number): void {
+    this.#born = now - Math.max(savedAge, this.#savedAge);
     this.expire(now);
+  }
+
+  /** Gives their memory back to the host, once the generation is over. */
+  release(): void {
+    this.#allowance.left += this.#taken;
+    this.#taken = 0;
+    this.#runs = [];
+    this.#open.fill(undefined);
+    this.#byKey.clear();
   }
 
   get count(): number {
@@ -74,7 +99,9 @@ export class Receipts {
 
   find(idempotencyKey: Bytes, now: number): Slot | undefined {
     const slot = this.#byKey.get(withoutFingerprint(idempotencyKey));
-    return slot && now < slot.expires ? slot : undefined;
+    if (!slot) return undefined;
+    const expires = this.#born + slot.until;
+    return now < expires ? { number: slot.number, savedAt: slot.savedAt, expires } : undefined;
   }
 
   /** Returns the number of a call's latest fence, or 0. */
@@ -109,18 +136,26 @@ export class Receipts {
     return slot;
   }
 
-  /** Frees the memory of those that expire by the given time. */
-  expire(by: number): void {
-    for (const live of this.#live) {
-      for (let slot = live.first; slot && slot.expires <= by; slot = live.first) {
-        live.shift();
+  /** Frees the memory of those that have expired, or of as many as one step may. Reports whether that was all. */
+  expire(now: number): boolean {
+    if (now < this.#born + this.#firstExpiry) return true;
+    let freed = 0;
+    this.#firstExpiry = Number.POSITIVE_INFINITY;
+    for (const run of this.#runs) {
+      for (let slot = run.first; slot && this.#born + slot.until <= now && freed < FREED_PER_STEP; slot = run.first) {
+        run.shift();
         this.#spent.push({ number: slot.number, bytes: slot.bytes });
-        this.#allowance.left += slot.keys.length;
+        freed += slot.keys.length;
         for (const key of slot.keys) {
           if (this.#byKey.get(key) === slot) this.#byKey.delete(key);
         }
       }
+      this.#firstExpiry = Math.min(this.#firstExpiry, run.first?.until ?? Number.POSITIVE_INFINITY);
     }
+    this.#runs = this.#runs.filter((run) => !run.empty);
+    this.#allowance.left += freed;
+    this.#taken -= freed;
+    return now < this.#born + this.#firstExpiry;
   }
 
   /** Whether one Save can delete all the expired slots. */
@@ -136,17 +171,25 @@ export class Receipts {
   }
 
   #enter({ number, receiptClass, savedAt, receipts }: SavedSlot): void {
-    const expires = this.#born + toMilliseconds(savedAt) + LIFE[receiptClass];
+    const until = toMilliseconds(savedAt) + LIFE[receiptClass];
     const keys = receipts.map((receipt) => withoutFingerprint(receipt.idempotencyKey));
-    const slot = { number, savedAt, expires, keys, bytes: slotSize(receipts) };
+    const slot = { number, savedAt, until, keys, bytes: slotSize(receipts) };
+    let open = this.#open[receiptClass];
+    if (!open || open.run.empty || open.until > until) {
+      open = this.#open[receiptClass] = { run: new Queue(), until };
+      this.#runs.push(open.run);
+    }
+    open.run.push(slot);
+    open.until = until;
+    this.#firstExpiry = Math.min(this.#firstExpiry, until);
     this.bytes += slot.bytes;
-    this.#live[receiptClass].push(slot);
     this.#nextNumber = Math.max(this.#nextNumber, number + 1);
-    this.#allowance.left -= slot.keys.length;
-    for (const key of slot.keys) {
+    this.#allowance.left -= keys.length;
+    this.#taken += keys.length;
+    for (const key of keys) {
       // An expired receipt and a live one may share a key.
       const other = this.#byKey.get(key);
-      if (!other || other.expires <= expires) this.#byKey.set(key, slot);
+      if (!other || other.until <= until) this.#byKey.set(key, slot);
     }
   }
 }
