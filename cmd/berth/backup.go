@@ -56,7 +56,7 @@ type restoreCmd struct {
 		Actors float64  `default:"10000" help:"At most so many actors a second."`
 
 		Overwrite []string `sep:"none" placeholder:"NAMESPACE/NAME/KEY" help:"Restore only this actor, and discard whatever state it has now. It may be repeated."`
-	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter. This is the default."`
+	} `cmd:"" default:"withargs" help:"Restore a backup's actors that have lost their state, and written none since. Those of a home that was declared lost come to the node's datacenter, and fail if it has never had a host of their kind. One that already has a new home is restored there. This is the default."`
 	// The hold on older state keeps actors from writing, which would shut out a newer backup. It is off by default because they then serve
 	// nobody until an operator acts. Leave it on if that is better than going on from older state. The gain was not measured
 	// (journal/backup.md, journal/bugs/hold-comes-too-late.md).
@@ -65,7 +65,7 @@ type restoreCmd struct {
 		Datacenter string `arg:"" optional:"" help:"Accept only the losses of this datacenter. The default is those of all."`
 		// Afresh brings back actors that have no hook, and those whose alarms were lost. It is off by default because a hook that writes shuts
 		// its actor's backup out. Give it once every backup has been restored. The gain was not measured (journal/bugs/lost-alarm-wakes-nobody.md).
-		Afresh bool `help:"Also let an actor with no state and no hook for lost state start empty, and wake every affected actor once, so that its hook can set its alarms again. Those that have no home come to the node's datacenter."`
+		Afresh bool `help:"Also let an actor with no state and no hook for lost state start empty, and wake every affected actor once, so that its hook can set its alarms again. Those that have no home come to the node's datacenter, or else to one that runs their kind."`
 	} `cmd:"" help:"End the hold, and accept the losses so far: actors that were not restored go on with older state, or with none."`
 }
 

@@ -113,6 +113,7 @@ func (l *Leader) refuseRestore(m *wire.Restore) *wire.Error {
 }
 
 // restore finds an actor as a call that is pinned to it would. That never creates, and does adopt an orphan.
+// But the orphan comes only to this datacenter, since the operator chose it, perhaps as the only place where the data may be.
 func (l *Leader) restore(m *wire.Restore, p *wire.Piece, done func(*wire.Verdict)) {
 	found := func(r directory.Result) {
 		switch b := r.Binding; {
@@ -132,6 +133,6 @@ func (l *Leader) restore(m *wire.Restore, p *wire.Piece, done func(*wire.Verdict
 		}
 	}
 	l.dir.Resolve(&directory.Query{
-		Key: p.Key, Need: directory.Routable, ID: p.Id, Version: p.Version, Done: found, Expires: l.t.Now + askLife,
+		Key: p.Key, Need: directory.Routable, ID: p.Id, Version: p.Version, AdoptHere: true, Done: found, Expires: l.t.Now + askLife,
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -134,7 +135,7 @@ func TestABackupBringsADatacenterBack(t *testing.T) {
 		t.Fatalf("a backup that is cut short: %s", out)
 	}
 	o := restore(lostFile, usEast)
-	if want := (cli.Outcome{Backup: o.Backup, Restored: 2, Intact: 1, Destroyed: 1}); o != want {
+	if want := (cli.Outcome{Backup: o.Backup, Restored: 2, Intact: 1, Destroyed: 1, Elsewhere: map[string]int{apNortheast: 1}}); !reflect.DeepEqual(o, want) {
 		t.Fatalf("%+v", o)
 	}
 	select {

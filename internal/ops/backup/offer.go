@@ -38,6 +38,7 @@ type offered struct {
 }
 
 // NewOffer calls done once for each actor. A verdict of no kind has an error, which a repeat would not mend.
+// Its Home is empty if it is from the datacenter that is restoring.
 // The bundle must have been through OmitUnrestorable, since a home refuses a whole question for one bad piece.
 func NewOffer(header *wire.BackupHeader, token uint64, bundle *wire.Bundle, done func(key string, verdict *wire.Verdict)) *Offer {
 	o := &Offer{header: header, token: token, shard: bundle.Shard, done: done}
@@ -132,7 +133,7 @@ func (o *Offer) Take(verdicts []*wire.Verdict) (progress bool) {
 			a.page, a.home, a.version = 0, v.Home, max(a.version, v.Version)
 			o.waiting = append(o.waiting, a)
 		case v.Kind >= wire.Verdict_RESTORED, v.Error != nil && !v.Error.Retryable():
-			progress = true
+			progress, v.Home = true, a.home
 			o.done(a.Key, v)
 		default: // its home may be lost by now, so look for it again
 			a.page, a.home, a.obstacle = 0, "", cmp.Or(v.Error, a.obstacle)

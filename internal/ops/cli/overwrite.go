@@ -23,8 +23,7 @@ func (s *Session) Overwrite(ctx context.Context, path string, keys []string, pac
 	contents.Failed = 0 // the other actors do not matter here
 	_, err = s.restore(ctx, verified{File: file, contents: contents}, pace, done, map[string]bool{})
 	if left := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return done[key] }); len(left) > 0 {
-		err = errors.Join(err, fmt.Errorf("not overwritten: %q. Each must be NAMESPACE/NAME/KEY, be in this file, and not have been destroyed; "+
-			"and a shard lets only 1,000 actors be overwritten that have lost nothing", left))
+		err = errors.Join(err, fmt.Errorf("not overwritten: %q. Each must be NAMESPACE/NAME/KEY, be in this file, and not have been destroyed", left))
 	}
 	return err
 }

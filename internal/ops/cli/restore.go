@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -44,6 +45,8 @@ type Outcome struct {
 	WrittenSince   int      `json:"written_since"`
 	Destroyed      int      `json:"destroyed"`
 	Failed         int      `json:"failed"`
+	// Elsewhere counts, by home, those of Restored that had a home already, and in another datacenter than the node's.
+	Elsewhere map[string]int `json:"restored_elsewhere,omitempty"`
 }
 
 // Hold sets a hold by hand, or else ends that and releases the actors of every loss so far, or of only one datacenter's.
@@ -137,7 +140,7 @@ func outdatedLast(files []verified) ([]verified, error) {
 
 // restore offers one file's actors, and reports whether it got to the last. See restorer for the two maps.
 func (s *Session) restore(ctx context.Context, f verified, pace Pace, overwrite, failed map[string]bool) (finished bool, err error) {
-	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: f.contents}}
+	began, r := time.Now(), &restorer{Session: s, token: rand.Uint64() | 1, outcome: Outcome{Backup: f.contents, Elsewhere: map[string]int{}}}
 	r.outcome.Failed, r.overwrite, r.failed = f.contents.Failed, overwrite, failed
 	err = r.run(ctx, f, pace)
 	finished = err == nil
@@ -151,14 +154,19 @@ func (s *Session) restore(ctx context.Context, f verified, pace Pace, overwrite,
 	if o.WrittenSince > 0 {
 		err = errors.Join(err, fmt.Errorf("%d actors needed the backup, but have written since their loss, and were not restored", o.WrittenSince))
 	}
+	var elsewhere strings.Builder
+	for _, home := range slices.Sorted(maps.Keys(o.Elsewhere)) {
+		fmt.Fprintf(&elsewhere, ", %d of them in %s, which was already their home", o.Elsewhere[home], home)
+	}
 	return finished, errors.Join(err, s.report(o, `The backup has %v. In %.1f s:
-%8d restored
+%8d restored%s
 %8d had been restored before
 %8d had not lost their state
 %8d had lost some or all of it, but have newer state than the backup
 %8d needed the backup, but have written since their loss
 %8d have been destroyed
-%8d failed`, f.contents, time.Since(began).Seconds(), o.Restored, o.RestoredBefore, o.Intact, o.Newer, o.WrittenSince, o.Destroyed, o.Failed))
+%8d failed`, f.contents, time.Since(began).Seconds(), o.Restored, &elsewhere,
+		o.RestoredBefore, o.Intact, o.Newer, o.WrittenSince, o.Destroyed, o.Failed))
 }
 
 // openVerified keeps a copy of what cannot be read twice.
@@ -272,6 +280,9 @@ func (r *restorer) count(key string, v *wire.Verdict) {
 	switch o := &r.outcome; v.Kind {
 	case wire.Verdict_RESTORED:
 		o.Restored++
+		if v.Home != "" {
+			o.Elsewhere[v.Home]++
+		}
 		if r.overwrite != nil {
 			r.overwrite[key] = true
 		}

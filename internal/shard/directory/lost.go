@@ -131,6 +131,10 @@ func (d *Directory) adopt(q *Query, record *wire.Record) {
 		q.fail(err)
 		return
 	}
+	if err := d.NeedMethod(d.t.DC(), q.Key, ""); err != nil && q.AdoptHere {
+		q.fail(wire.Errorf(err.Code, "%s: start one there first, or name a datacenter that has one", err.Detail))
+		return
+	}
 	home, found := d.homeForOrphan(q.Key)
 	if !found {
 		// The actor exists, so its name is not unknown. The call can succeed once a host for it starts.

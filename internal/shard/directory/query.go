@@ -35,6 +35,8 @@ type Query struct {
 	Create bool
 	Home   wire.DC
 	Method string
+	// AdoptHere refuses an orphan that this datacenter cannot run, which would otherwise be given to one that can.
+	AdoptHere bool
 	// Repeat says that an earlier attempt at the same create may be on its way.
 	Repeat bool
 	// Fence is the number of the last fence that the create has met.
