@@ -39,7 +39,7 @@ Only commands ask for the version. If shards asked too, a node that had yet to h
 - It listed four files that must gain no field before `finish`. There is a fifth: `blocked.json` holds whole namespace records as JSON, and the old binary refuses an unknown field. So a namespace's standby cannot even be set to "off" until then.
 - It had the greeting carry the folder's format. A dialler makes its `Hello` before it waits to dial again, so that can be stale. The dialler drops a connection if its floor has risen since.
 - Links that are already open have to be closed when the floor rises, under the same lock as admits new ones.
-- A test that plays a node and states no versions is now taken for the first release. Five had to say that they are not.
+- A test that plays a node and states no versions is now taken for the first release. Several had to say that they are not.
 
 ## For later versions
 

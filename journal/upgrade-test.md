@@ -19,7 +19,7 @@ The old `berth dev` starts nodes from its own path. Once it is up, the test puts
 
 | Test | Does |
 |---|---|
-| `TestAnUpgradeFailsNoCall` | Rolls 15 nodes forward, back and forward again. Each release refills the other's wiped node, and a datacenter is cut off while they are mixed. Then it finishes, tries the old binary on a used and an empty folder, and replaces the hosts. About 130 callers on the old Go and TypeScript clients check every count, and any failed call ends the test. |
+| `TestAnUpgradeFailsNoCall` | Rolls 15 nodes forward, back and forward again. Each release refills the other's wiped node, and a datacenter is cut off while they are mixed. Then it finishes, tries the old binary on a used and an empty folder, and replaces the hosts. Seventy callers on the old Go and TypeScript clients check every count, and any failed call ends the test. |
 | `TestWhatEachReleaseStoredOpensWhole` | Crashes a release's whole cluster, and starts this one, with new hosts, on what is left. Then it restores the release's backup into another datacenter. |
 | `TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn` | Seeds state that old hosts wrote under old nodes, and recovers it, still with old hosts. |
 | `TestADatacenterThatWasWronglyDeclaredLostStopsAfterAnUpgrade` | Heals a cut to a datacenter that the upgrade skipped. |
@@ -29,7 +29,7 @@ The first three share one table of stored things, each row of which writes throu
 A socket cannot outlive the node that it passes through, and every node is restarted. So before each step the test opens one to an actor of each shard, through a node that this step spares, and afterwards requires its attachment.
 The cut fails no call either, and needs no allowance: the callers behind it use only their own actors, and the others use none there.
 
-The first test takes about 150 s and 88,000 writes, on four cores of a machine with a load of 110. Most of that is waiting: a restarted node must keep up for 3 s before it is ready, and there are 14 such steps, even with the datacenters side by side.
+The first test takes about 150 s and 88,000 writes, on four cores of a machine with a load of 110. Most of that is waiting: a restarted node must keep up for 3 s before it is ready, and there are a dozen such steps, even with the datacenters side by side.
 
 ## Wrong guesses
 

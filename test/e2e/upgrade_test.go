@@ -253,6 +253,52 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	}
 }
 
+// All that is stored here is written by old hosts, first under old nodes and then under new ones.
+func TestAnOldNamespaceSurvivesALostDatacenterOnceItsStandbyIsOn(t *testing.T) {
+	w := startOld(t, releases.Last(), 1)
+	w.startHosts(w.oldProbes(), usEast, usWest)
+	w.awaitHosts(usEast, usWest)
+	checkStored := w.store()
+	for _, node := range w.processes("node", "") {
+		w.roll(binary, node)
+	}
+	w.finishUpgrade()
+
+	w.statusOnce(usEast, "The state of acme and default is kept only in each actor's home")
+	w.newBerth("namespace", "set", "default", "--standby", "on")
+	w.oldBerth("namespace", "set", "default", "--limit", "actors=100000") // which must not undo a setting that it does not know
+	w.statusOnce(usEast, "The state of acme is kept only")
+	copied := func() {
+		written := time.Now()
+		w.until("us-west is copied", func() bool {
+			since := time.Since(written).Seconds()
+			return slices.ContainsFunc(w.status(usWest).Datacenters, func(d status.Datacenter) bool {
+				return d.Name == usWest && d.Standby != nil && d.Standby.SeededPercent == nil && d.Standby.LagSeconds < since
+			})
+		})
+	}
+	copied()
+	checkStored(usWest) // and so the alarms have rung
+	for _, s := range w.kinds {
+		s.call("after", "note", `"seeding;"`, "")
+	}
+	copied()
+	for _, s := range w.kinds {
+		a := s.expect(s.ask("POST", "after/call/note", `"replicated;"`, unique(), "Berth-Durability", "replicated"), `"seeding;replicated;"`)
+		if got := a.Header.Get("Berth-Durability"); got != "replicated" {
+			t.Errorf("a replicated call to an old %s host was answered as %q", s.kind, got)
+		}
+	}
+
+	w.lose(usWest)
+	checkStored(usEast)
+	for _, s := range w.kinds {
+		if state := w.in(usEast, s).call("after", "get", "", "").Body; !strings.Contains(state, `"log":"seeding;replicated;`) {
+			t.Errorf("%s has lost writes that were copied: %s", s.kind, state)
+		}
+	}
+}
+
 // lose destroys a datacenter, and declares that.
 func (w *oldWorld) lose(dc string) {
 	w.killHosts(dc)
