@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
@@ -45,11 +46,11 @@ func newWorld() *world {
 		m.Lead(0, 1)
 		m.Settle(0)
 		w.gateways = append(w.gateways, gateway.New(gateway.Config{
-			Cluster: c, Self: self, View: m.View, Random: random.Uint64, Note: func(string) {},
+			Cluster: c, Self: self, View: m.View, Random: random.Uint64, Note: func(event.Name) {},
 			Transmit: func(f wire.Frame) bool { w.Send(f); return true }, Connected: func(wire.Addr) bool { return true },
 		}))
 		w.leaders = append(w.leaders, shard.Lead(lead.Config{
-			Cluster: c, Self: self, Elected: 1, Reader: disk{}, Transmit: w.Send, Random: random.Uint64, Note: func(string) {},
+			Cluster: c, Self: self, Elected: 1, Reader: disk{}, Transmit: w.Send, Random: random.Uint64, Note: func(event.Name) {},
 			Wall:    time.Now,
 			Propose: func(kv.Batch) { w.events = append(w.events, func() { w.leaders[self.DC()].Committed(w.now) }) },
 		}, 0))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/wire"
@@ -47,7 +48,7 @@ func newStage(t testing.TB) *stage {
 		Cluster: c, Self: self, View: s.mesh.View, Random: rand.NewPCG(1, 0).Uint64,
 		Transmit:  func(f wire.Frame) bool { s.sent = append(s.sent, f); return true },
 		Connected: func(wire.Addr) bool { return true },
-		Note:      func(string) {},
+		Note:      func(event.Name) {},
 	})
 	s.wait(0)
 	return s

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/wakeup"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/wire"
@@ -17,20 +18,20 @@ const (
 )
 
 // notable has those of a leader's events that an operator should be able to find afterwards.
-var notable = map[string]struct {
+var notable = map[event.Name]struct {
 	level   slog.Level
 	message string
 }{
-	hostLapsed:                          {slog.LevelWarn, "a host's lease lapsed: its actors will wake elsewhere"},
-	dataLost:                            {slog.LevelError, "the shard lost data: its actors here keep what is left of their state, and will be told"},
-	"a host named a Save that was lost": {slog.LevelError, "a host has saved more than the shard's disks have: the shard stops, and rejoins"},
-	"rejoined":                          {slog.LevelInfo, "the shard has surveyed the other datacenters, and serves again"},
-	"surveyed in place of a lost feed":  {slog.LevelInfo, "the shard is too far behind another datacenter, and copies its bindings"},
+	event.HostLapsed:      {slog.LevelWarn, "a host's lease lapsed: its actors will wake elsewhere"},
+	event.DataLost:        {slog.LevelError, "the shard lost data: its actors here keep what is left of their state, and will be told"},
+	event.SaveLost:        {slog.LevelError, "a host has saved more than the shard's disks have: the shard stops, and rejoins"},
+	event.Rejoined:        {slog.LevelInfo, "the shard has surveyed the other datacenters, and serves again"},
+	event.SurveyedForFeed: {slog.LevelInfo, "the shard is too far behind another datacenter, and copies its bindings"},
 }
 
-func (l *leader) note(event string) {
-	l.node.metrics.note(event)
-	if line, ok := notable[event]; ok {
+func (l *leader) note(e event.Name) {
+	l.node.metrics.note(e)
+	if line, ok := notable[e]; ok {
 		l.node.log.Log(context.Background(), line.level, line.message, "shard", l.shard)
 	}
 }

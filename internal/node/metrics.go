@@ -8,16 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
-)
 
-// Events that are known by name in more than one place.
-const (
-	decidedFast     = "decided fast"
-	decidedSlowly   = "decided slowly"
-	hostLapsed      = "declared a host dead"
-	freshnessLapsed = "found a freshness lease lapsed"
-	dataLost        = "found that data was lost"
-	shed            = "shed a message"
+	"berth.dev/berth/internal/base/event"
 )
 
 // metrics has what is counted as it happens. All else is read when it is asked for: see scrape.go.
@@ -50,12 +42,12 @@ func histogram(name, help string) prometheus.Histogram {
 	return prometheus.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, math.Sqrt2, 31)})
 }
 
-func (m *metrics) note(event string) { m.events.WithLabelValues(event).Inc() }
+func (m *metrics) note(e event.Name) { m.events.WithLabelValues(string(e)).Inc() }
 
 // count says how often an event has been noted.
-func (m *metrics) count(event string) uint64 {
+func (m *metrics) count(e event.Name) uint64 {
 	var value dto.Metric
-	_ = m.events.WithLabelValues(event).Write(&value) // a counter never fails
+	_ = m.events.WithLabelValues(string(e)).Write(&value) // a counter never fails
 	return uint64(value.GetCounter().GetValue())
 }
 

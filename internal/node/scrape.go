@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/release"
 	"berth.dev/berth/internal/cluster/balance"
 	"berth.dev/berth/internal/gateway"
@@ -106,21 +107,21 @@ func (s scraper) requests(p page) {
 
 // events gives a metric of its own to each event that an operator watches, since those of berth_events_total may change.
 func (s scraper) events(p page) {
-	count := func(event string) float64 { return float64(s.metrics.count(event)) }
+	count := func(e event.Name) float64 { return float64(s.metrics.count(e)) }
 	decisions := p.metric("berth_decisions_total", "Versions of bindings that this node decided: fast in one wide-area round, or slow.", "path")
-	decisions(count(decidedFast), "fast")
-	decisions(count(decidedSlowly), "slow")
+	decisions(count(event.DecidedFast), "fast")
+	decisions(count(event.DecidedSlowly), "slow")
 	lapses := p.metric("berth_lease_lapses_total", "Leases that ran out, each counted by every shard that it concerned.", "lease")
-	lapses(count(hostLapsed), "host")
-	lapses(count(freshnessLapsed), "freshness")
-	p.metric("berth_recoveries_total", "Versions that hung, and that this node set out to finish.")(count("recovered a hung version"))
-	p.metric("berth_majority_reads_total", "Lookups that had to ask other datacenters.")(count("read from a majority"))
-	p.metric("berth_stale_route_retries_total", "Attempts that went where the actor no longer was.")(count("retried a stale route"))
-	p.metric("berth_wakes_total", "Actors that were given a host.")(count("woke an actor"))
-	p.metric("berth_reserved_wakes_total", "Wakes that waited for no commit, because their host had been reserved.")(count("waited for no commit"))
-	p.metric("berth_alarms_rung_total", "Times that an actor was rung for its alarms.")(count("rang an alarm"))
-	p.metric("berth_messages_shed_total", "Messages that a leader was too far behind to take. Their senders repeat them.")(count(shed))
-	p.metric("berth_data_losses_total", "Times that a shard found that its datacenter had lost its actors' state.")(count(dataLost))
+	lapses(count(event.HostLapsed), "host")
+	lapses(count(event.FreshnessLapsed), "freshness")
+	p.metric("berth_recoveries_total", "Versions that hung, and that this node set out to finish.")(count(event.RecoveredVersion))
+	p.metric("berth_majority_reads_total", "Lookups that had to ask other datacenters.")(count(event.ReadFromMajority))
+	p.metric("berth_stale_route_retries_total", "Attempts that went where the actor no longer was.")(count(event.RetriedStaleRoute))
+	p.metric("berth_wakes_total", "Actors that were given a host.")(count(event.Woke))
+	p.metric("berth_reserved_wakes_total", "Wakes that waited for no commit, because their host had been reserved.")(count(event.WokeWithoutCommit))
+	p.metric("berth_alarms_rung_total", "Times that an actor was rung for its alarms.")(count(event.RangAlarm))
+	p.metric("berth_messages_shed_total", "Messages that a leader was too far behind to take. Their senders repeat them.")(count(event.Shed))
+	p.metric("berth_data_losses_total", "Times that a shard found that its datacenter had lost its actors' state.")(count(event.DataLost))
 }
 
 func (s scraper) shards(p page) {

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/wire"
 )
@@ -23,7 +24,7 @@ func (l *leader) publishStats(now time.Duration) {
 	if before := l.stats.Swap(stats); before != nil {
 		for dc, was := range before.Standings {
 			if was.Leased && !stats.Standings[dc].Leased {
-				l.node.metrics.note(freshnessLapsed)
+				l.node.metrics.note(event.FreshnessLapsed)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/shard/lead"
@@ -27,7 +28,7 @@ func TestAChangeOfNodesTakesEffectThoughItsAnswerIsLost(t *testing.T) {
 		var proposed []kv.Batch
 		l := Lead(lead.Config{
 			Cluster: c, Self: self, Elected: 1, Reader: disk, Wall: func() time.Time { return time.UnixMilli(1) },
-			Random: rand.NewPCG(1, 1).Uint64, Note: func(string) {}, Propose: func(b kv.Batch) { proposed = append(proposed, b) },
+			Random: rand.NewPCG(1, 1).Uint64, Note: func(event.Name) {}, Propose: func(b kv.Batch) { proposed = append(proposed, b) },
 			Transmit: func(f wire.Frame) {
 				if roster, ok := f.Body.(*wire.Roster); ok && f.To == self {
 					merged, err := c.Merge(roster)

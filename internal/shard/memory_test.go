@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/wire"
 )
@@ -85,7 +86,7 @@ func TestALeaderThatCannotCommitKeepsABoundedNumberOfQuestions(t *testing.T) {
 	s.save(h, "hello", "")
 	s.run(10 * tick)
 	l, kept := s.leaders[0], 0
-	l.t.Note = func(string) {}
+	l.t.Note = func(event.Name) {}
 	l.t.Transmit = func(f wire.Frame) {
 		if _, ok := f.Body.(*wire.Order); ok {
 			kept++

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/gateway/sockets"
 	"berth.dev/berth/internal/wire"
 	"berth.dev/berth/test/knownbug"
@@ -46,7 +47,7 @@ func newMovingSocket(t *testing.T) *movingSocket {
 	}
 	m.gateway = sockets.New(sockets.Config{
 		Cluster: m.cluster, Self: self, Leader: wire.LeaderAddr,
-		Now: func() time.Duration { return m.now }, Random: rand.NewPCG(1, 1).Uint64, Note: func(string) {},
+		Now: func() time.Duration { return m.now }, Random: rand.NewPCG(1, 1).Uint64, Note: func(event.Name) {},
 		Call: func(call *wire.Request, done func(*wire.Reply)) {
 			var event wire.SocketEvent
 			if err := event.UnmarshalVT(call.Body); err != nil || event.Kind != wire.SocketEvent_CONNECT {

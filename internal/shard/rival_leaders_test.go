@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	hosting "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
@@ -93,7 +94,7 @@ func (s *homeRun) toHost(h *homeRunHost, f wire.Frame) {
 func (s *homeRun) connect(l *Leader, node int) {
 	l.t.Self = wire.NodeAddr(0, node)
 	s.leaders[node] = l
-	l.t.Note = func(string) {}
+	l.t.Note = func(event.Name) {}
 	l.t.Transmit = func(f wire.Frame) {
 		if f.To.IsHost() {
 			if h := s.host(f.To); h != nil {

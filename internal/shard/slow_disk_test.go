@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	sdk "berth.dev/berth/internal/sdkcore/host"
 	"berth.dev/berth/internal/wire"
 )
@@ -65,7 +66,7 @@ func TestEverySaveIsAnsweredThoughTheDiskIsSlow(t *testing.T) {
 			}
 			term := s.leaders[0].t
 			shed, keys, answeredAt := false, map[string]string{}, map[string]time.Duration{}
-			term.Note = func(event string) { shed = shed || event == "shed a message" }
+			term.Note = func(e event.Name) { shed = shed || e == event.Shed }
 			call := func(w *writer, id string, generation uint64) {
 				answeredAt[id] = s.now
 				m := &wire.Request{Op: wire.Op_CALL, Key: keys[id], Id: id, Generation: generation, Method: "do"}

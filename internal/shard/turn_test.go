@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/cluster/mesh"
 	"berth.dev/berth/internal/gateway"
 	"berth.dev/berth/internal/wire"
@@ -56,7 +57,7 @@ func newSlowWakes(t *testing.T) *slowWakes {
 	w.mesh.Lead(0, 1)
 	w.gateway = gateway.New(gateway.Config{
 		Cluster: w.cluster, Self: self, View: w.mesh.View, Random: rand.NewPCG(1, 0).Uint64,
-		Transmit: w.fromGateway, Connected: func(wire.Addr) bool { return true }, Note: func(string) {},
+		Transmit: w.fromGateway, Connected: func(wire.Addr) bool { return true }, Note: func(event.Name) {},
 	})
 	w.onAnswer = func(m wire.Message) { w.answers = append(w.answers, m) }
 	return w

@@ -38,6 +38,9 @@ if [ "$1" = node ] && [ -e "${3%%/*}/berth" ]; then exec "${3%%/*}/berth" "$@"; 
 exec '%s' "$@"
 `
 
+// endWithInput runs a command, and stops it when its input closes, so that a cluster does not outlive a test that is killed.
+const endWithInput = `exec 3<&0; { cat <&3; kill $$; } >/dev/null 2>&1 & exec "$@"`
+
 func startOld(t *testing.T, release releases.Release, nodesPerDC int) *oldWorld {
 	w := &oldWorld{world: &world{T: t}, hosts: map[string][]*probeHost{}}
 	w.options = dev.Options{Port: runInParallel(t), Dir: t.TempDir(), Binary: binary, NodesPerDC: nodesPerDC, HostsPerDC: 1}
@@ -53,7 +56,7 @@ func startOld(t *testing.T, release releases.Release, nodesPerDC int) *oldWorld 
 
 	executable := filepath.Join(t.TempDir(), "berth")
 	run(t, ".", "cp", w.old.Berth, executable)
-	d := &oldDev{probeHost: w.spawn("berth dev", nil, executable, "dev", "--dir", w.options.Dir, "--port", strconv.Itoa(w.options.Port),
+	d := &oldDev{probeHost: w.spawn("berth dev", nil, "sh", "-c", endWithInput, "sh", executable, "dev", "--dir", w.options.Dir, "--port", strconv.Itoa(w.options.Port),
 		"--nodes-per-dc", strconv.Itoa(nodesPerDC), "--hosts-per-dc", "1", "--rebuild-after", "10m")}
 	t.Cleanup(func() { _ = d.Stop() }) // before it is killed, so that it waits for its processes
 	w.until("the old `berth dev` serves", func() bool {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/cluster/mesh"
@@ -61,7 +62,7 @@ func newWorld(t *testing.T) *world {
 		s := &site{self: wire.NodeAddr(dc, 0), mesh: mesh.New(w.cluster, wire.NodeAddr(dc, 0), 0)}
 		s.gateway = gateway.New(gateway.Config{
 			Cluster: w.cluster, Self: s.self, View: s.mesh.View, Transmit: w.transmit, Random: rand.NewPCG(uint64(dc), 0).Uint64,
-			Connected: func(wire.Addr) bool { return true }, Note: func(string) {},
+			Connected: func(wire.Addr) bool { return true }, Note: func(event.Name) {},
 		})
 		w.sites = append(w.sites, s)
 		w.elect(s)
@@ -98,7 +99,7 @@ func (w *world) elect(s *site) {
 			}
 			return wire.Standing{Quotas: wire.Quotas{Actors: wire.Unlimited, Keys: wire.Unlimited, StateBytes: wire.Unlimited, ActorBytes: wire.Unlimited}}
 		},
-		Note: func(string) {},
+		Note: func(event.Name) {},
 	}, w.now)
 }
 

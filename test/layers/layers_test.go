@@ -25,7 +25,7 @@ var pure = []string{
 }
 
 // vocabulary lists the others that they may import. Each is inert but for what impureNames lists.
-var vocabulary = []string{"base/clock", "cluster", "wire"}
+var vocabulary = []string{"base/clock", "base/event", "cluster", "wire"}
 
 // impurePackages may not be imported, nor anything below them.
 var impurePackages = []string{"context", "crypto/rand", "net", "os", "sync", "syscall", "golang.org/x/sync", "golang.org/x/sys"}

@@ -126,7 +126,7 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 				}
 				t.submit(b)
 			},
-			Note:              n.note,
+			Note:              n.noteEvent,
 			Aside:             func(work func()) { n.after(n.w.spread(50*time.Millisecond), func() { kv.DuringTerm(work) }) },
 			Secret:            []byte(lead.Number(uint64(now))),
 			Elsewhere:         noQuotas,

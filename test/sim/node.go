@@ -43,7 +43,7 @@ func (w *world) startNode(dc *datacenter, index int) {
 		n.leaders = append(n.leaders, newLeader(n, shard))
 		n.gateways = append(n.gateways, gateway.New(gateway.Config{
 			Cluster: w.cluster, Self: n.addr, Shard: shard,
-			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.note,
+			View: n.mesh.View, Transmit: n.transmit, Random: w.Uint64, Note: n.noteEvent,
 			RunWait:   n.runWait,
 			Standby:   func() *wire.StandbySettings { return w.standbySetting.at(n.addr, w.now) },
 			Connected: func(host wire.Addr) bool { return n.connected(w.hosts[host].process) },

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/wire"
 )
@@ -87,6 +88,8 @@ func (p *process) note(event string) {
 	p.w.note(event)
 	p.logf("%s", event)
 }
+
+func (p *process) noteEvent(e event.Name) { p.note(string(e)) }
 
 func (p *process) logf(format string, args ...any) {
 	if p.w.trace != nil {

@@ -382,7 +382,15 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (reached map[string]int, failur
 // notesInSource reads the code, so that a new branch cannot be left off a list.
 func notesInSource(t *testing.T, packages ...string) []string {
 	t.Helper()
-	call := regexp.MustCompile(`\.[Nn]ote\("([^"]+)"\)`)
+	call := regexp.MustCompile(`\.[Nn]ote\((?:"([^"]+)"|event\.(\w+))\)`)
+	events, err := os.ReadFile("../../internal/base/event/event.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	named := map[string]string{}
+	for _, match := range regexp.MustCompile(`(\w+) +Name = "(.+)"`).FindAllStringSubmatch(string(events), -1) {
+		named[match[1]] = match[2]
+	}
 	var notes []string
 	for _, pkg := range packages {
 		paths, err := filepath.Glob(filepath.Join("../..", pkg, "*.go"))
@@ -395,7 +403,7 @@ func notesInSource(t *testing.T, packages ...string) []string {
 				t.Fatal(err)
 			}
 			for _, match := range call.FindAllSubmatch(source, -1) {
-				notes = append(notes, string(match[1]))
+				notes = append(notes, string(match[1])+named[string(match[2])])
 			}
 		}
 	}

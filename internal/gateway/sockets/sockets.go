@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/cluster"
@@ -37,7 +38,7 @@ type Config struct {
 	Leader func(wire.DC) wire.Addr
 	Send   func(wire.DC, *wire.Follow)
 	Random func() uint64
-	Note   func(event string)
+	Note   func(event.Name)
 }
 
 // Client is the other end of a socket. Its methods must not block, or call back.

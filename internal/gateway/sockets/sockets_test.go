@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/wire"
 )
@@ -35,7 +36,7 @@ func newStory(t *testing.T) *story {
 	s := &story{T: t}
 	s.all = New(Config{
 		Cluster: &cluster.Cluster{Datacenters: []cluster.Datacenter{{Name: "home"}, {Name: "next"}}}, Self: wire.NodeAddr(0, 0),
-		Now: func() time.Duration { return s.now }, Random: rand.NewPCG(1, 1).Uint64, Note: func(string) {},
+		Now: func() time.Duration { return s.now }, Random: rand.NewPCG(1, 1).Uint64, Note: func(event.Name) {},
 		Leader: func(wire.DC) wire.Addr { return wire.NodeAddr(0, 0) },
 		Send: func(dc wire.DC, m *wire.Follow) {
 			if m.Party != "" && !m.Stop {

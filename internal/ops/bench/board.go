@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/ops/bench/testactor"
 	"berth.dev/berth/internal/ops/bench/workload"
 	"berth.dev/berth/internal/ops/dev"
@@ -212,7 +213,7 @@ func (r *boardRun) pushesRemote(ctx context.Context) (sum float64, _ error) {
 		if err != nil {
 			return 0, err
 		}
-		sum += m[`berth_events_total{event="pushed posts abroad"}`]
+		sum += m[`berth_events_total{event="`+string(event.PushedPosts)+`"}`]
 	}
 	return sum, nil
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -81,7 +82,7 @@ func (d *Directory) catchUp(p *peer) {
 	}
 	p.feed.pullingUntil = d.t.Now + pullTimeout
 	if applied < p.held.tail {
-		d.t.Note("surveyed in place of a lost feed")
+		d.t.Note(event.SurveyedForFeed)
 		d.askSurvey(p)
 	} else {
 		d.t.Note("pulled the feed")

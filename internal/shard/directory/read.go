@@ -3,6 +3,7 @@ package directory
 import (
 	"math/bits"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/wire"
 )
@@ -21,7 +22,7 @@ func (d *Directory) read(q *Query) {
 		q.fail(err)
 		return
 	}
-	d.t.Note("read from a majority")
+	d.t.Note(event.ReadFromMajority)
 	d.readSeq++
 	seq, r := d.readSeq, &read{query: q}
 	d.reads[seq] = r

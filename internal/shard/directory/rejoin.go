@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -215,7 +216,7 @@ func (d *Directory) rejoin(inFlight map[string][]*wire.Vote, inDoubt []string) {
 	d.t.Timers.Stop(&d.rejoining)
 	d.t.Timers.Stop(&d.finishing)
 	d.listeningSince = d.t.Now
-	d.t.Note("rejoined")
+	d.t.Note(event.Rejoined)
 
 	var votes []*wire.Vote
 	for _, key := range slices.Sorted(maps.Keys(inFlight)) {
@@ -267,7 +268,7 @@ func (d *Directory) beginLife(lostData bool) {
 	}
 	d.restartSurveys()
 	if lostData {
-		d.t.Note("found that data was lost")
+		d.t.Note(event.DataLost)
 		progress.LossReportedIn, progress.LossReportedEpoch = d.own().Life, d.t.Epoch
 		d.dropChangesBefore(progress.LogHead) // peers may hold positions in a log that has been forgotten
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/consensus"
 	"berth.dev/berth/internal/shard/lead"
@@ -211,9 +212,9 @@ func (d *Directory) carryOut(v *version, out consensus.Output) {
 	}
 	if out.Decided != nil {
 		if out.Fast {
-			d.t.Note("decided fast")
+			d.t.Note(event.DecidedFast)
 		} else {
-			d.t.Note("decided slowly")
+			d.t.Note(event.DecidedSlowly)
 		}
 		d.learn(out.Decided, true)
 		d.t.Hurry()
@@ -243,7 +244,7 @@ func (d *Directory) recover(v *version) {
 		d.watch(v)
 		return
 	}
-	d.t.Note("recovered a hung version")
+	d.t.Note(event.RecoveredVersion)
 	v.attempts++
 	d.watch(v)
 	d.carryOut(v, v.instance.Recover())

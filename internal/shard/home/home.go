@@ -28,6 +28,7 @@ package home
 import (
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/shard/directory"
 	"berth.dev/berth/internal/shard/lead"
@@ -254,7 +255,7 @@ func (h *Home) wake(b *wire.Binding, avoid *session, gateway wire.Addr) (Route, 
 		if err != nil {
 			return Route{}, err
 		}
-		h.t.Note("woke an actor")
+		h.t.Note(event.Woke)
 		erased := h.erasePartial(b)
 		if erased {
 			last.size = wire.Size{}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
@@ -125,7 +126,7 @@ func (h *Home) sendLoads() {
 // sendFirstPage sends the state of an actor that has just been started, once its generation is durable.
 func (h *Home) sendFirstPage(a *actor, gateway wire.Addr, blank bool) {
 	if a.placedEarly {
-		h.t.Note("waited for no commit")
+		h.t.Note(event.WokeWithoutCommit)
 	}
 	h.OncePlaced(a.binding.Key, func() {
 		page := h.readState(a, nil, blank)

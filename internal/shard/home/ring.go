@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/limiter"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
@@ -285,7 +286,7 @@ func (h *Home) ring(r *ring) {
 			h.giveUp(r)
 			return
 		}
-		h.t.Note("rang an alarm")
+		h.t.Note(event.RangAlarm)
 		r.generation = route.Generation
 		m := &wire.Ring{Key: key, Id: b.Id, Generation: route.Generation, Now: now}
 		h.OncePlaced(key, func() { h.t.SendNow(route.Host, m) })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"berth.dev/berth/internal/base/clock"
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/cluster/health"
 	"berth.dev/berth/internal/shard/lead"
@@ -136,7 +137,7 @@ func (h *Home) heard(s *session) {
 
 // declareDead ends the session of a host that can hold no lease.
 func (h *Home) declareDead(s *session) {
-	h.t.Note("declared a host dead")
+	h.t.Note(event.HostLapsed)
 	h.findSuspects(s)
 	h.endSession(s)
 	if s.used { // or else no call can be waiting for it, and each gateway would search all of its own

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/timer"
 	"berth.dev/berth/internal/shard/lead"
 	"berth.dev/berth/internal/wire"
@@ -242,7 +243,7 @@ func (o *Outboxes) publish(x *box, m *wire.Outbox) {
 		}
 		if posts := f.take(nil, m.Posts); len(posts) > 0 {
 			if f.channel.gateway.DC() != o.t.DC() {
-				o.t.Note("pushed posts abroad")
+				o.t.Note(event.PushedPosts)
 			}
 			o.push(f, &wire.Push{Posts: posts})
 		}

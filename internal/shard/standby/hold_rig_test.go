@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"berth.dev/berth/internal/base/event"
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/cluster"
 	"berth.dev/berth/internal/shard/directory"
@@ -89,7 +90,7 @@ func (r *holderRig) elect() {
 		Cluster: c, Self: wire.NodeAddr(holderDC, 0), Elected: 1, Reader: r.disk,
 		Propose:  func(b kv.Batch) { r.proposed = append(r.proposed, b) },
 		Transmit: func(f wire.Frame) { r.sent = append(r.sent, f.Body) },
-		Wall:     func() time.Time { return time.UnixMilli(1) }, Random: func() uint64 { return 1 }, Note: func(string) {},
+		Wall:     func() time.Time { return time.UnixMilli(1) }, Random: func() uint64 { return 1 }, Note: func(event.Name) {},
 		Standby: func() *wire.StandbySettings { return r.settings }, Space: func() *wire.Space { return r.space },
 	}, 0)
 	dir := directory.Open(t)
