@@ -44,13 +44,18 @@ func watchState[S any](ctx *Context, layout *layout) *stateWatch[S] {
 	return w
 }
 
-// start is called once the state has been encoded, after which no change to it is saved.
+// trace lists the memory that the state refers to.
+func (w *stateWatch[S]) trace() {
+	w.footprint = footprint{}
+	if w.layout.indirect {
+		w.footprint.add(w.layout, reflect.ValueOf(&w.state).Elem(), 0)
+	}
+}
+
+// start is called once the state has been encoded and traced, after which no change to it is saved.
 func (w *stateWatch[S]) start(saved []byte) {
 	if w.thorough {
 		w.saved = saved
-	}
-	if w.layout.indirect {
-		w.footprint.add(w.layout, reflect.ValueOf(&w.state).Elem(), 0)
 	}
 	w.sum.Store(w.checksum())
 }
@@ -89,8 +94,9 @@ func (w *stateWatch[S]) checksum() uint64 {
 
 // footprint is the memory that a state refers to.
 type footprint struct {
-	blocks [][]byte // the elements of each slice, and the target of each pointer
-	maps   []watchedMap
+	blocks    [][]byte // the elements of each slice, and the target of each pointer
+	maps      []watchedMap
+	truncated bool // the state goes deeper than maxWatchDepth
 }
 
 type watchedMap struct {
@@ -119,6 +125,7 @@ const maxWatchDepth = 64
 // add lists what a value refers to, but not the value itself.
 func (f *footprint) add(l *layout, v reflect.Value, depth int) {
 	if !l.indirect || depth > maxWatchDepth {
+		f.truncated = f.truncated || l.indirect
 		return
 	}
 	switch v.Kind() {
@@ -176,6 +183,9 @@ type layout struct {
 	indirect bool          // they may do so at all
 	elem     *layout       // of a pointer, slice, array or map
 	fields   []fieldLayout // of a struct: those that are indirect
+
+	foreign bool         // the type is another module's and has its own encoding, so nothing in it has a place
+	places  []placeField // of a struct
 }
 
 type fieldLayout struct {
@@ -201,6 +211,9 @@ func newLayout(t reflect.Type, begun map[reflect.Type]*layout) *layout {
 	}
 	l := &layout{size: int(t.Size()), indirect: true} // as a type that contains itself is
 	begun[t] = l
+	if l.foreign = encodesItself(t) && !isOwnPackage(t.PkgPath()); !l.foreign && t.Kind() == reflect.Struct {
+		l.places = placeFields(t)
+	}
 	if encodesItself(t) {
 		l.indirect = false // JSON has not walked it, so it may have cycles, or need a lock
 		return l

@@ -14,6 +14,7 @@ import (
 func lateChangeIsLogged[S any](state S, change func(*S)) bool {
 	var logged strings.Builder
 	w := &stateWatch[S]{state: state, layout: layoutFor[S](), log: slog.New(slog.NewTextHandler(&logged, nil))}
+	w.trace()
 	w.start(nil)
 	change(&w.state)
 	w.Check()
@@ -117,6 +118,7 @@ func benchmarkWatch[S any](b *testing.B, name string, state S) {
 	b.Run(name+"/watch", func(b *testing.B) {
 		for b.Loop() {
 			w := &stateWatch[S]{state: state, layout: layout}
+			w.trace()
 			w.start(nil)
 			w.Check()
 		}

@@ -68,7 +68,7 @@ func NamespaceOf(full string) string {
 type Size struct {
 	// State is what its handlers have stored: their entries and their alarms.
 	State int64
-	// Receipts is what its host keeps for it for a while: receipts, and the entries of open WebSockets.
+	// Receipts is what its host keeps for it for a while: receipts, the entries of open WebSockets, and the list of shared values.
 	Receipts int64
 }
 
@@ -95,6 +95,9 @@ func (s *Size) Add(key, value []byte) {
 		s.State += EntrySize(len(key)-1, max(len(alarm.Payload), len(value)-alarmFields))
 	case ReceiptPrefix, ConnectionPrefix:
 		s.Receipts += EntrySize(len(key)-1, len(value))
+	case SharedKey[0]:
+		// Release 0.1.0 weighs any entry that it does not know like this, and distrusts a host that declares less.
+		s.Receipts += EntrySize(len(key), len(value))
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	AlarmPrefix      = 'l' // then a name: its Alarm
 	OutboxKey        = 'o' // an Outbox without its posts
 	ReceiptPrefix    = 'r' // then a number: a slot, which holds some receipts; a home reads them once the actor is destroyed
+	SharedKey        = "s" // the places at which the typed state holds one value
 	UserPrefix       = 'u' // then a handler's key, or nothing for the typed state
 )
 

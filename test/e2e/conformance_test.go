@@ -30,7 +30,7 @@ var stories = map[string]func(*story){
 	"hooks": tellHooks, "streams": tellStreams, "relay": tellRelay, "resend": tellResend, "flush": tellFlush, "alarms": tellAlarms, "sockets": tellSockets, "subject": tellSubject,
 	"overrun": tellOverrun, "late": tellLate, "kept": tellKept, "parting": tellParting,
 	"hang": tellHang, "linger": tellLinger, "blink": tellBlink, "limit": tellLimit,
-	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound,
+	"locals": tellLocals, "trail": tellTrail, "named": tellNamed, "wait": tellWait, "bound": tellBound, "shared": tellShared,
 }
 
 func TestConformance(t *testing.T) {
@@ -70,7 +70,7 @@ func TestConformance(t *testing.T) {
 	all.Wait()
 
 	// The stories have had Saves repeated to new leaders, and made after wakes, moves, losses and restores.
-	for _, event := range []string{"a host named no Save", "refused a Save that did not follow the last"} {
+	for _, event := range []string{"a host named no Save", "refused a Save that did not follow the last", "caught a host understating an actor's size"} {
 		if count := w.events(event); count > 0 {
 			t.Errorf("%d times: %s", count, event)
 		}

@@ -30,6 +30,7 @@ type actor struct {
 	state      *table // with every finished call's writes, saved or not
 	receipts   *receipts
 	sockets    *sockets
+	shared     *[]byte // see wire.SharedKey; nil if it has none
 	work       *work
 	size       wire.Size // with every finished call's writes
 	watch      Watch     // on what its last handler may still change
@@ -251,6 +252,7 @@ func (s *Shard) evict(a *actor) {
 	delete(s.alarms, a)
 	delete(s.trials.suspects, a)
 	a.phase, a.state, a.receipts, a.sockets = over, nil, nil, nil
+	a.shared = nil
 	s.awake--
 	// A late State would otherwise be taken for leave to run. Each was sent before the generation ended.
 	s.timers.Set(&a.timer, s.now+clock.Outlast(wire.MaxFrameAge))

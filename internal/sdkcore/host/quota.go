@@ -94,7 +94,7 @@ func (c *Call) deletes(growth int64, reply []byte) bool {
 	if growth >= 0 {
 		return false
 	}
-	written := len(reply) + c.socketBytes()
+	written := len(reply) + c.socketBytes() + c.sharedBytes()
 	for _, value := range c.writes.all() {
 		written += len(value)
 	}

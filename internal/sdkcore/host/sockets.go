@@ -139,6 +139,7 @@ func (c *Call) settleEvent(err *wire.Error) ([]byte, *wire.Error) {
 		return c.socket.reply, err
 	}
 	c.writes, c.alarms, c.sleepAfter = writes{}, nil, 0
+	c.shared = nil
 	if c.closes() {
 		c.removeConnection()
 	} else {

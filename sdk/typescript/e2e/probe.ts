@@ -264,4 +264,24 @@ const trailing = actor({
   },
 });
 
-await serve([process.env.PROBE_NEWER ? newer : process.env.PROBE_TRAILING ? trailing : probe]);
+/** It holds one game in many places, so that the list of those is over the slack that a home allows. */
+const sharing = actor({
+  name,
+  state: { games: [] as { score: number }[], current: { score: 0 } },
+  methods: {
+    get: (c) => c.state.games.indexOf(c.state.current),
+    share(c) {
+      c.state.games = [{ score: 0 }, ...Array(500).fill(c.state.current)];
+    },
+    copy(c) {
+      c.state.current = { ...c.state.current };
+    },
+    score(c) {
+      c.state.current.score++;
+      return c.state.games[1]?.score;
+    },
+  },
+});
+
+const variants = { PROBE_NEWER: newer, PROBE_TRAILING: trailing, PROBE_SHARING: sharing };
+await serve([Object.entries(variants).find(([variable]) => process.env[variable])?.[1] ?? probe]);
