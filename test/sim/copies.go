@@ -192,7 +192,9 @@ func (g *group) inspectStandbyFrame(body wire.Message) (told []*wire.Binding) {
 	switch m := body.(type) {
 	case *wire.Deltas:
 		for _, d := range m.Deltas {
-			if _, committed := g.w.revisions[revisedAt(d.Id, d.Revision)]; !committed && !d.More {
+			// A partial state has a number, and no revision. A probe with that number can match no copy.
+			probesPartial := d.Revision.Compare(d.Base) == 0 && len(d.Entries) == 0 && g.data.partial(d.Id+lead.Number(d.Revision.Arrival))
+			if _, committed := g.w.revisions[revisedAt(d.Id, d.Revision)]; !committed && !d.More && !probesPartial {
 				g.w.failf("told before it was durable: %s sends {%v} of %s", g.dc.name, d.Revision, d.Id)
 			}
 			if d.Binding != nil {

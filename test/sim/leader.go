@@ -132,9 +132,10 @@ func (l *leader) begin(t *term, elected uint64, suspect bool) {
 			Elsewhere:         noQuotas,
 			Standby:           func() *wire.StandbySettings { return n.w.standbySetting.at(n.addr, n.w.now) },
 			StandbyQueueBytes: n.w.plan.standby.queueBytes, StandbyTimeout: n.w.plan.standby.timeout,
-			CacheBytes:  cacheBytes(l.shard),
-			OutOfMemory: func() bool { return n.pressure >= memory.Tight },
-			Space:       func() *wire.Space { return n.dc.space },
+			CacheBytes:     cacheBytes(l.shard),
+			CopyCacheBytes: cacheBytes(l.shard),
+			OutOfMemory:    func() bool { return n.pressure >= memory.Tight },
+			Space:          func() *wire.Space { return n.dc.space },
 			Transmit: func(f wire.Frame) {
 				if t.group.current != t {
 					n.w.note("sim: a deposed leader spoke")

@@ -1,21 +1,16 @@
 package sim
 
-import "testing"
-
-func skipUnlessAsked(t *testing.T) {
-	t.Helper()
-	if *count == 0 {
-		t.Skip("nothing sends or recovers state yet: ask for these with -seeds")
-	}
-}
+import (
+	"regexp"
+	"testing"
+)
 
 func TestStandby(t *testing.T) {
-	skipUnlessAsked(t)
 	cover(t, seedsToRun(3), inTurn(standbySeeds, 0, 0, alarmSeeds, longSeeds, 0, spaceSeeds, agentSeeds, SocketSeeds, restoreSeeds),
-		notesInSource(t, "internal/shard/standby"))
+		append(notesInSource(t, "internal/shard/standby", "internal/shard/recovery"), required(t, aboutStandby)...))
 }
 
-func TestStandbyWithMixedFeatures(t *testing.T) {
-	skipUnlessAsked(t)
-	cover(t, seedsToRun(6), mixed(standbySeeds), nil)
-}
+// aboutStandby tells the notes of corePackages that TestStandby must reach.
+var aboutStandby = regexp.MustCompile(`replicated|a recovery|standby`).MatchString
+
+func TestStandbyWithMixedFeatures(t *testing.T) { cover(t, seedsToRun(6), mixed(standbySeeds), nil) }
