@@ -9,6 +9,7 @@ import (
 
 	"berth.dev/berth/internal/base/kv"
 	"berth.dev/berth/internal/shard/lead"
+	"berth.dev/berth/internal/shard/standby"
 	"berth.dev/berth/internal/shard/states"
 	"berth.dev/berth/internal/wire"
 )
@@ -283,6 +284,15 @@ func (s *backupStage) dropDeltas() {
 func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing.T) {
 	const key = kind + "new"
 	written := []*wire.Entry{{Key: []byte("u"), Value: []byte("v")}}
+	moveIn := func(s *backupStage) (from wire.DC) {
+		s.dropDeltas()
+		from = s.anyBut(s.standbyOf(0))
+		b := s.getOrCreate(from, "new").Binding
+		s.ask(from, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: key, Id: b.Id, Version: b.Version, Home: 0, Token: 7})
+		s.run(time.Second)
+		s.create(key, written)
+		return from
+	}
 	for name, c := range map[string]struct {
 		story func(*backupStage)
 		held  bool
@@ -300,26 +310,22 @@ func TestAnActorWithNoCopyStartsEmptyOnlyIfItsHomeHadSeededItsStandby(t *testing
 			s.dropDeltas()
 			s.setStandby(true)
 		}},
-		"it had moved": {held: true, story: func(s *backupStage) {
-			s.dropDeltas()
-			other := s.anyBut(s.standbyOf(0))
-			b := s.getOrCreate(other, "new").Binding
-			s.ask(other, &wire.Ask{Seq: 1, Op: wire.Op_MOVE, Key: key, Id: b.Id, Version: b.Version, Home: 0, Token: 7})
-			s.run(time.Second)
-			s.create(key, written)
+		"it had moved before it saved anything": {story: func(s *backupStage) { moveIn(s) }},
+		"it had moved from a datacenter that is lost too": {held: true, story: func(s *backupStage) {
+			s.destroyDatacenter(moveIn(s), prologue)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newCopiedStage(t, 0)
-			seededBy := s.wall()
 			c.story(s)
+			savedBy := s.wall()
 			s.destroyDatacenter(0, receiptsExpire)
 			answer := s.tryCall(s.anyBut(), key)
 			if held := answer.Error.GetCode() == wire.CodeHeld; held != c.held {
 				t.Fatalf("wrong hold: the answer is {%v}", answer)
 			}
-			if entries := s.stored(key); !c.held && (len(entries) != 1 || markOf(entries) > seededBy || !s.hosts[wire.Addr(answer.Host)].woken.Accepted) {
-				t.Fatalf("not told: it starts with %v, and was created after %d", entries, seededBy)
+			if entries := s.stored(key); !c.held && (len(entries) != 1 || markOf(entries) > savedBy-10 || !s.hosts[wire.Addr(answer.Host)].woken.Accepted) {
+				t.Fatalf("not told: it starts with %v, and lacks a write from before %d", entries, savedBy)
 			}
 		})
 	}
@@ -506,5 +512,30 @@ func TestOrphansAreAdoptedByUrgency(t *testing.T) {
 	s.run(copyTime)
 	if want := []string{savedKey, kind + "z-due", kind + "y-busy"}; len(order) != 153 || !slices.Equal(order[:3], want) {
 		t.Fatalf("wrong order: %d orphans were adopted, beginning with %q", len(order), order[:min(3, len(order))])
+	}
+}
+
+func TestCallsThatWaitDoNotHoldTheWatermarkBack(t *testing.T) {
+	s := newCopiedStage(t, 0)
+	var saves []func()
+	for i := range 8 {
+		key := fmt.Sprint(kind, i)
+		h := s.create(key)
+		id, generation, seq := h.woken.Id, h.woken.Generation, uint64(0)
+		saves = append(saves, func() {
+			seq++
+			s.say(h, &wire.Save{Term: h.term, Key: key, Id: id, Generation: generation, Seq: seq, Entries: []*wire.Entry{{Key: []byte("u")}}})
+			s.run(remote / 2)
+			s.leaders[0].sender.Await(s.leaders[0].dir.Binding(key), func(standby.Copied, bool) {})
+		})
+	}
+	for i := range 500 { // some call is always waiting for the standby
+		saves[i%len(saves)]()
+	}
+	s.cut[0] = true
+	lostAt := s.wall()
+	s.run(prologue)
+	if until := s.leaders[s.standbyOf(0)].Stats().CopiedUntil[0]; until+1500 < lostAt || until > lostAt {
+		t.Fatalf("wrong time: the copies are said to be complete up to %d, and the home was lost at %d", until, lostAt)
 	}
 }

@@ -179,7 +179,7 @@ func (g *group) inspectCopy(key string, r *wire.CopyRecord, named map[states.Cop
 
 func (g *group) inspectExact(id string, revision *wire.Revision, held contents) {
 	state, committed := g.w.revisions[revisedAt(id, revision)]
-	if !committed {
+	if beforeAnySave := revision.Compare(new(wire.Revision)) == 0; !committed && !beforeAnySave {
 		g.w.failf("wrong copy: %s has {%v} of %s, which no home has committed", g.dc.name, revision, id)
 	}
 	if difference := held.differs(state); difference != "" {

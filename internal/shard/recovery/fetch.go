@@ -92,6 +92,5 @@ func (r *Recoverer) write(j *job, entries []*wire.Entry, last bool) {
 // showsLoss reports whether a copy with no entries may be of an actor that had lost its state, and was held for a restore.
 // If that started empty, its first write would shut its backup out.
 func showsLoss(revision *wire.Revision, source *wire.Adoption) bool {
-	arrivedIntact := revision.Arrival == source.Generation && !source.StateLost
-	return revision.Seq >= states.AfterSaves || revision.Seq == 0 && !arrivedIntact
+	return revision.Seq >= states.AfterSaves || revision.Seq == 0 && source.StateLost
 }

@@ -32,7 +32,11 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 		return false
 	}
 	own, last := states.Of(old), h.states.Last(old.Id)
-	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Revision(old) == nil {
+	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
+	sawMove := next.Version == old.Version+1 && next.Generation == lastGeneration
+	// An empty copy, with the lowest revision of all, shows that an actor had saved nothing. Otherwise it would be held for a restore.
+	neverSaved := sawMove && old.Generation == 0 && !next.StateLost
+	if h.states.Note(own).Partial || last == (states.SaveNumber{}) && h.states.Revision(old) == nil && !neverSaved {
 		return false
 	}
 	revision := last.Revision(old)
@@ -52,8 +56,7 @@ func (h *Holder) Keep(old, next *wire.Binding, lastGeneration, hostVersion uint6
 	r.Revision, r.Released, r.Copy, r.Due = revision, false, own.Number, parseDue(due, !has)
 	r.MayHaveReceipts = true
 	r.Traits, r.ChangedAt, r.Setting = &wire.CopyTraits{HostVersion: hostVersion}, h.records.age(), max(r.Setting, setting.Version)
-	// A move takes its generation from the placement. Disks that lack that may also lack writes from before the move.
-	if next.Version == old.Version+1 && next.Generation == lastGeneration && int(old.Home) < len(next.LeftAt) {
+	if sawMove && int(old.Home) < len(next.LeftAt) {
 		r.CompleteUntil = next.LeftAt[old.Home]
 	}
 	h.records.put(old.Key, r)

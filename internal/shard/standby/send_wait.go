@@ -116,7 +116,8 @@ func (o *outbound) attach(w *waiter) {
 	s := o.s
 	ns := s.copied[wire.NamespaceOf(w.binding.Key)]
 	isNew := o.actors[w.binding.Key] == nil
-	a := o.check(w.binding, ns, ns.mark)
+	// A scan answers for any earlier change. Dating this by the watermark would hold that still for as long as any call waits.
+	a := o.check(w.binding, ns, s.now())
 	if o == s.detour {
 		a.whole, a.keepUntil = a.whole || isNew, s.t.Now+detourLife
 	}
