@@ -7,7 +7,6 @@ import (
 
 	"berth.dev/berth/internal/ops/backup"
 	"berth.dev/berth/internal/wire"
-	"berth.dev/berth/test/knownbug"
 )
 
 // read is a call that changes nothing, to an actor that has nothing. Its host saves only that the hook has run.
@@ -134,20 +133,6 @@ func TestACheckOfADeclarationSavesNothing(t *testing.T) {
 	}
 	if err != nil || s.leaders[dcA].Lost()|s.leaders[dcB].Lost() != 0 {
 		t.Fatalf("saved, or refused: %v", err)
-	}
-}
-
-func TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter(t *testing.T) {
-	knownbug.Expect(t, "home-destroyed")
-	s := newBackupStage(t)
-	s.onRing = func(*host, *wire.Ring) {}
-	s.write(s.call(dcA), 2, 1)
-	s.run(time.Second)
-	s.declareALost()
-	s.wipe()
-	s.wantVerdict(1, wire.Verdict_RESTORED)
-	if fill := s.homeFill(); fill != 2 {
-		t.Fatalf("lost write: the actor wakes with write %d, and write 2 was acknowledged", fill)
 	}
 }
 

@@ -539,3 +539,50 @@ func TestCallsThatWaitDoNotHoldTheWatermarkBack(t *testing.T) {
 		t.Fatalf("wrong time: the copies are said to be complete up to %d, and the home was lost at %d", until, lostAt)
 	}
 }
+
+// replicate returns at the very moment at which a call that asks for that could be answered.
+func (s *backupStage) replicate() {
+	s.Helper()
+	var answered, copied bool
+	s.leaders[0].sender.Await(s.latest(), func(_ standby.Copied, ok bool) { answered, copied = true, ok })
+	for !answered {
+		s.run(tick)
+	}
+	if !copied {
+		s.Fatal("the write is not copied")
+	}
+}
+
+func TestAReplicatedWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	file := s.homeBackUp()
+	s.write(s.call(0), 2, 1)
+	s.replicate()
+	s.destroyDatacenter(0, prologue)
+	s.cut[0] = false
+	s.wipe()
+	s.run(receiptsExpire)
+	piece := &wire.Piece{Key: savedKey, Id: s.latest().Id, Last: true, Revision: file.bundle.Actors[0].Revision, Entries: file.bundle.Actors[0].Entries}
+	s.ask(s.latest().Home, &wire.Restore{Backup: file.header, Token: 1, Pieces: []*wire.Piece{piece}})
+	if value := entryOf(s.call(s.latest().Home).woken.Entries, "u0"); len(value) == 0 || value[0] != 2 {
+		t.Fatalf("lost write: the actor wakes with %.1q, and write 2 was acknowledged", value)
+	}
+}
+
+// No host is left, and no other datacenter has heard from the home since its disks were copied.
+func TestTheStandbyAloneWitnessesAReplicatedWrite(t *testing.T) {
+	s := newCopiedStage(t, 1)
+	s.drops = func(f wire.Frame) bool {
+		_, deltas := f.Body.(*wire.Deltas)
+		return f.From.DC() == 0 && !deltas
+	}
+	s.run(100 * tick)
+	old := s.copyDisk(0)
+	s.write(s.call(0), 2, 1)
+	s.replicate()
+	s.restartHosts()
+	s.drops = nil
+	s.leadOn(t, 0, old.data, true)
+	s.run(receiptsExpire + prologue)
+	s.wantPages(2, 1)
+}

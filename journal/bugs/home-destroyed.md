@@ -1,12 +1,15 @@
 # State is gone with its datacenter
 
-**Open.** An actor's state is on three disks of one datacenter. If that is destroyed, all that was saved after the last backup is lost. The binding survives, and the actor is told.
+**Closed, as far as a cut allows.** An actor's state was on three disks of one datacenter. If that was destroyed, all that was saved after the last backup was lost: 1,000 of 1,000 writes, in one trial. The binding survived, and the actor was told.
 If most datacenters are lost, the bindings are too, and a backup can be restored nowhere, since a restore creates no actor.
 
 **Why no fix is complete.** A datacenter that is cut off must go on taking writes for its own actors (P5). While it is cut off, none of those writes can reach another. If it is destroyed before the heal, they exist nowhere.
 So no design keeps every acknowledged write through the loss of a datacenter and also keeps P5.
 
-**What could be built.** Outside a cut the loss could be bounded. A standby copy in a second datacenter would lose about a second of writes. A write that waits for that copy would lose none, at the price of a wide-area round trip, and would have to stop waiting in a cut.
-Either is a second replication protocol, with its own recovery, and neither has been tried. Nor has a restore into a new cluster.
+**Fix.** Outside a cut the loss is now bounded. Each home copies its actors' state to a second datacenter, which loses about a second of writes. A call that asks for `replicated` waits for that copy and loses none, at the price of a wide-area round trip,
+and fails in a cut. After a declaration of loss the actors [come back by themselves](../recovering-from-a-copy.md). The README says which write gets what.
 
-**Test.** `TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter` in `internal/shard`, which is expected to fail.
+**What is left.** A `local` write from the last second, or from a cut that had not healed, is still lost, and that is now the promise. Nothing restores into a new cluster.
+
+**Tests.** `TestAWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter` was expected to fail. It became `TestAReplicatedWriteAfterTheLastBackupSurvivesTheLossOfItsDatacenter`, in `internal/shard`, which destroys the home at the moment of the answer, and not a second later.
+`TestActorsOutliveTheirDatacenter` does the same with real processes.

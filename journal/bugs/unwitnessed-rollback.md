@@ -8,6 +8,9 @@
 What is left needs both disks that hold a write to go back, and every witness to be gone.
 If those disks are empty, the shard can at least see that it may lack commits, and `berth status` then warns for 24 hours that a loss cannot be ruled out. If they are old copies it cannot: that would be a warning after every power cut.
 
+**The standby has narrowed it again.** It saves the home's beat with each copy, so it is a witness of every write that has reached it, and the home then takes those writes back (`TestTheStandbyAloneWitnessesAReplicatedWrite`).
+That covers every `replicated` write. What is left is a `local` write that never reached the standby, as in a cut. The test that is expected to fail now runs with the standby on.
+
 A disk that is known to be from an earlier life [counts as an empty one](outlived-voter-counts.md) for that warning.
 
 **Two more windows have been closed,** in which a host ran throughout and was no witness.

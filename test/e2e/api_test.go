@@ -39,7 +39,7 @@ func TestTheAPIIsAsDocumented(t *testing.T) {
 		namespaces = "/v1/admin/namespaces"
 		inspection = "/v1/admin/namespaces/default/actors/"
 	)
-	w := start(t, 1)
+	w := startUncopied(t, 1)
 	a, node := w.api(), w.processes("node", usEast)[0].URL
 	w.host(usEast, notes)
 	_, err := w.call(w.client(usEast).Actor("default", "notes", "k"), "fill", nil)

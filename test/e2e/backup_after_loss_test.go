@@ -29,7 +29,7 @@ func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
 	}
 	for name, again := range map[string]bool{"control": false, "under the hold": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newOpsSite(t, 2, 1, 1, 1)
+			s := newUncopiedOpsSite(t, 2, 1, 1, 1)
 			s.host("a")
 			s.expect(1, s.counts("a", "a", "add"))
 			nightly(s, "backup a.backup --dir cluster --dc a")
@@ -43,7 +43,7 @@ func TestABackupAfterALossKeepsTheGoodFile(t *testing.T) {
 		})
 	}
 	t.Run("from the next datacenter that answers", func(t *testing.T) {
-		s := newOpsSite(t, 2, 1, 1, 1)
+		s := newUncopiedOpsSite(t, 2, 1, 1, 1)
 		s.host("a")
 		s.host("b")
 		s.expect(1, s.counts("a", "a", "add"))
@@ -75,7 +75,7 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 	t.Parallel()
 	for name, restart := range map[string]bool{"control": false, "a survivor has restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newOpsSite(t, 2, 1, 1, 1)
+			s := newUncopiedOpsSite(t, 2, 1, 1, 1)
 			s.host("a")
 			s.host("c")
 			s.expect(1, s.counts("c", "c", "add"))
@@ -101,7 +101,7 @@ func TestTheHoldCanComeBeforeADeclaration(t *testing.T) {
 // A datacenter is cut off while another is declared lost.
 func TestTheHoldCoversADatacenterThatWasCutOff(t *testing.T) {
 	soak(t)
-	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1})
+	w := startWith(t, dev.Options{NodesPerDC: 1, Shards: 1, HostsPerDC: 1, Standby: new(false)})
 	berth := func(args ...string) (out string) {
 		w.until(fmt.Sprint(args, " succeeds"), func() bool {
 			var err error
@@ -171,7 +171,7 @@ func runbook(s *opsSite) (lines []string) {
 
 // The cluster is secured, backups run on a schedule throughout, callers keep writing, and d is frozen, which cuts it off.
 func TestTheRunbookForALostDatacenter(t *testing.T) {
-	s := newOpsSite(t, 2, 1, 1, 1, 1, 1)
+	s := newUncopiedOpsSite(t, 2, 1, 1, 1, 1, 1)
 	homes := []string{"a", "d", "e"}
 	for _, dc := range homes {
 		s.host(dc)

@@ -63,7 +63,7 @@ type vaultState struct {
 }
 
 func TestABackupBringsADatacenterBack(t *testing.T) {
-	w := start(t, 1)
+	w := startUncopied(t, 1)
 	run := func(args ...string) string {
 		w.Helper()
 		out, err := w.berth("", args...)
@@ -164,7 +164,7 @@ func TestABackupBringsADatacenterBack(t *testing.T) {
 
 // The largest entry goes into the file by hand, since only a host that uses no SDK can save one.
 func TestARoundOfBackupsRestoresAMovedActorWithTheLargestEntry(t *testing.T) {
-	w := start(t, 1)
+	w := startUncopied(t, 1)
 	w.host(euWest, vault)
 	w.host(usWest, vault)
 	ref := w.client(usEast).Actor("default", "vault", "v")

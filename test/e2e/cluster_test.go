@@ -76,6 +76,11 @@ func start(t *testing.T, nodesPerDC int, env ...string) *world {
 	return startWith(t, dev.Options{NodesPerDC: nodesPerDC, Env: env})
 }
 
+// startUncopied is for a test of what becomes of state that no other datacenter has.
+func startUncopied(t *testing.T, nodesPerDC int) *world {
+	return startWith(t, dev.Options{NodesPerDC: nodesPerDC, Standby: new(false)})
+}
+
 func startWith(t *testing.T, options dev.Options) *world {
 	port := runInParallel(t)
 	w := &world{T: t, ctx: t.Context()}

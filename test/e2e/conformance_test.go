@@ -34,7 +34,7 @@ var stories = map[string]func(*story){
 }
 
 func TestConformance(t *testing.T) {
-	w := start(t, 3)
+	w := startUncopied(t, 3)
 	languages := buildProbes(t)
 
 	// These two harm nodes, so each has a datacenter to itself, and takes the languages in turn.

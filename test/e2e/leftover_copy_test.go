@@ -10,7 +10,7 @@ import (
 // All three of a shard's disks are lost. The node that it has moved from still has a copy, from before the actor was created.
 // That node is down meanwhile, since one that runs keeps the copy for only a few seconds.
 func TestActorsAreHeldThoughAFormerReplicaHasACopy(t *testing.T) {
-	w := startWith(t, dev.Options{Shards: 1, HostsPerDC: 1, RebuildAfter: 2 * time.Second})
+	w := startWith(t, dev.Options{Shards: 1, HostsPerDC: 1, RebuildAfter: 2 * time.Second, Standby: new(false)})
 	former := w.processes("node", usEast)[0]
 	w.add(usEast, "earlier", 1) // or the copy could be from before the shard had served, and count as empty
 	w.ready(former)

@@ -59,7 +59,7 @@ func TestDatacentersAreDeclaredLostWhileAllSurvivorsRejoin(t *testing.T) {
 
 // When all of a datacenter's nodes start together the newest log wins, and the store cannot tell that the old disk's is not.
 func TestANodeOfALostDatacenterStopsBesideItsReplacement(t *testing.T) {
-	w := start(t, 3)
+	w := startUncopied(t, 3)
 	nodes := w.processes("node", usEast)
 	old := nodes[0]
 	w.counters(usEast).add(usEast)

@@ -92,7 +92,7 @@ func TestNodesComeAndGo(t *testing.T) {
 // TestEmptyDisksDoNotRestartAShardThatMoved takes a shard from nodes 1, 2 and 3 to 3, 4 and 5, and then wipes all that it began on.
 func TestEmptyDisksDoNotRestartAShardThatMoved(t *testing.T) {
 	soak(t)
-	w := startWith(t, dev.Options{Shards: 1, HostsPerDC: 1, RebuildAfter: 2 * time.Second})
+	w := startWith(t, dev.Options{Shards: 1, HostsPerDC: 1, RebuildAfter: 2 * time.Second, Standby: new(false)})
 	counters, founders := w.counters(usEast), w.processes("node", usEast)
 	takesOver := func(node, from dev.Process) {
 		t.Helper()

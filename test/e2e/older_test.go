@@ -33,7 +33,7 @@ var ledger = actor.Spec[ledgerState]{
 }
 
 func TestOlderStateIsKeptAndTheLossIsShown(t *testing.T) {
-	w := start(t, 3)
+	w := startUncopied(t, 3)
 	w.host(euWest, ledger)
 	ref := w.client(euWest).Actor("default", "ledger", "k")
 	add := func() (s ledgerState) {

@@ -219,7 +219,7 @@ func tellQuotas(s *story) {
 }
 
 func TestStateThatWasRolledBackIsNoLongerCounted(t *testing.T) {
-	w := start(t, 1)
+	w := startUncopied(t, 1)
 	node := w.processes("node", euWest)[0]
 	w.do(201, euWest, "PUT", "k", "")
 	w.each(w.Snapshot, node)

@@ -196,7 +196,7 @@ func TestWritesMadeInACutAreKeptOrTheirLossIsTold(t *testing.T) {
 // One disk is replaced and one machine is slow to boot. It has every write, but the others serve without waiting for it or telling anybody.
 func TestNoActorRunsUntoldWhileTheBestDiskIsAway(t *testing.T) {
 	soak(t)
-	w, c, nodes := startSmall(t)
+	w, c, nodes := startSmallUncopied(t)
 	best, emptied, behind := nodes[0], nodes[1], nodes[2]
 	w.isolate(usEast)
 	time.Sleep(time.Second)
@@ -219,7 +219,7 @@ func TestNoActorRunsUntoldWhileTheBestDiskIsAway(t *testing.T) {
 
 // An inspection "never shows one lower than a caller has seen", and "while it is asleep, its next will be higher".
 func TestAnInspectionShowsNoLowerGenerationAfterALoss(t *testing.T) {
-	w, _, nodes := startSmall(t)
+	w, _, nodes := startSmallUncopied(t)
 	w.add(usEast, "k", 1)
 	w.each(w.Snapshot, nodes...)
 	var seen answer

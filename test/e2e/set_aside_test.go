@@ -16,7 +16,7 @@ import (
 // This follows "Writes that were set aside" in the runbook. An operator's word is wrong, since one disk is old, and so the
 // shards go on without acknowledged writes. The machine that has them then comes back.
 func TestWritesThatWereSetAsideCanBeRestored(t *testing.T) {
-	w, _, nodes := startSmall(t)
+	w, _, nodes := startSmallUncopied(t)
 	whole, old, behind := nodes[0], nodes[1], nodes[2]
 	tallies := storeTallies
 	tallies.OnStateLost = func(*actor.Context, *storeTally) error { return nil } // a hook that writes would shut a restore out

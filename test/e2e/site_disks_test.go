@@ -11,7 +11,7 @@ import (
 // nothing: hold, start its nodes on empty ones, restore there, and release". The disks of before are set aside.
 // Afterwards each counter is at 10, and nine of those writes are only on the new disks.
 func opsLoseOnlyTheDisks(t *testing.T, earlierPowerCuts int) (s *opsSite, nodes []string) {
-	s = newOpsSite(t, 2, 3, 1, 1)
+	s = newUncopiedOpsSite(t, 2, 3, 1, 1)
 	nodes = s.in("a")
 	s.host("a")
 	s.expect(1, s.counts("a", "a", "add"))
@@ -61,7 +61,7 @@ func TestOneOldDiskDoesNotEraseTwoCurrentOnes(t *testing.T) {
 // "Two lost nodes in one datacenter" says. That machine boots with all the others when the power returns after a later cut.
 func TestAMachineThatWasOffDoesNotEraseTwoCurrentDisks(t *testing.T) {
 	soak(t)
-	s := newOpsSite(t, 2, 3, 1, 1)
+	s := newUncopiedOpsSite(t, 2, 3, 1, 1)
 	nodes := s.in("a")
 	s.host("a")
 	s.expect(1, s.counts("a", "a", "add"))
@@ -120,7 +120,7 @@ func TestTwoDatacentersRecoverFromEmptyDisks(t *testing.T) {
 	t.Parallel()
 	for name, sizes := range map[string][]int{"control of five": {1, 1, 1, 1, 1}, "of four": {1, 1, 1, 1}} {
 		t.Run(name, func(t *testing.T) {
-			s := newOpsSite(t, 2, sizes...)
+			s := newUncopiedOpsSite(t, 2, sizes...)
 			s.host("a")
 			s.expect(1, s.counts("a", "a", "add"))
 			s.wipe("c-node-1", "d-node-1")

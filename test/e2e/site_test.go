@@ -40,6 +40,15 @@ type opsNode struct {
 
 // newOpsSite founds a cluster with the given number of nodes in each datacenter, and waits until all are ready.
 func newOpsSite(t *testing.T, shards int, sizes ...int) *opsSite {
+	return foundOpsSite(t, provision.Plan{Shards: shards}, sizes)
+}
+
+// newUncopiedOpsSite is newOpsSite for a test of what becomes of state that no other datacenter has.
+func newUncopiedOpsSite(t *testing.T, shards int, sizes ...int) *opsSite {
+	return foundOpsSite(t, provision.Plan{Shards: shards, Standby: new(false)}, sizes)
+}
+
+func foundOpsSite(t *testing.T, plan provision.Plan, sizes []int) *opsSite {
 	s := &opsSite{world: &world{T: t, ctx: t.Context()}, nextPort: runInParallel(t), dir: t.TempDir(), keys: 12}
 	s.nodes, s.hosts, s.options.Dir = map[string]*opsNode{}, map[string]func(){}, s.dir
 	t.Cleanup(func() {
@@ -54,7 +63,6 @@ func newOpsSite(t *testing.T, shards int, sizes ...int) *opsSite {
 			_ = os.CopyFS(filepath.Join(keep, filepath.Base(filepath.Dir(s.dir))), os.DirFS(filepath.Join(s.dir, "logs")))
 		}
 	})
-	plan := provision.Plan{Shards: shards}
 	for i, size := range sizes {
 		dc := provision.PlannedDatacenter{Name: string(rune('a' + i))}
 		for j := range size {

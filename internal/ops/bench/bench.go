@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"berth.dev/berth/internal/ops/bench/report"
 	"berth.dev/berth/internal/ops/bench/workload"
@@ -46,6 +47,10 @@ func newGenerator(o Options, slice Slice) (*generator, error) {
 	w, err := full.Scaled(o.Scale)
 	if err != nil {
 		return nil, err
+	}
+	// A restore would find nothing to do if the actors had come back from their copies.
+	if o.Fresh.Standby == nil && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool { return f.Restore }) {
+		o.Fresh.Standby = new(false)
 	}
 	// A create takes up to 150 ms, so 512 from each origin make at most 17,000 a second, whatever the cluster could do.
 	o.Concurrency = cmp.Or(o.Concurrency, min(max(w.Population/2000, 512), 8192/slice.Share.Of))

@@ -3,8 +3,8 @@ package namespace
 import "berth.dev/berth/internal/wire"
 
 // StandbyByDefault says whether a new namespace's state is copied to a second datacenter unless an operator chooses otherwise.
-// That includes those that a new cluster is founded with. It is off until recovery from a copy is complete.
-const StandbyByDefault = false
+// That includes those that a new cluster is founded with.
+const StandbyByDefault = true
 
 // FoundWithStandby sets what was chosen for the founding namespaces. It must come before any other use of the Set.
 func (s *Set) FoundWithStandby(on bool) {
