@@ -233,6 +233,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			r.Losses = []*Loss{{DC: "x", Since: 2500 * ms, At: 3500 * ms}}
 		}},
 		{"Y3", "a write from after the loss is lost", func(r *Record, a []*Attempt) { lose(r, 4*sec, 2*sec); r.Losses = []*Loss{{DC: "x", At: sec}} }},
+		{"Y14", "a write is lost that the status called copied", func(r *Record, a []*Attempt) {
+			lose(r, 4*sec, 2*sec)
+			r.Losses = []*Loss{{DC: "x", Since: 2500 * ms, At: 3500 * ms, Shown: 3200 * ms}}
+		}},
 		{"Y4", "held though copied", func(r *Record, a []*Attempt) {
 			refuse(a[4], "held_for_restore")
 			r.Losses = []*Loss{{DC: "x", At: sec}}

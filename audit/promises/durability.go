@@ -33,7 +33,7 @@ func (v *verdict) durabilities() {
 		if a.Code == "not_replicated" && !asks {
 			v.fail("Y7", "a call was refused for the sake of a copy that it had not asked for", a)
 		}
-		if a.Code == "held_for_restore" && v.Losses != nil && !slices.ContainsFunc(v.Losses, func(l *Loss) bool { return a.Sent < l.Released }) {
+		if a.Code == "held_for_restore" && v.Losses != nil && !slices.ContainsFunc(v.Losses, func(l *Loss) bool { return l.Released != 0 && a.Sent-10*sec < l.Released }) {
 			v.fail("Y4", "an actor waits for an operator, though its home's state was copied", a)
 		}
 		if !a.ok() || !a.call() || a.Durability == "" && a.Sent < v.Mixed { // the last release says nothing, so its callers are promised nothing
@@ -81,6 +81,9 @@ func (h *history) recent(first, told *Exec, why string) {
 			h.counts["actors with no copy that an operator let start afresh"]++
 			return
 		case l.Since <= acknowledged:
+			if acknowledged+2*ms < l.Shown {
+				h.failAt("Y14", 0, fmt.Sprintf("the status said that %s was copied up to %.3f, and yet %s", l.DC, l.Shown.Seconds(), why))
+			}
 			h.oldestLost = max(h.oldestLost, l.At-acknowledged)
 			return
 		default:

@@ -134,6 +134,7 @@ type Fault struct {
 type Loss struct {
 	DC                  string
 	Since, At, Released T
+	Shown               T // the status said that its state was copied up to then
 }
 
 type Record struct {

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -28,9 +29,7 @@ func rules(r *run, d T) {
 			wg.Go(func() { try(i, dc) })
 		}
 	}
-	if r.rec.TypeScript {
-		r.behindProxy(o[0])
-	}
+	r.behindProxy(o[0])
 	wg.Wait()
 	r.unheardNamespace(o[1], o[2])
 
@@ -130,7 +129,7 @@ func (r *run) boundSocket(i int, dc string) {
 	}
 }
 
-// behindProxy has the TypeScript client call through a proxy that treats paths as nginx does under a prefix: it decodes them, merges slashes and resolves dots.
+// behindProxy has plain HTTP and the TypeScript client call through a proxy that treats paths as nginx does under a prefix: it decodes them, merges slashes and resolves dots.
 func (r *run) behindProxy(dc string) {
 	l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", r.port+440))
 	must(err)
@@ -141,6 +140,18 @@ func (r *run) behindProxy(dc string) {
 			p.Out.URL = &url.URL{Scheme: "http", Host: node, Path: strings.TrimPrefix(path.Clean(p.In.URL.Path), "/berth"), RawQuery: p.In.URL.RawQuery}
 		}})
 	}()
+	for _, key := range []string{"apart-plain", "/apart-plain", "apart-plain//a/../b c+%2F"} {
+		var reply Exec
+		resp, err := client.Post("http://"+l.Addr().String()+"/berth/v1/namespaces/default/actor/a/call/get?berth-key="+url.QueryEscape(key), "", strings.NewReader("{}"))
+		must(err)
+		_ = json.NewDecoder(resp.Body).Decode(&reply)
+		if resp.Body.Close(); reply.Key != "a/"+key {
+			r.saw("E15", "a call of %q was answered with %s, by %q", key, resp.Status, reply.Key)
+		}
+	}
+	if !r.rec.TypeScript { // the Go client does not speak HTTP
+		return
+	}
 	must(r.spawn("proxied.txt", nil, r.host, "proxied", "http://"+l.Addr().String()+"/berth").Wait())
 	out, _ := os.ReadFile(r.dir + "/proxied.txt")
 	for line := range strings.Lines(string(out)) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -182,6 +183,53 @@ func (r *run) demolish(dc string, from T) (l *Loss) {
 	return l
 }
 
+type datacenterStatus struct {
+	Name, State string
+	CopiedUntil time.Time `json:"copied_until"`
+	Standby     *struct {
+		Lag    float64 `json:"lag_seconds"`
+		Seeded *int    `json:"seeded_percent"`
+	}
+}
+
+func (r *run) datacenters(from string) []datacenterStatus {
+	var status struct{ Datacenters []datacenterStatus }
+	_ = r.fetch(from, "/v1/admin/status", &status)
+	return status.Datacenters
+}
+
+// awaitNoLag returns the moment that the status shows every datacenter, but those that are gone, as copied. An operator may rely on that at once.
+func (r *run) awaitNoLag(from string, gone ...string) {
+	start, behind := now(), ""
+	if !within(catchUpTime, func() bool {
+		all := r.datacenters(from)
+		i := slices.IndexFunc(all, func(dc datacenterStatus) bool {
+			return !slices.Contains(gone, dc.Name) && (dc.Standby == nil || dc.Standby.Lag >= copyLag.Seconds() || dc.Standby.Seeded != nil)
+		})
+		if i >= 0 {
+			shown, _ := json.Marshal(all[i])
+			behind = string(shown)
+		}
+		return all != nil && i < 0
+	}) {
+		r.saw("Y13", "after %v the status still shows %s", catchUpTime, behind)
+	}
+	fmt.Println("all of the lag was gone after", (now() - start).Round(ms))
+}
+
+// declareCopied declares a datacenter lost, and records how far the status said that its state was copied.
+func (r *run) declareCopied(l *Loss, left []string) {
+	within(10*sec, func() bool {
+		all := r.datacenters(left[0])
+		i := slices.IndexFunc(all, func(dc datacenterStatus) bool { return dc.Name == l.DC && dc.State == "unreachable" })
+		if i >= 0 && !all[i].CopiedUntil.IsZero() {
+			l.Shown = now() - time.Since(all[i].CopiedUntil)
+		}
+		return i >= 0
+	})
+	r.declare([]string{l.DC}, left)
+}
+
 // recovered requires that a lost datacenter's actors are served elsewhere: within 2 s of the declaration, or soon after the wait for receipts.
 func (r *run) recovered(l *Loss, home, from string) (by T) {
 	limit := 2 * sec
@@ -219,7 +267,7 @@ func destroyed(r *run, _ T) {
 		l = r.demolish(dc, never)
 	}
 	r.phase(Phase{Name: "without " + dc, Owed: "C5", Grace: 6 * sec, Off: o[:1]}, map[bool]T{true: receiptWait, false: 4 * sec}[strings.HasSuffix(how, "30 s")], nil)
-	r.phase(Phase{Name: "declared lost", Owed: "R12", Grace: 2 * sec, Off: o[:1]}, 0, func() { r.declare(o[:1], left) })
+	r.phase(Phase{Name: "declared lost", Owed: "R12", Grace: 2 * sec, Off: o[:1]}, 0, func() { r.declareCopied(l, left) })
 	switch {
 	case strings.HasSuffix(how, "upset"):
 		r.phase(Phase{Name: "upsets in " + standby}, 0, nil)
@@ -252,7 +300,7 @@ func (r *run) fatten(dc string, perSecond float64) {
 
 // catchUp destroys a datacenter whose copies have fallen behind, or should have caught up. It must serve throughout its cut.
 func catchUp(r *run, d T) {
-	how := r.variant("in the cut", "just after the heal", "30 s after the heal", "30 s after its hosts and leaders died in the cut", "while its standby is cut off")
+	how := r.variant("in the cut", "just after the heal", "once it shows no lag", "once it shows no lag, though its hosts and leaders died in the cut", "while its standby is cut off")
 	o := r.beginCopied()
 	dc, left := o[0], o[1:]
 	r.shuttle(6)
@@ -278,8 +326,9 @@ func catchUp(r *run, d T) {
 	switch {
 	case strings.HasPrefix(how, "just"):
 		r.phase(Phase{Name: "healed"}, r.between(300*ms, 2500*ms), uncut)
-	case strings.HasPrefix(how, "30 s"):
-		r.phase(Phase{Name: "healed", Owed: "C6", Grace: 11 * sec}, catchUpTime, uncut)
+	case strings.HasPrefix(how, "once"):
+		r.phase(Phase{Name: "healed", Owed: "C6", Grace: 11 * sec}, 0, uncut)
+		r.awaitNoLag(left[0])
 		from = never
 	case strings.HasPrefix(how, "while"):
 		r.lastWords(dc, except(dc, off[0]))
@@ -288,14 +337,14 @@ func catchUp(r *run, d T) {
 	if time.Sleep(2 * sec); strings.HasPrefix(how, "in") || strings.HasPrefix(how, "while") {
 		uncut()
 	}
-	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare(o[:1], left) })
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
 	r.replaceAll(dc)
 }
 
 // seeding destroys a datacenter soon after its namespace's standby was turned on. An actor with no copy must wait for an operator, and never start empty by itself.
 func seeding(r *run, _ T) {
-	how := r.variant("within a second", "within a second of being off for a while", "after 30 s")
+	how := r.variant("at once", "at once, and it had been on, and off for a while", "after the status shows no lag")
 	if strings.HasSuffix(how, "while") {
 		r.setStandby("on")
 	}
@@ -314,21 +363,26 @@ func seeding(r *run, _ T) {
 	from := now()
 	r.phase(Phase{Name: "seeding", Owed: "Y7"}, 0, nil)
 	r.setStandby("on")
+	var answered atomic.Int64
 	r.every(100, func() {
-		r.send(Attempt{Kind: "add", Class: "seed", Key: fmt.Sprint("q/seed-", rand.N(300)), DC: dc, Replicated: true})
+		if r.send(Attempt{Kind: "add", Class: "seed", Key: fmt.Sprint("q/seed-", rand.N(300)), DC: dc, Replicated: true}).ok() {
+			answered.Add(1)
+		}
 	})
 	if strings.HasPrefix(how, "after") {
-		time.Sleep(catchUpTime)
+		r.awaitNoLag(left[0])
 		l := r.demolish(dc, never)
-		r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare(o[:1], left) })
+		r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 		r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
 		r.replaceAll(dc)
 		return
 	}
-	time.Sleep(r.between(100*ms, 900*ms))
+	if !within(patience, func() bool { return answered.Load() >= 10 }) {
+		r.saw("Y8", "only %d replicated calls were served in the first %v of seeding", answered.Load(), patience)
+	}
 	l := r.demolish(dc, from)
 	l.Released = never
-	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare(o[:1], left) })
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	time.Sleep(l.At + receiptWait + 3*sec - now())
 	r.sweep("before the release", left)
 	l.Released = now()
@@ -351,7 +405,7 @@ func lostAgain(r *run, _ T) {
 	left, gone := except(first, second), []string{first}
 	r.lastWords(first, except(first))
 	l := r.demolish(first, never)
-	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare(gone, left) })
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	if strings.Contains(how, "replace") {
 		r.replace(gone)
 		gone = nil
@@ -360,10 +414,11 @@ func lostAgain(r *run, _ T) {
 	if strings.HasSuffix(how, "replacement") {
 		second = first
 	}
-	r.phase(Phase{Name: "new copies are made", Owed: "R12", Grace: 6 * sec, Off: []string{first}}, catchUpTime, nil)
+	r.phase(Phase{Name: "new copies are made", Owed: "R12", Grace: 6 * sec, Off: []string{first}}, 0, nil)
+	r.awaitNoLag(left[0], gone...)
 	r.lastWords(second, left)
 	l = r.demolish(second, never)
-	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare([]string{second}, left) })
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	by := r.recovered(l, second, left[1])
 	for _, k := range kept {
 		r.reclaim(k, "Y4", left[0], by)
@@ -373,7 +428,7 @@ func lostAgain(r *run, _ T) {
 
 // takenBack empties a home's disks, or puts them back. It must get its state from the standby with no operator, but for kinds with no hook.
 func takenBack(r *run, d T) {
-	how := r.variant("emptied", "8 s old", "8 s old, beside running hosts", "emptied, and again as it recovers", "the standby's are emptied, and 30 s later its own")
+	how := r.variant("emptied", "8 s old", "8 s old, beside running hosts", "emptied, and again as it recovers", "the standby's are emptied, and its own once it shows no lag")
 	o := r.beginCopied()
 	dc, n := o[0], nodesOf(o[0])
 	r.shuttle(10)
@@ -396,7 +451,7 @@ func takenBack(r *run, d T) {
 	if strings.HasPrefix(how, "the standby") {
 		damage(r.nearest(dc), never)
 		within(d, func() bool { return r.allReady(r.nearest(dc)) })
-		time.Sleep(catchUpTime)
+		r.awaitNoLag(dc)
 	}
 	r.lastWords(dc, o[1:])
 	if damage(dc, never); strings.HasSuffix(how, "recovers") {

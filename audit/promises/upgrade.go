@@ -131,14 +131,14 @@ func upgrade(r *run, d T) {
 	r.releases.upgraded.Store("the cluster", true)
 	r.setStandby("on")
 	r.phase(Phase{Name: "seeding", Owed: "U1"}, 3*sec, nil)
-	if !strings.HasPrefix(how, "old hosts") {
+	if !strings.HasPrefix(how, "old hosts") { // they cannot serve such calls
 		r.replicate()
 	}
 	r.refusesOldNode(o[1])
-	time.Sleep(catchUpTime - 10*sec)
+	r.awaitNoLag(left[0])
 	r.lastWords(dc, left)
 	l := r.demolish(dc, never)
-	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declare(o[:1], left) })
+	r.phase(Phase{Name: "declared lost"}, 0, func() { r.declareCopied(l, left) })
 	r.reclaim(k, "Y4", left[0], r.recovered(l, dc, left[1]))
 	r.replaceAll(dc)
 }

@@ -49,7 +49,7 @@ var testedBy = map[string]string{
 	"X10": "losses copiedlosses", "R12": "destroyed again", "R13": "", "B13": "restoredthere",
 	"D13": "rules", "D14": "rules", "E15": "rules", "E16": "rules", "E17": "rules", "W7": "rules", "W8": "rules", "W9": "rules", "H7": "rules",
 	"Y1": withCopies, "Y2": withCopies + " copiedmayhem copiedfaults", "Y3": withDeclare + " takenback", "Y4": withDeclare, "Y5": withDeclare + " takenback", "Y6": "takenback",
-	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": "", "Y11": "seeding", "Y12": withDeclare, "Y13": "again seeding takenback",
+	"Y7": "catchup seeding copiedfaults", "Y8": "destroyed catchup again copiedfaults", "Y9": withCopies, "Y10": "", "Y11": "seeding", "Y12": withDeclare, "Y13": "catchup again seeding takenback", "Y14": withDeclare,
 	"U1": "upgrade", "U2": "upgrade", "U3": "upgrade", "U4": "upgrade",
 }
 
@@ -57,7 +57,7 @@ var testedBy = map[string]string{
 var showsAs = map[string]string{
 	"K2": "K1", "A2": "X7 X8", "A4": "K1 K8 A1 A3 X7 X8", "X1": "X2 X3 X7 E4", "C3": "K1 K4", "D3": "D1 D2 D4", "D10": "D1 D2 D4", "D11": "D1 K4 X2",
 	"E8": "E9 A3", "B1": "B2 D5", "B5": "D5 D9 T1 X4", "L4": "L1 D1 D8", "S3": "R9", "S8": "R9",
-	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "U2": "D1 E4 U1", "U4": "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9",
+	"X10": "X7 X8", "H7": "H1", "Y3": "D2 D4 D5", "Y4": "D9 L2", "Y5": "E5 E6 E11 T1", "Y7": "C1", "Y13": "Y1 Y3", "Y14": "Y1 Y3", "U2": "D1 E4 U1", "U4": "K1 K4 A1 A3 X2 X3 X4 X7 X8 D1 D2 D8 E2 E5 E6 R9",
 }
 
 // givenUp says which part of a promise Berth no longer keeps, and for which fix. The scenarios hold that case to the new behaviour.
