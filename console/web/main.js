@@ -57,7 +57,7 @@ route();
 mount(document.body, () => [
   bar(),
   session.wanted
-    ? h("main", { key: "signin" }, signInView())
+    ? h("main", { key: "signin" }, signInView(cluster.dev))
     : h("main", headline(), h(".page", { key: page.path, class: cluster.failure && "stale" }, page.view(cluster))),
   toast(),
 ]);

@@ -80,11 +80,14 @@ function merge(views) {
   const fill = (list, known) => widest[list].map((item, i) => views.map((v) => v[list][i]).find(known) ?? item);
   for (const view of views) for (const node of view.nodes) node.seen = Date.parse(view.time);
   const nodes = fill("nodes", answered);
+  const sending = fill("datacenters", (dc) => dc.standby);
   const cutOff = (dc) => dc.state === "unreachable" && nodes.some((n) => n.dc === dc.name && answered(n));
   return {
     ...widest,
     nodes,
-    datacenters: widest.datacenters.map((dc) => (cutOff(dc) ? { ...dc, state: "cut off" } : dc)),
+    datacenters: widest.datacenters.map((dc, i) =>
+      cutOff(dc) ? { ...dc, state: "cut off", standby: sending[i].standby } : dc,
+    ),
     links: fill("links", (link) => link.state !== "unknown"),
     shards: fill("shards", (shard) => shard.state !== "unknown"),
     hosts: views.flatMap((view, i) =>

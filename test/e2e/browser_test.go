@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"berth.dev/berth/internal/ops/dev"
 	"berth.dev/berth/internal/ops/provision"
 )
 
@@ -30,6 +31,11 @@ func (w *world) browse(file string) {
 func TestConsole(t *testing.T) {
 	needBrowser(t)
 	start(t, 3).browse("console.test.js")
+}
+
+func TestAWhiteboardSurvivesItsDatacenter(t *testing.T) {
+	needBrowser(t)
+	startWith(t, dev.Options{NodesPerDC: 1, Standby: new(true)}).browse("survival.test.js")
 }
 
 func TestWhiteboard(t *testing.T) {

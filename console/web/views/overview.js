@@ -2,6 +2,7 @@ import { h } from "../dom.js";
 import { count, integer, sum } from "../format.js";
 import { rateAt } from "../history.js";
 import { hostsOf, nodesOf } from "./cluster.js";
+import { copies } from "./copies.js";
 import { datacenterSwitch, linkCutter, processSwitch } from "./faults.js";
 import { map } from "./map.js";
 import { badge, card, empty, prose, skeleton, tone } from "./parts.js";
@@ -9,7 +10,15 @@ import { plots } from "./plots.js";
 import { storm } from "./storm.js";
 
 export const overview = (cluster) =>
-  h(".overview", map(cluster), datacenters(cluster), plots(cluster), cluster.dev && storm(), problems(cluster));
+  h(
+    ".overview",
+    map(cluster),
+    datacenters(cluster),
+    copies(cluster),
+    plots(cluster),
+    cluster.dev && storm(),
+    problems(cluster),
+  );
 
 function datacenters(cluster) {
   const { status, dev } = cluster;

@@ -8,12 +8,18 @@ function submit(event) {
   session.signIn(event.target.elements.token.value.trim());
 }
 
-export const signInView = () =>
+export const signInView = (dev) =>
   h(
     "form.card.signin",
     { onsubmit: submit },
     h("h1", "Sign in"),
-    h("p", "Paste a token of the cluster’s admin. To make one: ", h("code", "berth token admin -n '*'")),
+    dev
+      ? h(
+          "p",
+          "Paste the admin’s token, which is in the cluster’s folder: ",
+          h("code", "jq -r .token .berth/cluster.json"),
+        )
+      : h("p", "Paste a token of the cluster’s admin. To make one: ", h("code", "berth token admin -n '*'")),
     session.refusal && h("p.refusal", { role: "alert" }, session.refusal),
     h("input", { name: "token", type: "password", autocomplete: "off", required: true, "aria-label": "Token" }),
     h("button.primary", "Sign in"),
@@ -22,4 +28,4 @@ export const signInView = () =>
 export const sessionButton = (optional) =>
   session.token
     ? h("button.plain", { onclick: () => session.signOut() }, "Sign out")
-    : optional && h("button.plain", { onclick: () => session.ask() }, "Sign in");
+    : optional && !session.wanted && h("button.plain", { onclick: () => session.ask() }, "Sign in");

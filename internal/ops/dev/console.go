@@ -2,7 +2,9 @@ package dev
 
 import (
 	"context"
+	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -18,8 +20,14 @@ import (
 	"berth.dev/berth/internal/ops/provision"
 )
 
-// consoleVerbs lose no data. The rest need the token in cluster.json, which other users of this machine cannot read.
-var consoleVerbs = []verb{doCut, doUncut, doHeal, doKill, doStart, doResume}
+var (
+	// consoleVerbs lose no data.
+	consoleVerbs = []verb{doCut, doUncut, doHeal, doKill, doStart, doResume}
+	// adminVerbs do, and so need the token in cluster.json, which other users of this machine cannot read.
+	adminVerbs = []verb{doLose, doReplace}
+
+	errNotAdmin = errors.New("only the token in cluster.json may destroy or replace a datacenter")
+)
 
 // scene is dev.json: what only `berth dev` knows.
 type scene struct {
@@ -90,7 +98,12 @@ func (c *Cluster) obeyConsole(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &o); err != nil {
 		return err
 	}
-	if !slices.Contains(consoleVerbs, o.Do) {
+	switch {
+	case slices.Contains(adminVerbs, o.Do):
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.token)) != 1 {
+			return errNotAdmin
+		}
+	case !slices.Contains(consoleVerbs, o.Do):
 		return fmt.Errorf("the console cannot %q: use `berth fault`", o.Do)
 	}
 	if err := c.obey(r.Context(), o); err != nil {

@@ -46,6 +46,15 @@ func TestTheConsoleObeysOnlyItsOwnPage(t *testing.T) {
 	want("GET", "/examples/board/", "", own, http.StatusOK, "a board")
 	want("POST", "/dev/fault", cut, own, http.StatusOK, `"cuts":[["us-east","eu-west"]]`)
 	want("POST", "/dev/fault", `{"do": "wipe", "name": "us-east-node-1"}`, own, http.StatusBadRequest, "berth fault")
+	const lose = `{"do": "lose", "name": "eu-west"}`
+	as := func(token string) func(*http.Request) {
+		return func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+token) }
+	}
+	for _, stranger := range []func(*http.Request){own, as(""), as("swordfish")} {
+		want("POST", "/dev/fault", lose, stranger, http.StatusBadRequest, "cluster.json")
+		want("POST", "/dev/fault", `{"do": "replace", "name": "eu-west"}`, stranger, http.StatusBadRequest, "cluster.json")
+	}
+	want("POST", "/dev/fault", lose, as(c.Manifest().Token), http.StatusOK, `"lost"`)
 	want("POST", "/dev/fault", `{"do": "kill", "name": "us-east-node-1"}`, own, http.StatusOK, `"down"`)
 	want("GET", "/dev/nodes/us-east-node-1/v1/admin/status", "", own, http.StatusBadGateway, "does not answer")
 }

@@ -2,104 +2,16 @@
 
 import assert from "node:assert/strict";
 import { after, suite, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { actor, agree, draw, enter, inspect, state, strokesOf, until } from "./board.js";
 import * as harbour from "./harbour.js";
-import { click, fault, launch, manifest, open, screenshot, see } from "./harness.js";
+import { click, fault, launch, screenshot, see } from "./harness.js";
 
 const browser = await launch();
 after(() => browser.close());
 
-const { console: address, processes } = manifest();
-const node = processes.find((p) => p.name === "us-east-node-1");
-const actor = (board, api = "v1") => `${node.url}/${api}/namespaces/default/actors/whiteboard/${board}`;
-
-const state = (page, words) => see(page, "#state", words);
-
-/** Waits until something holds of a page's Board. */
-const until = (page, holds, argument) => page.waitForFunction(`(${holds})(board, ${argument})`);
-
-async function enter(t, board, via) {
-  const window = { viewport: { width: 760, height: 620 }, deviceScaleFactor: process.env.BERTH_SCREENSHOTS ? 1.5 : 1 };
-  const page = await open(browser, t, `${address}/examples/whiteboard/?board=${board}&via=${via}`, window);
-  await page.evaluate(async () => {
-    globalThis.board = (await import("./main.js")).board;
-  });
-  await until(page, (b) => b.state !== "connecting");
-  return Object.assign(page, { drawn: [] });
-}
-
-/** Draws with the mouse, and notes what in page.drawn. `midway` runs before each stroke ends. */
-async function draw(page, strokes, midway) {
-  const sheet = await page.locator("#sheet").boundingBox();
-  const goTo = ([x, y]) => page.mouse.move(sheet.x + (x * sheet.width) / 1600, sheet.y + (y * sheet.width) / 1600);
-  const choose = (name) =>
-    page.evaluate((name) => {
-      const radio = document.querySelector(`[aria-label=${name}]`);
-      radio.click();
-      return radio.value;
-    }, name);
-  for (const [colour, width, exact] of strokes) {
-    const points = exact.map((point) => point.map(Math.round)).filter((p, i, all) => `${p}` !== `${all[i - 1]}`);
-    page.drawn.push({ colour: await choose(colour), width: Number(await choose(width)), points });
-    await goTo(points[0]);
-    await page.mouse.down();
-    await Promise.all(points.slice(1).map(goTo)); // in order, and as fast as a real mouse
-    await midway?.();
-    await page.mouse.up();
-  }
-}
-
-/** Each pen's strokes. One starts with a mark of one point, and each further mark repeats the point before it. */
-function strokesOf(marks) {
-  const pens = {};
-  for (const { pen, colour, width, points } of marks) {
-    const whole = points.map((point) => point.map(Math.round));
-    pens[pen] ??= [];
-    if (points.length === 1) pens[pen].push({ colour, width, points: whole });
-    else pens[pen].at(-1).points.push(...whole.slice(1));
-  }
-  return Object.values(pens);
-}
-
-/** Just after a fault, a node may rightly say to try again. */
-async function read(url) {
-  for (let tries = 50; ; await setTimeout(200)) {
-    const response = await fetch(url);
-    const body = await response.json();
-    if (response.ok) return body;
-    assert.ok(body.retryable && --tries > 0, body.detail);
-  }
-}
-
-/** The actor's log and whereabouts, from its home's disks. */
-async function inspect(board) {
-  const marks = [];
-  let part = {};
-  do {
-    part = await read(`${actor(board, "v1/admin")}?limit=1000${part.cursor ? `&cursor=${part.cursor}` : ""}`);
-    marks.push(...part.entries.filter((entry) => entry.key.startsWith("mark/")).map((entry) => entry.value.json));
-  } while (part.cursor);
-  return { ...part, marks };
-}
-
-/** Waits until all is saved, and checks that the pages have the actor's log and show the same pixels. */
-async function agree(board, ...pages) {
-  for (const page of pages) await until(page, (b) => b.state === "live" && b.drafts.length === 0);
-  const { marks } = await inspect(board);
-  const pictures = new Set();
-  for (const page of pages) {
-    await until(page, (b, n) => b.marks.length >= n, marks.length);
-    assert.deepEqual(JSON.parse(await page.evaluate(() => JSON.stringify(globalThis.board.marks))), marks);
-    await page.evaluate(() => new Promise(requestAnimationFrame));
-    pictures.add(await page.locator("#saved").evaluate((canvas) => canvas.toDataURL()));
-  }
-  assert.equal(pictures.size, 1, "the pages show different pictures");
-  return marks;
-}
-
 async function harbourUnderFaults(t) {
-  const ann = await enter(t, "harbour", "us-west");
-  const bob = await enter(t, "harbour", "eu-west");
+  const ann = await enter(browser, t, "harbour", "us-west");
+  const bob = await enter(browser, t, "harbour", "eu-west");
   await see(bob, "#home", "us-west");
   await see(ann, "#people", "2 here");
   await see(bob, "#trip", /\d+ ms/);
@@ -168,11 +80,11 @@ const scribble = (page, marks) =>
   }, marks);
 
 async function bigBoard(t) {
-  const ann = await enter(t, "mural", "us-east");
+  const ann = await enter(browser, t, "mural", "us-east");
   await scribble(ann, 300); // over three pages
   await agree("mural", ann);
 
-  const bob = await enter(t, "mural", "ap-northeast");
+  const bob = await enter(browser, t, "mural", "ap-northeast");
   await scribble(ann, 20);
   await Promise.all([ann.selectOption("#via", "us-west"), bob.selectOption("#via", "eu-central")]);
   assert.equal((await agree("mural", ann, bob)).length, 320);
@@ -185,8 +97,8 @@ async function bigBoard(t) {
 }
 
 async function boardGoesBack(t) {
-  const ann = await enter(t, "tide", "us-west");
-  const bob = await enter(t, "tide", "eu-west");
+  const ann = await enter(browser, t, "tide", "us-west");
+  const bob = await enter(browser, t, "tide", "eu-west");
   await draw(ann, harbour.boat);
   await agree("tide", ann, bob);
   const { host } = await inspect("tide");
@@ -212,7 +124,7 @@ async function boardGoesBack(t) {
   await draw(ann, harbour.birds);
 
   // A newcomer never saw the lost marks, so the others must have rubbed them out.
-  const marks = await agree("tide", ann, bob, await enter(t, "tide", "us-east"));
+  const marks = await agree("tide", ann, bob, await enter(browser, t, "tide", "us-east"));
   assert.deepEqual(marks.slice(0, kept.length), kept);
   assert.deepEqual(new Set(strokesOf(marks.slice(kept.length))), new Set([ann.drawn, bob.drawn]));
   for (const page of [ann, bob]) await see(page, "#people", "3 here");

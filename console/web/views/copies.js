@@ -1,0 +1,81 @@
+// Where each datacenter's actors are copied. Under `berth dev`, it also destroys a datacenter and brings its actors back.
+
+import { h } from "../dom.js";
+import { millis } from "../format.js";
+import { session } from "../session.js";
+import { ask, order } from "../watch.js";
+import { action, card, skeleton } from "./parts.js";
+
+/** As in the status, which warns of a longer one. */
+const WORRYING_LAG_SECONDS = 10;
+
+/** The datacenter whose destruction has yet to be confirmed. */
+let doomed = null;
+
+export function copies({ status, dev }) {
+  const props = {
+    title: "Standby copies",
+    class: "copies",
+    note: "Each home's actors are copied to another datacenter",
+  };
+  if (!status) return card(props, skeleton(2));
+  const tile = (dc) => {
+    const processes = dev?.processes.filter((p) => p.dc === dc.name) ?? [];
+    const destroyed = processes.some((p) => p.state === "lost");
+    const [to, detail, tone] = describe(dc, destroyed);
+    return h(
+      "li",
+      { key: dc.name, "aria-label": `Copies of ${dc.name}` },
+      h("p", h("strong", dc.name), to && ` → ${to}`),
+      h("p.detail", { class: tone, title: detail }, detail),
+      dev && h(".buttons", controls(dc, processes, destroyed)),
+    );
+  };
+  return card(props, h("ul", status.datacenters.map(tile)));
+}
+
+/** Returns the standby's name, how far it has got, and the tone of that. */
+function describe({ state, standby, copied_until: until }, destroyed) {
+  const copied = until && `copied up to ${new Date(until).toLocaleTimeString()}`;
+  if (state === "lost") return ["", "Declared lost", "bad"];
+  if (destroyed) return ["", copied ? `Destroyed; ${copied}` : "Destroyed", "bad"];
+  if (!standby && state === "unreachable") return ["", copied ? `Silent; ${copied}` : "Silent", "bad"];
+  if (!standby) return ["", "Nothing is being copied", "idle"];
+  const to = standby.datacenters.join(", ");
+  if (!to) return ["", "No standby is in reach", "warn"];
+  if (standby.seeded_percent !== undefined) return [to, `First copy: ${standby.seeded_percent}% done`, "warn"];
+  const tone = standby.lag_seconds < WORRYING_LAG_SECONDS ? "good" : "warn";
+  return [to, standby.lag_seconds ? `${millis(standby.lag_seconds * 1000)} behind` : "Up to date", tone];
+}
+
+// Only a datacenter that `berth dev` has destroyed can be declared lost here. Of any other, the page cannot know that it is off.
+function controls({ name, state }, processes, destroyed) {
+  const button = (word, label, props, classes) =>
+    h("button.small", { "aria-label": label, class: classes, ...props }, word);
+  const slow = (word, label, run, classes) => button(word, label, action(label, run), classes);
+  if (destroyed && state === "lost") return slow("Rebuild", `Rebuild ${name}`, () => rebuild(name, processes));
+  if (destroyed) return slow("Declare lost", `Declare ${name} lost`, () => declareLost(name), "primary");
+  if (doomed !== name) return button("Destroy…", `Destroy ${name}…`, { onclick: () => doom(name) }, "danger");
+  return [
+    slow("Erase its disks", `Erase the disks of ${name}`, () => destroy(name), "primary danger"),
+    button("Cancel", "Cancel", { onclick: () => doom(null) }),
+  ];
+}
+
+function doom(name) {
+  if (session.token) doomed = name;
+  else session.ask();
+}
+
+async function destroy(name) {
+  await order("fault", { do: "lose", name });
+  doomed = null;
+}
+
+const declareLost = (name) => ask("/v1/admin/declare-lost", { method: "POST", body: JSON.stringify({ name }) });
+
+/** Puts new machines, with empty disks, in a lost datacenter's place. */
+async function rebuild(name, processes) {
+  await order("fault", { do: "replace", name });
+  for (const process of processes) await order("fault", { do: "start", name: process.name });
+}

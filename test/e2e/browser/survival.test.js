@@ -1,0 +1,58 @@
+// A whiteboard's home is destroyed from the console, with its disks, while two people have the board open.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { agree, draw, enter, inspect, state, strokesOf } from "./board.js";
+import * as harbour from "./harbour.js";
+import { click, launch, manifest, open, screenshot, see } from "./harness.js";
+
+const browser = await launch();
+after(() => browser.close());
+
+const HOME = "us-west";
+const copiesOf = (dc) => `[aria-label='Copies of ${dc}']`;
+
+test("a board comes back with every stroke after its datacenter is destroyed and declared lost", async (t) => {
+  const ann = await enter(browser, t, "harbour", HOME);
+  const bob = await enter(browser, t, "harbour", "eu-west");
+  await see(bob, "#home", HOME);
+  await ann.selectOption("#via", "us-east");
+  await Promise.all([draw(ann, [...harbour.boat, ...harbour.sea]), draw(bob, harbour.lighthouse)]);
+  await agree("harbour", ann, bob);
+  const before = await inspect("harbour");
+
+  const page = await open(browser, t, manifest().console);
+  await click(page, `Destroy ${HOME}…`);
+  await page.getByLabel("Token").fill(manifest().token);
+  await Promise.all([page.waitForEvent("load"), click(page, "Sign in")]);
+  await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
+  await click(page, `Destroy ${HOME}…`);
+  await click(page, "Cancel");
+  assert.ok(manifest().processes.every((p) => p.state === "running"));
+
+  for (const person of [ann, bob]) person.losesItsNode = true;
+  await click(page, `Destroy ${HOME}…`);
+  await click(page, `Erase the disks of ${HOME}`);
+  await see(page, copiesOf(HOME), "Destroyed; copied up to");
+  await state(bob, "Reconnecting");
+  await draw(bob, harbour.beams); // while the board has no home
+  await screenshot(page, "survival-destroyed");
+  await screenshot(bob, "survival-waiting");
+
+  await click(page, `Declare ${HOME} lost`);
+  await see(page, copiesOf(HOME), "Declared lost");
+  await state(ann, "Live");
+  await draw(ann, [...harbour.sun, ...harbour.birds]);
+  const marks = await agree("harbour", ann, bob, await enter(browser, t, "harbour", "ap-northeast"));
+  assert.deepEqual(marks.slice(0, before.marks.length), before.marks);
+  assert.deepEqual(new Set(strokesOf(marks)), new Set([ann.drawn, bob.drawn]));
+  const { id, home } = await inspect("harbour");
+  assert.equal(id, before.id);
+  assert.notEqual(home, HOME);
+  await see(page, copiesOf(home), /→ \S+\s*Up to date/);
+  await screenshot(bob, "survival-back");
+
+  await click(page, `Rebuild ${HOME}`);
+  await see(page, copiesOf(HOME), /→ \S+\s*Up to date/);
+  await screenshot(page, "survival-rebuilt");
+});
